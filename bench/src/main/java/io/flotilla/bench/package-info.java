@@ -1,0 +1,5 @@
+/** Load generator and history checker. */
+@NullMarked
+package io.flotilla.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Catalog state machine, planner and controller. */
+@NullMarked
+package io.flotilla.catalog;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Light Kafka-protocol client. */
+@NullMarked
+package io.flotilla.client;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,29 @@
+package io.flotilla.common.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable view of the cluster as one node knows it. Any thread can read it. */
+public interface ClusterView {
+  /** A node that accepts client connections. */
+  record Broker(int nodeId, String host, int port, String zone) {}
+
+  /** Returns 0 until the node has joined an initialized cluster. */
+  long getClusterId();
+
+  /** Returns the nodes that clients may use, ordered by ID. Includes the leader of every route. */
+  List<Broker> getBrokers();
+
+  /** Returns the topics by name. The instance changes only when a topic changes. */
+  Map<String, Topic> getTopics();
+
+  @Nullable Topic findTopic(UUID topicId);
+
+  /** Returns null if no leader is known. */
+  @Nullable Route findRoute(int partitionId);
+
+  /** Returns the node IDs of the voters of {@code groupId}, or an empty list. */
+  List<Integer> getVoterNodeIds(int groupId);
+}

@@ -1,0 +1,40 @@
+package io.flotilla.common.log;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of read positions, polled together. The cost of a poll depends on the number of partitions
+ * with new data, not on the size of the set. Confined to the node thread.
+ */
+public interface LogReader {
+  /**
+   * The state of one partition.
+   *
+   * @param batches whole consecutive batches; the first contains the position. Not to be modified.
+   */
+  record PartitionData(
+      int partitionId,
+      LogError error,
+      long startOffset,
+      long endOffset,
+      byte[] batches,
+      @Nullable Route route) {}
+
+  /** Adds a partition or changes its position. A poll does not advance positions. */
+  void setPosition(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch);
+
+  void removePartition(int partitionId);
+
+  /**
+   * Waits until {@code minBytes} are available, a partition has an error or {@code maxWaitNanos}
+   * have passed. Reports the partitions with data or an error, and those added since the last poll.
+   * The first batch is returned even if it exceeds both byte limits. End offsets include every
+   * append acknowledged before this call. Until the callback, only {@link #close} may be called.
+   */
+  void poll(int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback);
+
+  /** Frees the reader. A pending poll is dropped without a callback. */
+  void close();
+}

@@ -1,0 +1,98 @@
+package io.flotilla.common.log;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** Accessors for the header of a Kafka record batch (magic 2) at a position in an array. */
+public final class RecordBatches {
+  public static final int HEADER_BYTES = 61;
+
+  /** Kafka's default limit. */
+  public static final int MAX_BATCH_BYTES = (1 << 20) + 12;
+
+  /** The producer state stores a batch's record count in 24 bits. */
+  public static final int MAX_RECORD_COUNT = (1 << 24) - 1;
+
+  public static final long NO_PRODUCER_ID = -1;
+
+  private static final int LENGTH_POSITION = 8;
+  private static final int LEADER_EPOCH_POSITION = 12;
+  private static final int MAGIC_POSITION = 16;
+  private static final int CRC_POSITION = 17;
+  private static final int ATTRIBUTES_POSITION = 21;
+  private static final int MAX_TIMESTAMP_POSITION = 35;
+  private static final int PRODUCER_ID_POSITION = 43;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
+  private static final int BASE_SEQUENCE_POSITION = 53;
+  private static final int RECORD_COUNT_POSITION = 57;
+
+  private static final VarHandle SHORT = createView(short[].class);
+  private static final VarHandle INT = createView(int[].class);
+  private static final VarHandle LONG = createView(long[].class);
+
+  private RecordBatches() {}
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.BIG_ENDIAN);
+  }
+
+  public static long getBaseOffset(byte[] bytes, int position) {
+    return (long) LONG.get(bytes, position);
+  }
+
+  /** Returns the size of the whole batch, header included. */
+  public static int getSizeBytes(byte[] bytes, int position) {
+    return LEADER_EPOCH_POSITION + (int) INT.get(bytes, position + LENGTH_POSITION);
+  }
+
+  public static int getLeaderEpoch(byte[] bytes, int position) {
+    return (int) INT.get(bytes, position + LEADER_EPOCH_POSITION);
+  }
+
+  public static int getCrc(byte[] bytes, int position) {
+    return (int) INT.get(bytes, position + CRC_POSITION);
+  }
+
+  public static long getMaxTimestamp(byte[] bytes, int position) {
+    return (long) LONG.get(bytes, position + MAX_TIMESTAMP_POSITION);
+  }
+
+  public static long getProducerId(byte[] bytes, int position) {
+    return (long) LONG.get(bytes, position + PRODUCER_ID_POSITION);
+  }
+
+  public static short getProducerEpoch(byte[] bytes, int position) {
+    return (short) SHORT.get(bytes, position + PRODUCER_EPOCH_POSITION);
+  }
+
+  public static int getBaseSequence(byte[] bytes, int position) {
+    return (int) INT.get(bytes, position + BASE_SEQUENCE_POSITION);
+  }
+
+  public static int getRecordCount(byte[] bytes, int position) {
+    return (int) INT.get(bytes, position + RECORD_COUNT_POSITION);
+  }
+
+  /** Writes the two fields that the server assigns. The batch's CRC does not cover them. */
+  public static void setOffsetAndEpoch(
+      byte[] bytes, int position, long baseOffset, int leaderEpoch) {
+    LONG.set(bytes, position, baseOffset);
+    INT.set(bytes, position + LEADER_EPOCH_POSITION, leaderEpoch);
+  }
+
+  /** Returns whether a whole batch with a correct CRC starts at {@code position}. */
+  public static boolean isIntact(byte[] bytes, int position, int limit) {
+    if (limit - position < HEADER_BYTES || bytes[position + MAGIC_POSITION] != 2) {
+      return false;
+    }
+    int sizeBytes = getSizeBytes(bytes, position);
+    if (sizeBytes < HEADER_BYTES || sizeBytes > limit - position) {
+      return false;
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, position + ATTRIBUTES_POSITION, sizeBytes - ATTRIBUTES_POSITION);
+    return (int) crc.getValue() == getCrc(bytes, position);
+  }
+}

@@ -1,0 +1,10 @@
+package io.flotilla.common.log;
+
+import java.util.UUID;
+
+/**
+ * A topic.
+ *
+ * @param partitionIds the cluster-wide partition ID of each partition index
+ */
+public record Topic(String name, UUID topicId, int[] partitionIds) {}

@@ -1,0 +1,34 @@
+package io.flotilla.common.log;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Topic administration for the client protocol. Called, and calling back, on the node thread. */
+public interface TopicService {
+  /** The outcome for one topic. */
+  enum Outcome {
+    CREATED,
+    ALREADY_EXISTS,
+    INVALID_NAME,
+    INVALID_PARTITION_COUNT,
+    /** The catalog did not answer in time; the topic may or may not exist. */
+    UNAVAILABLE
+  }
+
+  /** A topic to create. */
+  record NewTopic(String name, int partitionCount) {}
+
+  /** The result for one {@link NewTopic}; {@code message} explains a failure. */
+  record CreationResult(String name, Outcome outcome, String message, @Nullable Topic topic) {}
+
+  /** Completes, in request order, when the partitions of the created topics take appends. */
+  void createTopics(
+      List<NewTopic> topics, boolean validateOnly, Consumer<List<CreationResult>> callback);
+
+  /**
+   * Brings the topics of the local {@link ClusterView} up to date with the catalog. Only after
+   * {@code callback} gets true does the absence of a topic prove that it does not exist.
+   */
+  void refreshTopics(Consumer<Boolean> callback);
+}

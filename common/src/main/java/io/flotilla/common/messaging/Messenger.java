@@ -1,0 +1,256 @@
+package io.flotilla.common.messaging;
+
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.codec.MalformedDataException;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.runtime.Transport;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends and dispatches peer messages on the node thread. Requests can be lost, delayed or
+ * duplicated, so every handler must be idempotent. Messages to the local node skip the network.
+ *
+ * <p>A frame starts with: cluster ID (8 bytes), sender node ID (4), recipient node ID (4), endpoint
+ * (4) and call ID (8; 0 for a one-way message, negated in a response).
+ */
+public final class Messenger implements Transport.Listener {
+  /** The cluster ID of a node that has not joined a cluster. */
+  public static final long NO_CLUSTER = 0;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
+  private static final int HEADER_BYTES = 28;
+  private static final int ANY_NODE = 0;
+
+  /** Serves one endpoint. */
+  public interface Handler<Q, R> {
+    /** Calls {@code responder} at most once, now or later. It ignores one-way messages. */
+    void handleRequest(int senderNodeId, Q request, Consumer<R> responder);
+  }
+
+  /** Receives the outcome of a call, exactly once and never before the call returns. */
+  public interface Callback<R> {
+    /** {@code response} is null after a timeout or a refused connection: the outcome is unknown. */
+    void handleResponse(@Nullable R response);
+  }
+
+  private record Service<Q, R>(Endpoint<Q, R> endpoint, Handler<Q, R> handler, boolean discovery) {}
+
+  private record PendingCall<R>(
+      String address, Codec<R> codec, Callback<R> callback, Scheduler.Timer timer) {}
+
+  private final int localNodeId;
+  private final String localAddress;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<String> addresses = new Int2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
+  private long clusterId = NO_CLUSTER;
+  private long nextCallId;
+
+  private Messenger(int localNodeId, String localAddress, NodeRuntime runtime) {
+    this.localNodeId = localNodeId;
+    this.localAddress = localAddress;
+    this.scheduler = runtime.getScheduler();
+    this.transport = runtime.getTransport();
+    // Random, so that a response to a call of an earlier process matches no call of this one.
+    this.nextCallId = runtime.getRandom().nextLong(1, 1L << 62);
+    addresses.put(localNodeId, localAddress);
+  }
+
+  /** Creates a messenger and makes it the listener of the transport of {@code runtime}. */
+  public static Messenger create(int localNodeId, String localAddress, NodeRuntime runtime) {
+    Messenger messenger = new Messenger(localNodeId, localAddress, runtime);
+    runtime.getTransport().setListener(messenger);
+    return messenger;
+  }
+
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  /** Sets the peer address of {@code nodeId}. An unknown one is also learned from its messages. */
+  public void setAddress(int nodeId, String address) {
+    if (nodeId != localNodeId) {
+      addresses.put(nodeId, address);
+    }
+  }
+
+  /** Registers a listener for the IDs of nodes whose process has stopped listening. */
+  public void addDeadPeerListener(IntConsumer listener) {
+    deadPeerListeners.add(listener);
+  }
+
+  /** Serves {@code endpoint} for nodes of the local cluster. */
+  public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+    register(new Service<>(endpoint, handler, false));
+  }
+
+  /** Serves {@code endpoint} for any sender, whatever its cluster ID. */
+  public <Q, R> void serveDiscovery(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+    register(new Service<>(endpoint, handler, true));
+  }
+
+  /** Sends a one-way message, or drops it if the address of {@code nodeId} is unknown. */
+  public <Q> void send(int nodeId, Endpoint<Q, ?> endpoint, Q message) {
+    String address = addresses.get(nodeId);
+    if (address != null) {
+      sendFrame(
+          address, nodeId, endpoint, 0, endpoint.requestCodec().encode(message, HEADER_BYTES));
+    }
+  }
+
+  public <Q, R> void call(
+      int nodeId, Endpoint<Q, R> endpoint, Q request, long timeoutNanos, Callback<R> callback) {
+    String address = addresses.get(nodeId);
+    if (address == null) {
+      scheduler.schedule(timeoutNanos, () -> callback.handleResponse(null));
+    } else {
+      startCall(address, nodeId, endpoint, request, timeoutNanos, callback);
+    }
+  }
+
+  /** Calls whichever node listens on {@code address}. */
+  public <Q, R> void callAddress(
+      String address, Endpoint<Q, R> endpoint, Q request, long timeoutNanos, Callback<R> callback) {
+    startCall(address, ANY_NODE, endpoint, request, timeoutNanos, callback);
+  }
+
+  @Override
+  public void handleFrame(String senderAddress, byte[] frame) {
+    if (frame.length < HEADER_BYTES) {
+      LOGGER.warn("Dropped a short frame: sender={} frameBytes={}", senderAddress, frame.length);
+      return;
+    }
+    ByteBuffer source = ByteBuffer.wrap(frame);
+    boolean sameCluster = source.getLong() == clusterId && clusterId != NO_CLUSTER;
+    int senderNodeId = source.getInt();
+    int recipientNodeId = source.getInt();
+    Service<?, ?> service = services.get(source.getInt());
+    long callId = source.getLong();
+    if (recipientNodeId != localNodeId && recipientNodeId != ANY_NODE) {
+      return;
+    }
+    if (sameCluster) {
+      addresses.putIfAbsent(senderNodeId, senderAddress);
+    }
+    if (callId < 0) {
+      PendingCall<?> call = pendingCalls.remove(-callId);
+      if (call != null) {
+        completeCall(call, source);
+      }
+    } else if (service != null && (sameCluster || service.discovery)) {
+      dispatchRequest(service, senderAddress, senderNodeId, callId, source);
+    }
+  }
+
+  @Override
+  public void handleConnectionRefused(String address) {
+    for (long callId : pendingCalls.keySet().toLongArray()) {
+      PendingCall<?> call = pendingCalls.get(callId);
+      if (call != null && call.address.equals(address)) {
+        failCall(callId);
+      }
+    }
+    for (int nodeId : addresses.keySet().toIntArray()) {
+      if (address.equals(addresses.get(nodeId))) {
+        deadPeerListeners.forEach(listener -> listener.accept(nodeId));
+      }
+    }
+  }
+
+  private void register(Service<?, ?> service) {
+    if (services.put(service.endpoint.name().hashCode(), service) != null) {
+      throw new InvariantViolationError("Duplicate endpoint: name=" + service.endpoint.name());
+    }
+  }
+
+  private <Q, R> void startCall(
+      String address,
+      int nodeId,
+      Endpoint<Q, R> endpoint,
+      Q request,
+      long timeoutNanos,
+      Callback<R> callback) {
+    long callId = nextCallId++;
+    Scheduler.Timer timer = scheduler.schedule(timeoutNanos, () -> failCall(callId));
+    pendingCalls.put(callId, new PendingCall<>(address, endpoint.responseCodec(), callback, timer));
+    sendFrame(
+        address, nodeId, endpoint, callId, endpoint.requestCodec().encode(request, HEADER_BYTES));
+  }
+
+  private void failCall(long callId) {
+    PendingCall<?> call = pendingCalls.remove(callId);
+    if (call != null) {
+      call.timer.cancel();
+      call.callback.handleResponse(null);
+    }
+  }
+
+  private static <R> void completeCall(PendingCall<R> call, ByteBuffer source) {
+    call.timer.cancel();
+    call.callback.handleResponse(decodeOrLog(call.codec, call.address, source));
+  }
+
+  private <Q, R> void dispatchRequest(
+      Service<Q, R> service, String address, int senderNodeId, long callId, ByteBuffer source) {
+    Endpoint<Q, R> endpoint = service.endpoint;
+    Q request = decodeOrLog(endpoint.requestCodec(), address, source);
+    if (request == null) {
+      return;
+    }
+    service.handler.handleRequest(
+        senderNodeId,
+        request,
+        response -> {
+          if (callId != 0) {
+            byte[] frame = endpoint.responseCodec().encode(response, HEADER_BYTES);
+            sendFrame(address, senderNodeId, endpoint, -callId, frame);
+          }
+        });
+  }
+
+  private static <T> @Nullable T decodeOrLog(Codec<T> codec, String address, ByteBuffer source) {
+    try {
+      return codec.decode(source);
+    } catch (MalformedDataException e) {
+      LOGGER.warn("Dropped a malformed frame: sender={} cause={}", address, e.getMessage());
+      return null;
+    }
+  }
+
+  private void sendFrame(
+      String address, int nodeId, Endpoint<?, ?> endpoint, long callId, byte[] frame) {
+    ByteBuffer header = ByteBuffer.wrap(frame);
+    header.putLong(clusterId).putInt(localNodeId).putInt(nodeId);
+    header.putInt(endpoint.name().hashCode()).putLong(callId);
+    if (address.equals(localAddress)) {
+      scheduler.execute(() -> handleFrame(localAddress, frame));
+    } else {
+      transport.send(address, endpoint.lane(), frame);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.flotilla.common.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Blocking access to one directory tree. Paths are relative and use "/". Thread-safe; used from an
+ * {@link IoExecutor}, or during recovery before the node serves.
+ *
+ * <p>File contents are durable after {@link DiskFile#sync}. A creation, rename or deletion is
+ * durable after {@link #syncDirectory} on its directory.
+ */
+public interface Disk {
+  /** Opens {@code path} for reading and writing through the page cache, creating it if absent. */
+  DiskFile open(String path) throws IOException;
+
+  /**
+   * Like {@link #open}, but bypasses the page cache. Positions and lengths must be multiples of
+   * {@link DiskFile#BLOCK_BYTES}, and buffers must be direct and aligned to it.
+   */
+  DiskFile openDirect(String path) throws IOException;
+
+  /** Like {@link #open}, but memory-mapped with a fixed size, so that a write is no system call. */
+  DiskFile openMapped(String path, int sizeBytes) throws IOException;
+
+  boolean exists(String path) throws IOException;
+
+  /** Returns the sorted names in {@code directory}; "" is the root. */
+  List<String> list(String directory) throws IOException;
+
+  /** Creates {@code directory} if it is absent, durably. Its parent must exist. */
+  void createDirectory(String directory) throws IOException;
+
+  /** Atomically renames a file, replacing {@code targetPath}. */
+  void rename(String sourcePath, String targetPath) throws IOException;
+
+  /** Deletes a file if it exists. */
+  void delete(String path) throws IOException;
+
+  void syncDirectory(String directory) throws IOException;
+
+  long getFreeBytes() throws IOException;
+
+  long getTotalBytes() throws IOException;
+}

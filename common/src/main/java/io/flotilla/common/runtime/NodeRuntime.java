@@ -1,0 +1,21 @@
+package io.flotilla.common.runtime;
+
+import java.util.random.RandomGenerator;
+
+/** Every source of time, randomness and I/O of one node. The simulator has its own. */
+public interface NodeRuntime {
+  Scheduler getScheduler();
+
+  /** Returns the generator of the node thread. */
+  RandomGenerator getRandom();
+
+  Transport getTransport();
+
+  Disk getDataDisk();
+
+  /** Returns the state directory, which survives a replacement or rollback of the data disk. */
+  Disk getStateDisk();
+
+  /** Starts an executor with its own thread. */
+  IoExecutor createIoExecutor(String name);
+}

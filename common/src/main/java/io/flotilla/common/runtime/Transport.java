@@ -1,0 +1,22 @@
+package io.flotilla.common.runtime;
+
+/**
+ * Unreliable delivery of frames between nodes, used on the node thread. Frames can be lost,
+ * delayed, duplicated or reordered, but not altered. An address is "host:port" of a peer port.
+ */
+public interface Transport {
+  int MAX_FRAME_BYTES = 64 << 20;
+
+  /** Receives events on the node thread. */
+  interface Listener {
+    void handleFrame(String senderAddress, byte[] frame);
+
+    /** No process listens on {@code address} any more: a connection attempt was refused. */
+    void handleConnectionRefused(String address);
+  }
+
+  /** Queues {@code frame}, or drops it if the queue is full. The caller must not modify it. */
+  void send(String address, Lane lane, byte[] frame);
+
+  void setListener(Listener listener);
+}

@@ -1,0 +1,5 @@
+/** Deterministic core of a node. */
+@NullMarked
+package io.flotilla.node;
+
+import org.jspecify.annotations.NullMarked;

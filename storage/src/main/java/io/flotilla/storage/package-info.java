@@ -1,0 +1,5 @@
+/** Write-ahead log, segments and manifests. */
+@NullMarked
+package io.flotilla.storage;
+
+import org.jspecify.annotations.NullMarked;

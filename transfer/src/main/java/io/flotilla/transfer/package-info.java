@@ -1,0 +1,5 @@
+/** Paced, resumable copying of segments between nodes. */
+@NullMarked
+package io.flotilla.transfer;
+
+import org.jspecify.annotations.NullMarked;
