@@ -1,0 +1,54 @@
+package io.flotilla.catalog.admin;
+
+import java.util.List;
+
+/** An operator's request. Any of them can be answered with {@link AdminResponse.Failure}. */
+public sealed interface AdminRequest {
+  /**
+   * Founds the cluster. Answered with {@link AdminResponse.Initialized} once every group has a
+   * leader. While nodes are missing it fails as unavailable and can be repeated.
+   */
+  record Init(int groups, int expectedNodes, int replicationFactor) implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.Status}. */
+  record GetStatus() implements AdminRequest {}
+
+  /**
+   * Creates all of {@code names} or none. Answered with {@link AdminResponse.TopicList}.
+   *
+   * @param requestId chosen by the client; a retry with the same value succeeds again
+   */
+  record CreateTopics(String requestId, List<String> names, int partitionCount)
+      implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.TopicList}. */
+  record ListTopics() implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.TopicDescription}. */
+  record DescribeTopic(String name) implements AdminRequest {}
+
+  /**
+   * Answered with {@link AdminResponse.Submitted}, or with {@link AdminResponse.Plan} for a dry
+   * run.
+   *
+   * @param requestId chosen by the client; a retry with the same value returns the same operation
+   */
+  record SubmitOperation(String requestId, OperationSpec spec, boolean dryRun)
+      implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.OperationList}. */
+  record ListOperations() implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.Operation}. */
+  record GetOperation(long operationId) implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.Operation}. */
+  record ControlOperation(long operationId, Action action) implements AdminRequest {}
+
+  /** A change to an unfinished operation. */
+  enum Action {
+    PAUSE,
+    RESUME,
+    CANCEL
+  }
+}

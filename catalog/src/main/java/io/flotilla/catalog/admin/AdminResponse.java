@@ -1,0 +1,123 @@
+package io.flotilla.catalog.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to an {@link AdminRequest}. Leaders, voters and learners are node IDs. */
+public sealed interface AdminResponse {
+  /** {@code message} names the cause and the remedy. */
+  record Failure(FailureKind kind, String message) implements AdminResponse {}
+
+  /** The class of a {@link Failure}. */
+  enum FailureKind {
+    /** A parameter is malformed or out of range. */
+    INVALID_REQUEST,
+    NOT_FOUND,
+    /** The request is well-formed, but conflicts with the state of the cluster. */
+    REFUSED,
+    /** No answer in time. The request may have taken effect, and can be repeated. */
+    UNAVAILABLE,
+    NOT_INITIALIZED
+  }
+
+  /** With {@code alreadyInitialized}, the call changed nothing. */
+  record Initialized(boolean alreadyInitialized, int nodeCount, int groupCount)
+      implements AdminResponse {}
+
+  /** With {@code stale}, the catalog did not answer and this is the local node's knowledge. */
+  record Status(
+      boolean healthy,
+      boolean stale,
+      CatalogStatus catalog,
+      List<NodeStatus> nodes,
+      List<GroupStatus> groups)
+      implements AdminResponse {}
+
+  /** The catalog group. */
+  record CatalogStatus(
+      @Nullable Integer leader, long term, List<Integer> voters, List<Integer> learners) {}
+
+  /** A node. {@code replicaCount} includes a catalog replica. */
+  record NodeStatus(
+      int id,
+      NodeState state,
+      String host,
+      String zone,
+      String peerAddress,
+      String kafkaAddress,
+      String adminAddress,
+      int replicaCount) {}
+
+  /** The state of a node as operators see it. */
+  enum NodeState {
+    UP,
+    DEGRADED,
+    MAINTENANCE,
+    DOWN,
+    RETIRING,
+    RETIRED
+  }
+
+  /** A data group. */
+  record GroupStatus(
+      int id,
+      @Nullable Integer leader,
+      long term,
+      List<Integer> voters,
+      List<Integer> outgoingVoters,
+      List<Integer> learners,
+      int partitionCount) {}
+
+  /** Topics, ordered by name. */
+  record TopicList(List<TopicSummary> topics) implements AdminResponse {}
+
+  /** One topic. */
+  record TopicSummary(String name, int partitionCount) {}
+
+  /** The partitions of a topic, ordered by index. */
+  record TopicDescription(String name, List<PartitionStatus> partitions) implements AdminResponse {}
+
+  /** One partition. The offsets are null if its group did not answer. */
+  record PartitionStatus(
+      int index,
+      int group,
+      @Nullable Integer leader,
+      @Nullable Long startOffset,
+      @Nullable Long endOffset) {}
+
+  /** The operation is committed to the catalog. */
+  record Submitted(long operationId) implements AdminResponse {}
+
+  /**
+   * The result of a dry run.
+   *
+   * @param steps the plan in sentences
+   */
+  record Plan(
+      int partitionCount, int replicaCount, long bytesTotal, long estimatedMs, List<String> steps)
+      implements AdminResponse {}
+
+  /** Unfinished and recent operations, oldest first. */
+  record OperationList(List<Operation> operations) implements AdminResponse {}
+
+  /**
+   * The progress of an operation.
+   *
+   * @param partitionsMoved partitions that take writes at their destination
+   * @param blockedReason why the operation waits, or why it failed
+   * @param handoffMs from submission until the last partition took writes at its destination
+   * @param durationMs from submission until the end, or until now
+   */
+  record Operation(
+      long operationId,
+      String description,
+      OperationState state,
+      int partitionCount,
+      int partitionsMoved,
+      long bytesTotal,
+      long bytesCopied,
+      @Nullable String blockedReason,
+      @Nullable Long handoffMs,
+      long durationMs)
+      implements AdminResponse {}
+}
