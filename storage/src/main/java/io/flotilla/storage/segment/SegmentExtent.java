@@ -1,0 +1,18 @@
+package io.flotilla.storage.segment;
+
+/**
+ * An immutable prefix of a segment, with the checksums that verify it: a closed segment, or an open
+ * one as of a capture. Codec-encodable.
+ */
+public sealed interface SegmentExtent permits SegmentInfo, ActiveSegment.State {
+  SegmentId id();
+
+  /** Returns the offset after the last record. */
+  long endOffset();
+
+  /** Returns the length of the prefix, including the footer of a closed segment. */
+  long sizeBytes();
+
+  /** Returns the highest batch timestamp, or {@link Long#MIN_VALUE} without batches. */
+  long maxTimestamp();
+}

@@ -1,0 +1,10 @@
+package io.flotilla.transfer;
+
+/** A running download. Used on the node thread. */
+public interface Download {
+  /** Stops the download; its callback does not run. Segment bytes that were stored remain. */
+  void cancel();
+
+  /** Returns the bytes that are not stored yet. They reach 0 before they are durable. */
+  long getRemainingBytes();
+}
