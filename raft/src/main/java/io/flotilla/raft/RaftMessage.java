@@ -1,0 +1,96 @@
+package io.flotilla.raft;
+
+import java.util.List;
+
+/**
+ * A message between two replicas of a group. Messages can be lost, duplicated and reordered. The
+ * host adds the group and both members, and delivers a message only to the member that it names.
+ */
+public sealed interface RaftMessage {
+  /** Returns true for control traffic, and false for replication traffic. */
+  default boolean isControl() {
+    return !(this instanceof AppendRequest
+        || this instanceof AppendResponse
+        || this instanceof AppendRejection);
+  }
+
+  /** Why a candidate asks for a vote. */
+  enum VoteKind {
+    /** Asks whether a vote would be granted. Changes no state. */
+    PRE_VOTE,
+    ELECTION,
+    /** An election that the leader requested, so recent contact with it is no reason to refuse. */
+    TRANSFER
+  }
+
+  /** {@code term} is the term to be won, which a pre-vote's sender has not entered. */
+  record VoteRequest(long term, VoteKind kind, EntryId lastEntry, long configurationIndex)
+      implements RaftMessage {}
+
+  /** {@code term} is that of the request if {@code granted}, otherwise that of the sender. */
+  record VoteResponse(long term, VoteKind kind, boolean granted) implements RaftMessage {}
+
+  /**
+   * Entries that follow {@code previousEntry}; none in a probe.
+   *
+   * @param rewindCount how often the leader has restarted this stream; a rejection repeats it
+   * @param readRound the leader's latest round of read confirmation; every response repeats it
+   */
+  record AppendRequest(
+      long term,
+      EntryId previousEntry,
+      List<Entry> entries,
+      long commitIndex,
+      long rewindCount,
+      long readRound)
+      implements RaftMessage {}
+
+  /** The sender's log is durable up to {@code durableEntry}. */
+  record AppendResponse(long term, EntryId durableEntry, long readRound) implements RaftMessage {}
+
+  /** The sender lacks the entry at {@code previousIndex}; no entry after {@code hint} can match. */
+  record AppendRejection(long term, long previousIndex, EntryId hint, long rewindCount)
+      implements RaftMessage {}
+
+  /**
+   * Asserts leadership.
+   *
+   * @param acknowledgedEntry the last entry that the recipient reported as durable in this term
+   * @param requiredSnapshotIndex the start of the leader's log if the recipient is behind it, or 0
+   */
+  record Heartbeat(
+      long term,
+      long commitIndex,
+      EntryId acknowledgedEntry,
+      long requiredSnapshotIndex,
+      long readRound)
+      implements RaftMessage {}
+
+  /** Has the content of an {@link AppendResponse}, and replaces a lost one. */
+  record HeartbeatResponse(long term, EntryId durableEntry, long readRound)
+      implements RaftMessage {}
+
+  /** Tells the target of a leadership transfer to campaign. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  /** Tells a leader of an earlier term about {@code term}. */
+  record StaleTermNotice(long term) implements RaftMessage {}
+
+  /** The sender has lost entries that it acknowledged. */
+  record RegressionNotice() implements RaftMessage {}
+
+  /** The removal of the recipient from the group is committed. */
+  record RemovalNotice() implements RaftMessage {}
+
+  /** Asks for the recipient's position. {@code startId} identifies this start of the sender. */
+  record StateRequest(long startId) implements RaftMessage {}
+
+  /** Answers the {@link StateRequest} with {@code startId}. */
+  record StateResponse(
+      long startId,
+      long term,
+      EntryId lastEntry,
+      EntryId committedEntry,
+      Configuration configuration)
+      implements RaftMessage {}
+}

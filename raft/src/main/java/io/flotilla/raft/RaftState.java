@@ -1,0 +1,32 @@
+package io.flotilla.raft;
+
+import java.util.List;
+
+/**
+ * Everything that a replica needs to restart: the Raft part of a manifest.
+ *
+ * @param snapshotIndex the last entry that the state machine snapshot includes
+ * @param configuration the configuration at {@code snapshotIndex}
+ * @param entries the consecutive entries after {@code snapshotIndex}
+ */
+public record RaftState(
+    HardState hardState,
+    long snapshotIndex,
+    long snapshotTerm,
+    Configuration configuration,
+    List<Entry> entries) {
+  public RaftState {
+    entries = List.copyOf(entries);
+  }
+
+  /** Returns the state of a new learner, which can start only from a snapshot. */
+  public static RaftState createEmpty() {
+    return new RaftState(new HardState(0, HardState.NO_VOTE), 0, 0, Configuration.EMPTY, List.of());
+  }
+
+  /** Returns the state that all {@code voters} of a new group start from. */
+  public static RaftState createInitial(List<Member> voters) {
+    var configuration = new Configuration(1, voters, List.of(), List.of());
+    return new RaftState(new HardState(1, HardState.NO_VOTE), 1, 1, configuration, List.of());
+  }
+}
