@@ -1,0 +1,128 @@
+package io.flotilla.server.admin;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.AdminResponse.Failure;
+import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one request and closes the connection, so the connection limit also bounds the requests
+ * that wait for the node thread.
+ */
+final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger logger = LoggerFactory.getLogger(AdminHandler.class);
+
+  private final AdminServer.Backend backend;
+  private final AdminRequestParser parser;
+  private boolean requestReceived;
+
+  AdminHandler(AdminServer.Backend backend, AdminRequestParser parser) {
+    this.backend = backend;
+    this.parser = parser;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (requestReceived) {
+      return;
+    }
+    requestReceived = true;
+    if (request.decoderResult().isFailure()) {
+      String message = "malformed HTTP request: " + request.decoderResult().cause().getMessage();
+      sendResponse(context, new Failure(FailureKind.INVALID_REQUEST, message));
+      return;
+    }
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    switch (path) {
+      case AdminCall.LIVENESS_PATH -> sendHealth(context, "live", true);
+      case AdminCall.READINESS_PATH -> sendHealth(context, "ready", backend.isReady());
+      default ->
+          executeCall(
+              context,
+              new AdminCall(
+                  request.method().name(), path, ByteBufUtil.getBytes(request.content())));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    logger.debug("Closing admin connection from {}", context.channel().remoteAddress(), cause);
+    var _ = context.close();
+  }
+
+  private void executeCall(ChannelHandlerContext context, AdminCall call) {
+    Optional<AdminRequest> request;
+    try {
+      request = parser.parseRequest(call);
+    } catch (IllegalArgumentException e) {
+      sendResponse(
+          context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (request.isEmpty()) {
+      String message = "no such endpoint: %s %s".formatted(call.method(), call.path());
+      sendResponse(context, new Failure(FailureKind.NOT_FOUND, message));
+      return;
+    }
+    // The response is encoded on this connection's event loop, to keep the node thread free.
+    backend.executeRequest(
+        request.get(),
+        response -> {
+          if (context.channel().isActive()) {
+            context.executor().execute(() -> sendResponse(context, response));
+          }
+        });
+  }
+
+  private static void sendHealth(ChannelHandlerContext context, String name, boolean value) {
+    sendJson(
+        context,
+        value ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+        Map.of(name, value));
+  }
+
+  private static void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+    sendJson(
+        context,
+        response instanceof Failure failure ? getHttpStatus(failure) : HttpResponseStatus.OK,
+        response);
+  }
+
+  private static HttpResponseStatus getHttpStatus(Failure failure) {
+    return switch (failure.kind()) {
+      case INVALID_REQUEST -> HttpResponseStatus.BAD_REQUEST;
+      case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case REFUSED -> HttpResponseStatus.CONFLICT;
+      case UNAVAILABLE, NOT_INITIALIZED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+    };
+  }
+
+  private static void sendJson(
+      ChannelHandlerContext context, HttpResponseStatus status, Object document) {
+    byte[] body = AdminJson.MAPPER.writeValueAsBytes(document);
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+}

@@ -1,0 +1,46 @@
+package io.flotilla.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.flotilla.catalog.admin.OperationSpec;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON conventions of the admin API: fields and enum constants are in snake case. */
+public final class AdminJson {
+  /** Ignores unknown fields, so that a client can read the responses of a newer server. */
+  public static final JsonMapper MAPPER = createBuilder().build();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = OperationSpec.Resize.class, name = "resize"),
+    @JsonSubTypes.Type(value = OperationSpec.Rebalance.class, name = "rebalance"),
+    @JsonSubTypes.Type(value = OperationSpec.Move.class, name = "move"),
+    @JsonSubTypes.Type(value = OperationSpec.ReplaceNode.class, name = "replace_node"),
+    @JsonSubTypes.Type(value = OperationSpec.RetireNodes.class, name = "retire_nodes")
+  })
+  private interface OperationSpecTypes {}
+
+  private AdminJson() {}
+
+  /** Rejects unknown, missing and null fields: a misspelled "dry_run" must not start a resize. */
+  static JsonMapper createRequestMapper() {
+    return createBuilder()
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+        .build();
+  }
+
+  private static JsonMapper.Builder createBuilder() {
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+        .addMixIn(OperationSpec.class, OperationSpecTypes.class);
+  }
+}

@@ -1,0 +1,98 @@
+package io.flotilla.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import java.net.URLDecoder;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns an HTTP request into an {@link AdminRequest}. */
+final class AdminRequestParser {
+  private static final Pattern DESCRIBE_TOPIC = Pattern.compile("GET /v1/topics/([^/]*)");
+  private static final Pattern GET_OPERATION = Pattern.compile("GET /v1/operations/([^/]+)");
+  private static final Pattern CONTROL_OPERATION =
+      Pattern.compile("POST /v1/operations/([^/]+)/([^/]+)");
+
+  private final JsonMapper mapper = AdminJson.createRequestMapper();
+
+  /**
+   * Returns empty if there is no such endpoint.
+   *
+   * @throws IllegalArgumentException if a parameter is malformed
+   */
+  Optional<AdminRequest> parseRequest(AdminCall call) {
+    String endpoint = call.method() + " " + call.path();
+    return switch (endpoint) {
+      case "GET /v1/status" -> Optional.of(new AdminRequest.GetStatus());
+      case "GET /v1/topics" -> Optional.of(new AdminRequest.ListTopics());
+      case "GET /v1/operations" -> Optional.of(new AdminRequest.ListOperations());
+      case "POST /v1/init" ->
+          Optional.of(parseBody(call, AdminRequest.Init.class, Map.of("replication_factor", 3)));
+      case "POST /v1/topics" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.CreateTopics.class,
+                  Map.of("request_id", UUID.randomUUID().toString(), "partition_count", 1)));
+      case "POST /v1/operations" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.SubmitOperation.class,
+                  Map.of("request_id", UUID.randomUUID().toString(), "dry_run", false)));
+      default -> parsePathParameters(endpoint);
+    };
+  }
+
+  private static Optional<AdminRequest> parsePathParameters(String endpoint) {
+    Matcher matcher = DESCRIBE_TOPIC.matcher(endpoint);
+    if (matcher.matches()) {
+      return Optional.of(
+          new AdminRequest.DescribeTopic(URLDecoder.decode(matcher.group(1), UTF_8)));
+    }
+    if (matcher.usePattern(GET_OPERATION).matches()) {
+      return Optional.of(new AdminRequest.GetOperation(parseOperationId(matcher.group(1))));
+    }
+    if (matcher.usePattern(CONTROL_OPERATION).matches()) {
+      for (AdminRequest.Action action : AdminRequest.Action.values()) {
+        if (AdminCall.formatAction(action).equals(matcher.group(2))) {
+          return Optional.of(
+              new AdminRequest.ControlOperation(parseOperationId(matcher.group(1)), action));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static long parseOperationId(String text) {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "operation_id must be an integer, but is '%s'".formatted(text), e);
+    }
+  }
+
+  private AdminRequest parseBody(
+      AdminCall call, Class<? extends AdminRequest> type, Map<String, Object> defaults) {
+    try {
+      if (!(mapper.readTree(call.body()) instanceof ObjectNode fields)) {
+        throw new IllegalArgumentException(
+            "the body of POST %s must be a JSON object".formatted(call.path()));
+      }
+      ObjectNode defaultFields = mapper.valueToTree(defaults);
+      return mapper.treeToValue(defaultFields.setAll(fields), type);
+    } catch (JacksonException e) {
+      String field = e.getPath().isEmpty() ? "" : " at " + e.getPathReference();
+      throw new IllegalArgumentException(
+          "invalid body of POST %s%s: %s".formatted(call.path(), field, e.getOriginalMessage()), e);
+    }
+  }
+}

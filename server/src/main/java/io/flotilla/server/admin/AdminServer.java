@@ -1,0 +1,112 @@
+package io.flotilla.server.admin;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The admin port. It has its own thread, so JSON work never delays appends. */
+public final class AdminServer implements AutoCloseable {
+  static final int MAX_BODY_BYTES = 8 << 20;
+  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  /** The node behind the admin port. Both methods are called on the admin thread. */
+  public interface Backend {
+    /** Must not block. {@code callback} can be called on any thread. */
+    void executeRequest(AdminRequest request, Consumer<AdminResponse> callback);
+
+    /** Returns whether the node has joined an initialized cluster and serves clients. */
+    boolean isReady();
+  }
+
+  private final EventLoopGroup eventLoop;
+  private final InetSocketAddress localAddress;
+
+  private AdminServer(EventLoopGroup eventLoop, InetSocketAddress localAddress) {
+    this.eventLoop = eventLoop;
+    this.localAddress = localAddress;
+  }
+
+  /** Returns once {@code listenAddress} is bound. */
+  public static AdminServer start(InetSocketAddress listenAddress, Backend backend)
+      throws IOException {
+    var eventLoop =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("admin"), NioIoHandler.newFactory());
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(new ConnectionInitializer(backend))
+            .bind(listenAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      stopEventLoop(eventLoop);
+      throw new IOException(
+          "cannot listen on %s (--admin-port %d): %s"
+              .formatted(
+                  listenAddress.getHostString(),
+                  listenAddress.getPort(),
+                  binding.cause().getMessage()),
+          binding.cause());
+    }
+    return new AdminServer(eventLoop, (InetSocketAddress) binding.channel().localAddress());
+  }
+
+  public int getPort() {
+    return localAddress.getPort();
+  }
+
+  @Override
+  public void close() {
+    stopEventLoop(eventLoop);
+  }
+
+  private static void stopEventLoop(EventLoopGroup eventLoop) {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
+    private final Backend backend;
+    private final AdminRequestParser parser = new AdminRequestParser();
+    private int connectionCount;
+
+    ConnectionInitializer(Backend backend) {
+      this.backend = backend;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      if (connectionCount >= MAX_CONNECTION_COUNT) {
+        var _ = channel.close();
+        return;
+      }
+      connectionCount++;
+      channel.closeFuture().addListener(_ -> connectionCount--);
+      channel
+          .pipeline()
+          .addLast(
+              new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+              new HttpServerCodec(),
+              new HttpObjectAggregator(MAX_BODY_BYTES),
+              new AdminHandler(backend, parser));
+    }
+  }
+}

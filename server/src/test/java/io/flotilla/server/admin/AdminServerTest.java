@@ -1,0 +1,174 @@
+package io.flotilla.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+class AdminServerTest {
+  private static final class RecordingBackend implements AdminServer.Backend {
+    final List<AdminRequest> requests = new CopyOnWriteArrayList<>();
+    volatile AdminResponse response = new AdminResponse.Submitted(7);
+    volatile boolean ready;
+
+    @Override
+    public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+      requests.add(request);
+      callback.accept(response);
+    }
+
+    @Override
+    public boolean isReady() {
+      return ready;
+    }
+  }
+
+  private final RecordingBackend backend = new RecordingBackend();
+  private AdminServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = AdminServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), backend);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  static List<AdminRequest> listRequests() {
+    return List.of(
+        new AdminRequest.Init(4, 12, 5),
+        new AdminRequest.GetStatus(),
+        new AdminRequest.CreateTopics("a", List.of("auth", "refunds"), 4000),
+        new AdminRequest.ListTopics(),
+        new AdminRequest.DescribeTopic("a/b c+?%"),
+        new AdminRequest.SubmitOperation("b", new OperationSpec.Resize(4, List.of(13, 14)), true),
+        new AdminRequest.SubmitOperation("c", new OperationSpec.Rebalance(), false),
+        new AdminRequest.SubmitOperation("d", new OperationSpec.Move(List.of("auth:1"), 2), false),
+        new AdminRequest.SubmitOperation("e", new OperationSpec.ReplaceNode(1, 2), false),
+        new AdminRequest.SubmitOperation("f", new OperationSpec.RetireNodes(List.of(3)), false),
+        new AdminRequest.ListOperations(),
+        new AdminRequest.GetOperation(9),
+        new AdminRequest.ControlOperation(9, AdminRequest.Action.RESUME));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRequests")
+  void deliversEncodedRequestUnchanged(AdminRequest request) throws IOException {
+    AdminCall call = AdminCall.encodeRequest(request);
+
+    assertThat(sendRequest(call.method(), call.path(), new String(call.body(), UTF_8)))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("{\"operation_id\":7}");
+    assertThat(backend.requests).containsExactly(request);
+  }
+
+  @Test
+  void writesFieldsAndEnumsInSnakeCase() throws IOException {
+    backend.response =
+        new AdminResponse.Operation(1, "move", OperationState.RUNNING, 2, 1, 9, 3, null, null, 5);
+
+    assertThat(sendRequest("GET", "/v1/operations/1", ""))
+        .contains("\"state\":\"running\"", "\"bytes_total\":9", "\"blocked_reason\":null");
+  }
+
+  @Test
+  void mapsFailureToHttpStatus() throws IOException {
+    backend.response = new AdminResponse.Failure(AdminResponse.FailureKind.NOT_INITIALIZED, "x");
+
+    assertThat(sendRequest("GET", "/v1/topics", ""))
+        .startsWith("HTTP/1.1 503")
+        .endsWith("{\"kind\":\"not_initialized\",\"message\":\"x\"}");
+  }
+
+  @Test
+  void appliesDefaultsOfOptionalFields() throws IOException {
+    sendRequest("POST", "/v1/init", "{\"groups\": 2, \"expected_nodes\": 6}");
+
+    assertThat(backend.requests).containsExactly(new AdminRequest.Init(2, 6, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          POST | /v1/init | {"groups": 2} | 400 | expected_nodes
+          POST | /v1/init | {"groups": 2.5, "expected_nodes": 3} | 400 | groups
+          POST | /v1/init | [] | 400 | JSON object
+          POST | /v1/topics | {"names": [null]} | 400 | names
+          POST | /v1/topics | {"names": | 400 | invalid body
+          POST | /v1/operations | {"spec": {"type": "rebalance"}, "dryrun": true} | 400 | dryrun
+          POST | /v1/operations | {"spec": {"type": "split"}} | 400 | split
+          POST | /v1/operations | {"spec": null} | 400 | spec
+          GET | /v1/operations/first | '' | 400 | first
+          POST | /v1/operations/1/undo | '' | 404 | undo
+          DELETE | /v1/topics | '' | 404 | DELETE /v1/topics
+          """)
+  void rejectsInvalidRequest(
+      String method, String path, String body, int expectedStatus, String expectedText)
+      throws IOException {
+    assertThat(sendRequest(method, path, body))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains(expectedText);
+    assertThat(backend.requests).isEmpty();
+  }
+
+  @Test
+  void rejectsOversizedBodyBeforeReadingIt() throws IOException {
+    assertThat(
+            sendText(
+                "POST /v1/topics HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(AdminServer.MAX_BODY_BYTES + 1)))
+        .startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void reportsLivenessAndReadinessSeparately() throws IOException {
+    assertThat(sendRequest("GET", "/health/live", "")).startsWith("HTTP/1.1 200");
+    assertThat(sendRequest("GET", "/health/ready", "")).startsWith("HTTP/1.1 503");
+    backend.ready = true;
+    assertThat(sendRequest("GET", "/health/ready", "")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void namesFlagWhenPortIsInUse() {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort());
+
+    assertThatThrownBy(() -> AdminServer.start(address, backend))
+        .hasMessageContaining("--admin-port " + server.getPort());
+  }
+
+  private String sendRequest(String method, String path, String body) throws IOException {
+    return sendText(
+        "%s %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(method, path, body.getBytes(UTF_8).length, body));
+  }
+
+  private String sendText(String request) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
