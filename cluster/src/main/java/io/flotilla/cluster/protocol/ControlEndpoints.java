@@ -1,0 +1,41 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.raft.Member;
+import java.util.List;
+
+/** The endpoints between the controller and the nodes. */
+public final class ControlEndpoints {
+  /** Served by every node. */
+  public static final Endpoint<GroupRequest, GroupResponse> GROUP =
+      Endpoint.create("group", Lane.REPLICATION, GroupRequest.class, GroupResponse.class);
+
+  /** Served by every node. Answers Accepted once the replica exists durably, or Refused. */
+  public static final Endpoint<CreateReplica, GroupResponse> CREATE_REPLICA =
+      Endpoint.create("create-replica", Lane.CONTROL, CreateReplica.class, GroupResponse.class);
+
+  /** Served by every node. Answers Accepted once the tombstone is durable. */
+  public static final Endpoint<DeleteReplica, GroupResponse> DELETE_REPLICA =
+      Endpoint.create("delete-replica", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
+
+  /** Sent by every node and served by the catalog module. Answers Accepted or NotLeader. */
+  public static final Endpoint<NodeReport, GroupResponse> REPORT =
+      Endpoint.create("report", Lane.CONTROL, NodeReport.class, GroupResponse.class);
+
+  private ControlEndpoints() {}
+
+  /**
+   * Creates a replica. Refused if the directory ID of {@code member} is not the node's, if a
+   * tombstone covers it, or while the node hosts another replica of the group: delete that first.
+   *
+   * @param initialVoters the first configuration of a new group, or empty for a learner
+   */
+  public record CreateReplica(int groupId, Member member, List<Member> initialVoters) {}
+
+  /**
+   * Deletes the node's replica of the group if its ID is at most {@code replicaId}, and forbids
+   * creating such a replica. Send it only when the removal, or the group's deletion, is committed.
+   */
+  public record DeleteReplica(int groupId, long replicaId) {}
+}

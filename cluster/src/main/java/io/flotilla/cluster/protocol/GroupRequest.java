@@ -1,0 +1,60 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.raft.Member;
+import java.util.List;
+
+/**
+ * A request of the controller to a group's leader, sent to {@link ControlEndpoints#GROUP}. Each is
+ * idempotent. Membership requests apply to the catalog group too, and are refused unless {@code
+ * configurationIndex} is that of the current configuration; {@link NodeReport} shows their effect.
+ */
+public sealed interface GroupRequest {
+  int groupId();
+
+  record AddLearner(int groupId, long configurationIndex, Member learner) implements GroupRequest {}
+
+  record RemoveLearner(int groupId, long configurationIndex, long replicaId)
+      implements GroupRequest {}
+
+  /**
+   * Starts the joint change that promotes a learner and demotes a voter to learner; the group
+   * finishes it alone. Refused, with the reason, until the learner is current, so repeat it. A
+   * leader that is itself the outgoing voter starts a leadership transfer and refuses.
+   */
+  record ReplaceVoter(
+      int groupId, long configurationIndex, long learnerReplicaId, long outgoingReplicaId)
+      implements GroupRequest {}
+
+  /** Starts a leadership transfer, which can still fail. */
+  record TransferLeadership(int groupId, long replicaId) implements GroupRequest {}
+
+  /** Creates empty partitions with ownership epoch 1. Answered after the commit. */
+  record CreatePartitions(int groupId, int[] partitionIds) implements GroupRequest {}
+
+  /**
+   * Asks the source group to run Prepare, Seal and Activate. Answered with {@link
+   * GroupResponse.Moves} when each handoff has finished or failed, or else after 400 ms. Repeat it
+   * for the partitions that are still pending. The group bounds the size of its own batches.
+   */
+  record StartMoves(int groupId, int destinationGroupId, List<Move> moves)
+      implements GroupRequest {}
+
+  /**
+   * Commits a cancellation in the source's log, where it wins against the seal or loses. Answered
+   * with {@link GroupResponse.Moves}. Send {@link DiscardPrepared} for the cancelled ones.
+   */
+  record CancelMoves(int groupId, List<Move> moves) implements GroupRequest {}
+
+  /** Frees, in the destination, what Prepare stored for moves that the source has cancelled. */
+  record DiscardPrepared(int groupId, List<Move> moves) implements GroupRequest {}
+
+  /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */
+  record DescribePartitions(int groupId) implements GroupRequest {}
+
+  /**
+   * One attempt to move a partition.
+   *
+   * @param epoch the ownership epoch at the destination: higher than that of any earlier attempt
+   */
+  record Move(int partitionId, int epoch) {}
+}

@@ -1,0 +1,64 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a node. It goes to the catalog's leader twice a second, and at once when a replica's
+ * leadership or configuration changes. Its size does not depend on the partition count. It also
+ * registers a new node. Reports can arrive late, twice or out of order.
+ *
+ * @param processId random for each start of the node
+ * @param sequence rises with each report of one process
+ * @param stopping the node is transferring its leaderships in order to exit
+ */
+public record NodeReport(
+    NodeInfo node,
+    long processId,
+    long sequence,
+    boolean stopping,
+    long freeDiskBytes,
+    long totalDiskBytes,
+    List<Replica> replicas) {
+
+  /**
+   * A local replica.
+   *
+   * @param remainingCopyBytes the bytes of its group's segments that it has yet to copy
+   * @param leadership present if it is the leader and has committed an entry of its term
+   */
+  public record Replica(
+      int groupId,
+      long replicaId,
+      long term,
+      long remainingCopyBytes,
+      @Nullable Leadership leadership) {}
+
+  /**
+   * A group as its leader sees it.
+   *
+   * @param configuration the latest in the log; it can still be replaced unless it is committed
+   * @param members all members of {@code configuration}, the leader included
+   * @param storedBytes the size of one replica's segments
+   * @param remoteBytes history of owned partitions that is not adopted yet
+   */
+  public record Leadership(
+      Configuration configuration,
+      boolean configurationCommitted,
+      List<MemberStatus> members,
+      int partitionCount,
+      long storedBytes,
+      long remoteBytes,
+      double appendsPerSecond) {}
+
+  /**
+   * A member as the leader sees it.
+   *
+   * @param lagMillis how long ago it last had everything that was committed
+   * @param regressed it has lost entries that it had acknowledged and must be replaced
+   */
+  public record MemberStatus(
+      Member member, boolean responsive, long lagMillis, boolean regressed) {}
+}

@@ -1,0 +1,26 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.common.log.Topic;
+import java.util.List;
+
+/**
+ * The part of the catalog's committed state that every node keeps. Ownership is not part of it.
+ *
+ * @param version the catalog log index of the last change; the higher version wins
+ * @param groups the existing groups, the catalog included
+ * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted for good
+ * @param topicsVersion the catalog log index of the last change to {@code topics}
+ */
+public record Topology(
+    long version,
+    List<NodeInfo> nodes,
+    List<Integer> retiredNodeIds,
+    List<Group> groups,
+    int nextGroupId,
+    long topicsVersion,
+    List<Topic> topics) {
+  public static final int CATALOG_GROUP_ID = 0;
+
+  /** The nodes of a group as the catalog last recorded them. The group's log is authoritative. */
+  public record Group(int groupId, List<Integer> voterNodeIds, List<Integer> learnerNodeIds) {}
+}

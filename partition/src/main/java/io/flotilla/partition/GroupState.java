@@ -1,0 +1,254 @@
+package io.flotilla.partition;
+
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.storage.segment.SegmentStore;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a data group. Ownership, producer sequences and offsets are decided here,
+ * when an entry is applied, so all replicas agree and a refused batch takes no offset. Owned by the
+ * node thread.
+ */
+public final class GroupState {
+  /** The number of IDs that one AllocateProducerIds reserves. */
+  public static final int PRODUCER_ID_BLOCK_SIZE = 1000;
+
+  /** The distance between IDs of a block. The remainder of an ID is the group's ID. */
+  public static final long PRODUCER_ID_STRIDE = 1L << 21;
+
+  private static final long MAX_PRODUCER_ID_TIME_MILLIS = 3L << 40;
+
+  /** One entry advances the clock by at most this, so a wrong wall clock expires no producer. */
+  private static final long MAX_CLOCK_STEP_MILLIS = 10_000;
+
+  private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
+
+  private record Snapshot(
+      long clockMillis,
+      long lastWallClockMillis,
+      long nextProducerNumber,
+      List<OwnedPartition.State> partitions,
+      MoveLedger.State ledger) {}
+
+  private final int groupId;
+  private final SegmentStore store;
+  private final Int2ObjectMap<OwnedPartition> partitions = new Int2ObjectLinkedOpenHashMap<>();
+  private final MoveLedger ledger;
+  private long clockMillis;
+  private long lastWallClockMillis;
+  private long nextProducerNumber;
+
+  /** Log entries are immutable, so offsets are written into a copy of each batch. */
+  private byte[] batchCopy = new byte[0];
+
+  /** Restores a snapshot, or creates the state of a new group if {@code snapshot} is empty. */
+  public GroupState(int groupId, SegmentStore store, byte[] snapshot) {
+    this.groupId = groupId;
+    this.store = store;
+    Snapshot state =
+        snapshot.length == 0
+            ? new Snapshot(0, 0, 0, List.of(), MoveLedger.State.EMPTY)
+            : SNAPSHOT_CODEC.decode(snapshot);
+    clockMillis = state.clockMillis;
+    lastWallClockMillis = state.lastWallClockMillis;
+    nextProducerNumber = state.nextProducerNumber;
+    ledger = new MoveLedger(state.ledger);
+    for (OwnedPartition.State partition : state.partitions) {
+      partitions.put(partition.ownership().partitionId(), new OwnedPartition(partition));
+    }
+  }
+
+  public @Nullable OwnedPartition findPartition(int partitionId) {
+    return partitions.get(partitionId);
+  }
+
+  /** Returns the partition only if it is owned in exactly the epoch of {@code ownership}. */
+  public @Nullable OwnedPartition findPartition(PartitionEpoch ownership) {
+    OwnedPartition partition = partitions.get(ownership.partitionId());
+    return partition != null && partition.getOwnership().equals(ownership) ? partition : null;
+  }
+
+  public Collection<OwnedPartition> getPartitions() {
+    return Collections.unmodifiableCollection(partitions.values());
+  }
+
+  public MoveLedger getLedger() {
+    return ledger;
+  }
+
+  /** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
+  public long getLatestProducerIdBlock() {
+    return (nextProducerNumber - PRODUCER_ID_BLOCK_SIZE) * PRODUCER_ID_STRIDE + groupId;
+  }
+
+  /** Returns whether the group can be deleted without losing data or a step of a move. */
+  public boolean isDrained() {
+    return partitions.isEmpty()
+        && ledger.heldCopies.isEmpty()
+        && ledger.undeliveredHandoffs.isEmpty()
+        && ledger.undeliveredReleases.isEmpty();
+  }
+
+  /**
+   * Applies a committed entry.
+   *
+   * @param configurationIndex the index of the last configuration before the entry
+   */
+  public void applyCommand(
+      byte[] payload, long term, long configurationIndex, GroupListener listener) {
+    if (AppendCommand.isAppendCommand(payload)) {
+      applyAppends(payload, term, listener);
+      return;
+    }
+    switch (GroupCommand.decode(payload)) {
+      case GroupCommand.CreatePartitions create -> {
+        for (int partitionId : create.partitionIds()) {
+          PartitionEpoch ownership = new PartitionEpoch(partitionId, 1);
+          if (ledger.isOpen(ownership)) {
+            addPartition(OwnedPartition.createEmpty(ownership, term), listener);
+          }
+        }
+      }
+      case GroupCommand.AllocateProducerIds allocate ->
+          nextProducerNumber =
+              PRODUCER_ID_BLOCK_SIZE
+                  + Math.max(
+                      nextProducerNumber,
+                      Math.min(allocate.wallClockMillis(), MAX_PRODUCER_ID_TIME_MILLIS));
+      case GroupCommand.Prepare prepare -> prepare.bases().forEach(this::storeBase);
+      case GroupCommand.DiscardPrepared discard -> {
+        for (PartitionEpoch move : discard.moves()) {
+          ledger.consumeEpoch(move);
+          listener.handleOwnershipChange(move.partitionId());
+        }
+      }
+      case GroupCommand.Seal seal ->
+          seal.moves()
+              .forEach(move -> sealPartition(move, seal.destinationGroupId(), term, listener));
+      case GroupCommand.CancelMoves cancel ->
+          cancel.moves().stream()
+              .filter(move -> partitions.containsKey(move.partitionId()))
+              .forEach(ledger::consumeEpoch);
+      case GroupCommand.Activate activate ->
+          activate.handoffs().forEach(handoff -> activatePartition(handoff, term, listener));
+      case GroupCommand.ConfirmActivation confirm ->
+          confirm.moves().forEach(ledger.undeliveredHandoffs::remove);
+      case GroupCommand.AdoptRange adopt -> {
+        if (adopt.configurationIndex() == configurationIndex) {
+          adopt.ownerships().forEach(this::adoptHistory);
+        }
+      }
+      case GroupCommand.ReleaseRange release -> release.copies().forEach(ledger.heldCopies::remove);
+      case GroupCommand.ConfirmRelease confirm ->
+          confirm.releases().forEach(ledger.undeliveredReleases::remove);
+    }
+  }
+
+  /** Fixes the current state without copying producers. The supplier can run on any thread. */
+  public Supplier<byte[]> captureSnapshot() {
+    List<Supplier<OwnedPartition.State>> states =
+        partitions.values().stream().map(OwnedPartition::captureState).toList();
+    MoveLedger.State ledgerState = ledger.captureState();
+    long clock = clockMillis;
+    long wallClock = lastWallClockMillis;
+    long producerNumber = nextProducerNumber;
+    return () ->
+        SNAPSHOT_CODEC.encode(
+            new Snapshot(
+                clock,
+                wallClock,
+                producerNumber,
+                states.stream().map(Supplier::get).toList(),
+                ledgerState));
+  }
+
+  private void applyAppends(byte[] payload, long term, GroupListener listener) {
+    ByteBuffer source = ByteBuffer.wrap(payload).position(1);
+    long wallClockMillis = source.getLong();
+    clockMillis += Math.clamp(wallClockMillis - lastWallClockMillis, 0, MAX_CLOCK_STEP_MILLIS);
+    lastWallClockMillis = wallClockMillis;
+    AppendContext context = new AppendContext(term, clockMillis, source.getInt(), store, listener);
+    for (int batchIndex = 0; source.hasRemaining(); batchIndex++) {
+      OwnedPartition partition = partitions.get(source.getInt());
+      int sizeBytes = RecordBatches.getSizeBytes(payload, source.position());
+      if (batchCopy.length < sizeBytes) {
+        batchCopy = new byte[HashCommon.nextPowerOfTwo(sizeBytes)];
+      }
+      source.get(batchCopy, 0, sizeBytes);
+      if (partition == null) {
+        listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);
+      } else {
+        partition.appendBatch(batchCopy, context, batchIndex);
+      }
+    }
+  }
+
+  private void addPartition(OwnedPartition partition, GroupListener listener) {
+    if (partitions.put(partition.getPartitionId(), partition) != null) {
+      throw new InvariantViolationError(
+          "Partition is already owned: groupId=%d ownership=%s"
+              .formatted(groupId, partition.getOwnership()));
+    }
+    ledger.consumeEpoch(partition.getOwnership());
+    listener.handleOwnershipChange(partition.getPartitionId());
+  }
+
+  private void storeBase(ProducerBase base) {
+    PartitionEpoch move = base.move();
+    ProducerBase stored = ledger.bases.get(move.partitionId());
+    if (ledger.isOpen(move) && (stored == null || stored.move().epoch() < move.epoch())) {
+      ledger.bases.put(move.partitionId(), base);
+    }
+  }
+
+  private void sealPartition(
+      GroupCommand.PreparedMove prepared,
+      int destinationGroupId,
+      long term,
+      GroupListener listener) {
+    PartitionEpoch move = prepared.move();
+    OwnedPartition partition = partitions.get(move.partitionId());
+    if (partition == null || !ledger.isOpen(move)) {
+      return;
+    }
+    partitions.remove(move.partitionId());
+    ledger.consumeEpoch(move);
+    ledger.sealEpochs.put(move.partitionId(), move.epoch());
+    ledger.undeliveredHandoffs.put(
+        move, partition.seal(prepared, groupId, destinationGroupId, term, clockMillis, store));
+    if (!partition.getClosedSegments().isEmpty()) {
+      ledger.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
+    }
+    listener.handleOwnershipChange(move.partitionId());
+  }
+
+  private void activatePartition(Handoff handoff, long term, GroupListener listener) {
+    if (!ledger.isOpen(handoff.move())) {
+      return;
+    }
+    ProducerBase base = ledger.bases.get(handoff.move().partitionId());
+    if (base == null) {
+      throw new InvariantViolationError(
+          "Seal without Prepare: groupId=%d move=%s".formatted(groupId, handoff.move()));
+    }
+    addPartition(OwnedPartition.activate(handoff, base, term, clockMillis), listener);
+  }
+
+  private void adoptHistory(PartitionEpoch ownership) {
+    OwnedPartition partition = findPartition(ownership);
+    if (partition != null) {
+      ledger.undeliveredReleases.addAll(partition.adoptHistory());
+    }
+  }
+}

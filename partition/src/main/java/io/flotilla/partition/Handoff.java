@@ -1,0 +1,23 @@
+package io.flotilla.partition;
+
+import java.util.List;
+
+/**
+ * A committed seal: all that the destination needs, beyond its Prepare, to continue a partition.
+ *
+ * @param move the partition and its ownership epoch at the destination
+ * @param leaderEpoch the highest leader epoch that the source can have published
+ * @param clockMillis the partition's clock, against which producers expire
+ * @param producerChanges the producers that appended at or after {@code baseOffset}
+ * @param history all segments, in offset order
+ */
+public record Handoff(
+    PartitionEpoch move,
+    int destinationGroupId,
+    long startOffset,
+    long endOffset,
+    int leaderEpoch,
+    long clockMillis,
+    long baseOffset,
+    ProducerRows producerChanges,
+    List<HistoryRange> history) {}

@@ -1,0 +1,262 @@
+package io.flotilla.partition;
+
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A partition between its creation or activation in a group and its seal. */
+public final class OwnedPartition {
+  /**
+   * The stored form.
+   *
+   * @param leaderEpochBase the leader epoch minus the group's term
+   * @param clockBaseMillis the partition's clock minus the group's
+   */
+  record State(
+      PartitionEpoch ownership,
+      long leaderEpochBase,
+      long clockBaseMillis,
+      long startOffset,
+      long endOffset,
+      List<HistoryRange> remoteHistory,
+      List<SegmentInfo> closedSegments,
+      ActiveSegment.@Nullable State activeSegment,
+      ProducerRows producers) {}
+
+  private final PartitionEpoch ownership;
+  private final long leaderEpochBase;
+  private final long clockBaseMillis;
+  private final ProducerTable producers;
+  private final long startOffset;
+  private long endOffset;
+
+  // In offset order: remote history, closed segments, the active segment. The lists are immutable.
+  private List<HistoryRange> remoteHistory;
+  private List<SegmentInfo> closedSegments;
+  private @Nullable ActiveSegment activeSegment;
+
+  OwnedPartition(State state) {
+    ownership = state.ownership;
+    leaderEpochBase = state.leaderEpochBase;
+    clockBaseMillis = state.clockBaseMillis;
+    startOffset = state.startOffset;
+    endOffset = state.endOffset;
+    remoteHistory = state.remoteHistory;
+    closedSegments = state.closedSegments;
+    activeSegment = state.activeSegment == null ? null : new ActiveSegment(state.activeSegment);
+    producers = new ProducerTable(state.producers);
+  }
+
+  static OwnedPartition createEmpty(PartitionEpoch ownership, long term) {
+    return new OwnedPartition(
+        new State(ownership, -term, 0, 0, 0, List.of(), List.of(), null, ProducerRows.EMPTY));
+  }
+
+  static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
+    if (base.baseOffset() != handoff.baseOffset() || !base.move().equals(handoff.move())) {
+      throw new InvariantViolationError(
+          "Seal does not match Prepare: sealed=%s baseOffset=%d prepared=%s baseOffset=%d"
+              .formatted(handoff.move(), handoff.baseOffset(), base.move(), base.baseOffset()));
+    }
+    OwnedPartition partition =
+        new OwnedPartition(
+            new State(
+                handoff.move(),
+                handoff.leaderEpoch() + 1L - term,
+                handoff.clockMillis() - clockMillis,
+                handoff.startOffset(),
+                handoff.endOffset(),
+                handoff.history(),
+                List.of(),
+                null,
+                base.producers()));
+    partition.producers.mergeRows(handoff.producerChanges());
+    return partition;
+  }
+
+  public PartitionEpoch getOwnership() {
+    return ownership;
+  }
+
+  public int getPartitionId() {
+    return ownership.partitionId();
+  }
+
+  /** Returns the leader epoch in {@code term}, which must be the term of an applied entry. */
+  public int getLeaderEpoch(long term) {
+    return Math.toIntExact(leaderEpochBase + term);
+  }
+
+  public long getStartOffset() {
+    return startOffset;
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  public List<HistoryRange> getRemoteHistory() {
+    return remoteHistory;
+  }
+
+  public List<SegmentInfo> getClosedSegments() {
+    return closedSegments;
+  }
+
+  public @Nullable ActiveSegment getActiveSegment() {
+    return activeSegment;
+  }
+
+  public long getLocalBytes() {
+    return sumSizes(closedSegments) + (activeSegment == null ? 0 : activeSegment.getSizeBytes());
+  }
+
+  public long getRemoteBytes() {
+    long total = 0;
+    for (HistoryRange range : remoteHistory) {
+      total += sumSizes(range.segments());
+    }
+    return total;
+  }
+
+  public int getProducerStateBytes() {
+    return producers.getSizeBytes();
+  }
+
+  /** Returns the current producer state, for the Prepare of {@code move}. */
+  public ProducerBase createProducerBase(PartitionEpoch move) {
+    return new ProducerBase(move, endOffset, producers.getRowsSince(Long.MIN_VALUE, endOffset));
+  }
+
+  static long sumSizes(List<SegmentInfo> segments) {
+    long total = 0;
+    for (SegmentInfo segment : segments) {
+      total += segment.sizeBytes();
+    }
+    return total;
+  }
+
+  /**
+   * Appends the batch at the start of {@code batch}, which this method modifies, unless its
+   * producer sequence forbids it, and reports the outcome.
+   */
+  void appendBatch(byte[] batch, AppendContext context, int batchIndex) {
+    int recordCount = RecordBatches.getRecordCount(batch, 0);
+    long producerId = RecordBatches.getProducerId(batch, 0);
+    if (producerId > RecordBatches.NO_PRODUCER_ID) {
+      short epoch = RecordBatches.getProducerEpoch(batch, 0);
+      int sequence = RecordBatches.getBaseSequence(batch, 0);
+      long nowMillis = clockBaseMillis + context.clockMillis();
+      int row = producers.findRow(producerId);
+      LogError error = producers.checkSequence(row, producerId, epoch, sequence);
+      if (error != LogError.NONE) {
+        long offset =
+            error == LogError.DUPLICATE_SEQUENCE
+                ? producers.findBaseOffset(row, sequence, recordCount, endOffset)
+                : -1;
+        context
+            .listener()
+            .handleAppend(batchIndex, offset < 0 ? error : LogError.NONE, offset, this);
+        return;
+      }
+      if (row == ProducerTable.NO_ROW) {
+        row = producers.addProducer(producerId, nowMillis);
+      }
+      if (row == ProducerTable.NO_ROW) {
+        context.listener().handleAppend(batchIndex, LogError.UNAVAILABLE, -1, this);
+        return;
+      }
+      producers.recordBatch(row, epoch, sequence, recordCount, endOffset, nowMillis);
+    }
+    long baseOffset = endOffset;
+    RecordBatches.setOffsetAndEpoch(batch, 0, baseOffset, getLeaderEpoch(context.term()));
+    if (activeSegment == null) {
+      activeSegment = new ActiveSegment(new SegmentId(getPartitionId(), baseOffset));
+    }
+    activeSegment.append(batch, 0, context.store());
+    endOffset += recordCount;
+    if (activeSegment.getSizeBytes() >= context.segmentBytes()) {
+      closeActiveSegment(context.store());
+    }
+    context.listener().handleAppend(batchIndex, LogError.NONE, baseOffset, this);
+  }
+
+  /** Closes the log. The last history range of the result is this group's, if it has segments. */
+  Handoff seal(
+      GroupCommand.PreparedMove prepared,
+      int groupId,
+      int destinationGroupId,
+      long term,
+      long clockMillis,
+      SegmentStore store) {
+    closeActiveSegment(store);
+    List<HistoryRange> history = new ArrayList<>(remoteHistory);
+    if (!closedSegments.isEmpty()) {
+      history.add(new HistoryRange(groupId, ownership.epoch(), closedSegments));
+    }
+    return new Handoff(
+        prepared.move(),
+        destinationGroupId,
+        startOffset,
+        endOffset,
+        getLeaderEpoch(term),
+        clockBaseMillis + clockMillis,
+        prepared.baseOffset(),
+        producers.getRowsSince(prepared.baseOffset(), endOffset),
+        List.copyOf(history));
+  }
+
+  /** Makes the remote history local, and returns the copies that this makes redundant. */
+  List<Release> adoptHistory() {
+    List<SegmentInfo> segments = new ArrayList<>();
+    List<Release> releases = new ArrayList<>();
+    for (HistoryRange range : remoteHistory) {
+      segments.addAll(range.segments());
+      releases.add(
+          new Release(
+              range.holderGroupId(), new PartitionEpoch(getPartitionId(), range.holderEpoch())));
+    }
+    segments.addAll(closedSegments);
+    closedSegments = List.copyOf(segments);
+    remoteHistory = List.of();
+    return releases;
+  }
+
+  /** Fixes the current state. The supplier can run on any thread. */
+  Supplier<State> captureState() {
+    Supplier<ProducerRows> rows = producers.captureRows();
+    long start = startOffset;
+    long end = endOffset;
+    List<HistoryRange> remote = remoteHistory;
+    List<SegmentInfo> closed = closedSegments;
+    ActiveSegment.State active = activeSegment == null ? null : activeSegment.capture();
+    return () ->
+        new State(
+            ownership,
+            leaderEpochBase,
+            clockBaseMillis,
+            start,
+            end,
+            remote,
+            closed,
+            active,
+            rows.get());
+  }
+
+  private void closeActiveSegment(SegmentStore store) {
+    if (activeSegment != null) {
+      closedSegments =
+          Stream.concat(closedSegments.stream(), Stream.of(activeSegment.close(store))).toList();
+      activeSegment = null;
+    }
+  }
+}

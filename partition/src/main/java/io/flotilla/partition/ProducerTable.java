@@ -1,0 +1,236 @@
+package io.flotilla.partition;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.RecordBatches;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/**
+ * The sequence state of a partition's idempotent producers, packed at 64 bytes per producer.
+ *
+ * <p>The words of a row are: producer ID; epoch (high 32 bits) and last sequence; time of the last
+ * append; and the five newest batches, newest first, each as the low 40 bits of its base offset and
+ * its record count (24 bits), or 0.
+ */
+final class ProducerTable {
+  static final int NO_ROW = -1;
+  static final int ROW_WORDS = 8;
+
+  /** Expiry runs when a new producer finds a multiple of this many rows. */
+  static final int EXPIRY_STEP_ROWS = 1024;
+
+  static final int MAX_ROWS = 64 * EXPIRY_STEP_ROWS;
+  static final long EXPIRY_MILLIS = HOURS.toMillis(24);
+
+  /** Expiry in a full table: still above every client's default delivery timeout. */
+  static final long EARLY_EXPIRY_MILLIS = MINUTES.toMillis(15);
+
+  private static final int SEQUENCE_WORD = 1;
+  private static final int TIME_WORD = 2;
+  private static final int FIRST_BATCH_WORD = 3;
+  private static final int COUNT_BITS = 24;
+  private static final long OFFSET_MASK = (1L << 40) - 1;
+
+  private long[] words;
+  private int rowCount;
+
+  /** Open-addressing hash index: row + 1, or 0 for a free slot. At most half full. */
+  private int[] slots = {};
+
+  /** Whether a captured state refers to {@code words}, which must then be copied before a write. */
+  private boolean shared;
+
+  private long highestExpiredId;
+
+  ProducerTable(ProducerRows rows) {
+    words = rows.words();
+    shared = true;
+    rowCount = words.length / ROW_WORDS;
+    highestExpiredId = rows.highestExpiredId();
+    rebuildIndex();
+  }
+
+  int getSizeBytes() {
+    return rowCount * ROW_WORDS * Long.BYTES;
+  }
+
+  int findRow(long producerId) {
+    return slots[findSlot(producerId)] - 1;
+  }
+
+  /** Returns NONE if the batch is the next one of the producer at {@code row}. */
+  LogError checkSequence(int row, long producerId, short epoch, int baseSequence) {
+    if (row == NO_ROW) {
+      if (baseSequence == 0) {
+        return LogError.NONE;
+      }
+      return producerId <= highestExpiredId ? LogError.UNKNOWN_PRODUCER : LogError.SEQUENCE_GAP;
+    }
+    if (epoch < getEpoch(row)) {
+      return LogError.INVALID_PRODUCER_EPOCH;
+    }
+    if (epoch > getEpoch(row)) {
+      return baseSequence == 0 ? LogError.NONE : LogError.SEQUENCE_GAP;
+    }
+    int distance = addSequences(baseSequence, -getLastSequence(row) - 1);
+    if (distance == 0) {
+      return LogError.NONE;
+    }
+    return distance < 1 << 30 ? LogError.SEQUENCE_GAP : LogError.DUPLICATE_SEQUENCE;
+  }
+
+  /** Returns the base offset of the retained batch with these sequences, or -1. */
+  long findBaseOffset(int row, int baseSequence, int recordCount, long endOffset) {
+    int sequence = addSequences(getLastSequence(row), 1);
+    for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
+      long batch = words[row * ROW_WORDS + word];
+      int count = (int) (batch & RecordBatches.MAX_RECORD_COUNT);
+      sequence = addSequences(sequence, -count);
+      if (sequence == baseSequence && count == recordCount) {
+        return getBaseOffset(batch, endOffset);
+      }
+    }
+    return -1;
+  }
+
+  /** Adds a row for a new producer. Returns NO_ROW if the table is full of recent producers. */
+  int addProducer(long producerId, long nowMillis) {
+    if (rowCount >= MAX_ROWS) {
+      expireProducers(nowMillis - EARLY_EXPIRY_MILLIS);
+    } else if (rowCount % EXPIRY_STEP_ROWS == 0) {
+      expireProducers(nowMillis - EXPIRY_MILLIS);
+    }
+    return rowCount >= MAX_ROWS ? NO_ROW : appendRow(producerId);
+  }
+
+  void recordBatch(
+      int row, short epoch, int baseSequence, int recordCount, long baseOffset, long nowMillis) {
+    unshareWords();
+    int start = row * ROW_WORDS;
+    int firstBatch = start + FIRST_BATCH_WORD;
+    if (epoch == getEpoch(row)) {
+      System.arraycopy(words, firstBatch, words, firstBatch + 1, ROW_WORDS - FIRST_BATCH_WORD - 1);
+    } else {
+      Arrays.fill(words, firstBatch, start + ROW_WORDS, 0);
+    }
+    words[start + SEQUENCE_WORD] =
+        ((long) epoch << 32) | addSequences(baseSequence, recordCount - 1);
+    words[start + TIME_WORD] = nowMillis;
+    words[firstBatch] = (baseOffset << COUNT_BITS) | recordCount;
+  }
+
+  /** Fixes the current rows in constant time. The supplier can run on any thread. */
+  Supplier<ProducerRows> captureRows() {
+    shared = true;
+    long[] capturedWords = words;
+    int wordCount = rowCount * ROW_WORDS;
+    long capturedExpiredId = highestExpiredId;
+    return () -> new ProducerRows(Arrays.copyOf(capturedWords, wordCount), capturedExpiredId);
+  }
+
+  /** Returns the rows of the producers that have appended at or after {@code offset}. */
+  ProducerRows getRowsSince(long offset, long endOffset) {
+    LongArrayList changed = new LongArrayList();
+    for (int start = 0; start < rowCount * ROW_WORDS; start += ROW_WORDS) {
+      if (getBaseOffset(words[start + FIRST_BATCH_WORD], endOffset) >= offset) {
+        changed.addElements(changed.size(), words, start, ROW_WORDS);
+      }
+    }
+    return new ProducerRows(changed.toLongArray(), highestExpiredId);
+  }
+
+  /** Adds or replaces the producers in {@code rows}. */
+  void mergeRows(ProducerRows rows) {
+    unshareWords();
+    for (int start = 0; start < rows.words().length; start += ROW_WORDS) {
+      int row = findRow(rows.words()[start]);
+      if (row == NO_ROW) {
+        row = appendRow(rows.words()[start]);
+      }
+      System.arraycopy(rows.words(), start, words, row * ROW_WORDS, ROW_WORDS);
+    }
+    highestExpiredId = Math.max(highestExpiredId, rows.highestExpiredId());
+  }
+
+  /** Sequences wrap from 2^31 - 1 to 0. */
+  private static int addSequences(int sequence, int increment) {
+    return (sequence + increment) & Integer.MAX_VALUE;
+  }
+
+  private static long getBaseOffset(long batch, long endOffset) {
+    return endOffset - ((endOffset - (batch >>> COUNT_BITS)) & OFFSET_MASK);
+  }
+
+  private short getEpoch(int row) {
+    return (short) (words[row * ROW_WORDS + SEQUENCE_WORD] >> 32);
+  }
+
+  private int getLastSequence(int row) {
+    return (int) words[row * ROW_WORDS + SEQUENCE_WORD];
+  }
+
+  private int findSlot(long producerId) {
+    int mask = slots.length - 1;
+    int slot = (int) HashCommon.murmurHash3(producerId) & mask;
+    while (slots[slot] != 0 && words[(slots[slot] - 1) * ROW_WORDS] != producerId) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private int appendRow(long producerId) {
+    int start = rowCount * ROW_WORDS;
+    if (start == words.length) {
+      words = Arrays.copyOf(words, (rowCount + rowCount / 2 + 2) * ROW_WORDS);
+      shared = false;
+    }
+    unshareWords();
+    Arrays.fill(words, start, start + ROW_WORDS, 0);
+    words[start] = producerId;
+    rowCount++;
+    if (2 * rowCount > slots.length) {
+      rebuildIndex();
+    } else {
+      slots[findSlot(producerId)] = rowCount;
+    }
+    return rowCount - 1;
+  }
+
+  private void expireProducers(long cutoffMillis) {
+    int keptCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (words[row * ROW_WORDS + TIME_WORD] < cutoffMillis) {
+        highestExpiredId = Math.max(highestExpiredId, words[row * ROW_WORDS]);
+        continue;
+      }
+      if (keptCount != row) {
+        unshareWords();
+        System.arraycopy(words, row * ROW_WORDS, words, keptCount * ROW_WORDS, ROW_WORDS);
+      }
+      keptCount++;
+    }
+    if (keptCount != rowCount) {
+      rowCount = keptCount;
+      rebuildIndex();
+    }
+  }
+
+  private void rebuildIndex() {
+    slots = new int[HashCommon.nextPowerOfTwo(2 * rowCount + 2)];
+    for (int row = 0; row < rowCount; row++) {
+      slots[findSlot(words[row * ROW_WORDS])] = row + 1;
+    }
+  }
+
+  private void unshareWords() {
+    if (shared) {
+      words = words.clone();
+      shared = false;
+    }
+  }
+}
