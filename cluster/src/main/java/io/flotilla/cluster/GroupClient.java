@@ -1,0 +1,200 @@
+package io.flotilla.cluster;
+
+import static io.flotilla.cluster.protocol.GroupResponse.NO_LEADER;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the leader of a group, on the node thread.
+ *
+ * <p>Attempts are hedged, not abandoned: while one member is silent the others are asked, and the
+ * first answer other than NotLeader wins. So a silent leader costs one hedge delay, and a slow one
+ * is still heard. A request can therefore be executed more than once.
+ */
+public final class GroupClient {
+  /** Two members with stale hints can name each other, so only a few are followed without delay. */
+  private static final int MAX_IMMEDIATE_REDIRECT_COUNT = 2;
+
+  private static final int INITIAL_BACKOFF_DIVISOR = 32;
+
+  private final Messenger messenger;
+  private final Scheduler scheduler;
+  private final ClusterTuning tuning;
+  private final Int2IntMap leadersByGroup = new Int2IntOpenHashMap();
+  private final Int2ObjectMap<List<Integer>> membersByGroup = new Int2ObjectOpenHashMap<>();
+
+  public GroupClient(Messenger messenger, Scheduler scheduler, ClusterTuning tuning) {
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    leadersByGroup.defaultReturnValue(NO_LEADER);
+  }
+
+  /** Takes the members of all groups from {@code topology}. */
+  public void setTopology(Topology topology) {
+    membersByGroup.clear();
+    for (Topology.Group group : topology.groups()) {
+      membersByGroup.put(group.groupId(), Topologies.listMemberNodeIds(group));
+    }
+    leadersByGroup
+        .keySet()
+        .removeIf((int id) -> id < topology.nextGroupId() && !membersByGroup.containsKey(id));
+  }
+
+  /** Names the node to ask first. It need not be a member according to the topology. */
+  public void setLeaderHint(int groupId, int nodeId) {
+    if (nodeId != NO_LEADER) {
+      leadersByGroup.put(groupId, nodeId);
+    }
+  }
+
+  /** Returns the last known leader, or {@link GroupResponse#NO_LEADER}. */
+  public int getLeaderHint(int groupId) {
+    return leadersByGroup.get(groupId);
+  }
+
+  /**
+   * Calls {@code endpoint} on the leader of {@code groupId}. {@code callback} runs once, after this
+   * method has returned, with a response other than NotLeader, or with null after {@code
+   * timeoutNanos}; the outcome is then unknown.
+   */
+  public <Q> void call(
+      int groupId,
+      Endpoint<Q, GroupResponse> endpoint,
+      Q request,
+      long timeoutNanos,
+      Messenger.Callback<GroupResponse> callback) {
+    new Call<>(groupId, endpoint, request, timeoutNanos, callback).sendAttempt();
+  }
+
+  private final class Call<Q> {
+    private final int groupId;
+    private final Endpoint<Q, GroupResponse> endpoint;
+    private final Q request;
+    private final long deadlineNanos;
+    private final Messenger.Callback<GroupResponse> callback;
+    private final Int2LongMap unansweredSinceNanos = new Int2LongOpenHashMap(4);
+    private Scheduler.@Nullable Timer timer;
+    private long backoffNanos = tuning.hedgeDelayNanos() / INITIAL_BACKOFF_DIVISOR;
+    private int failedNodeId = NO_LEADER;
+    private int rotationIndex;
+    private int redirectCount;
+    private boolean completed;
+
+    Call(
+        int groupId,
+        Endpoint<Q, GroupResponse> endpoint,
+        Q request,
+        long timeoutNanos,
+        Messenger.Callback<GroupResponse> callback) {
+      this.groupId = groupId;
+      this.endpoint = endpoint;
+      this.request = request;
+      this.deadlineNanos = scheduler.getNanoTime() + timeoutNanos;
+      this.callback = callback;
+    }
+
+    void sendAttempt() {
+      int nodeId = chooseTarget();
+      if (nodeId != NO_LEADER) {
+        unansweredSinceNanos.put(nodeId, scheduler.getNanoTime());
+        messenger.call(
+            nodeId,
+            endpoint,
+            request,
+            getRemainingNanos(),
+            response -> handleResponse(nodeId, response));
+      }
+      restartTimer(tuning.hedgeDelayNanos());
+    }
+
+    private int chooseTarget() {
+      int hintedNodeId = getLeaderHint(groupId);
+      if (hintedNodeId != NO_LEADER && hintedNodeId != failedNodeId && canSendTo(hintedNodeId)) {
+        return hintedNodeId;
+      }
+      List<Integer> members = membersByGroup.getOrDefault(groupId, List.of());
+      for (int i = 0; i < members.size(); i++) {
+        int nodeId = members.get(rotationIndex++ % members.size());
+        if (canSendTo(nodeId)) {
+          return nodeId;
+        }
+      }
+      return canSendTo(hintedNodeId) ? hintedNodeId : NO_LEADER;
+    }
+
+    private boolean canSendTo(int nodeId) {
+      return !unansweredSinceNanos.containsKey(nodeId)
+          || scheduler.getNanoTime() - unansweredSinceNanos.get(nodeId)
+              >= tuning.resendIntervalNanos();
+    }
+
+    private void handleResponse(int nodeId, @Nullable GroupResponse response) {
+      if (completed) {
+        return;
+      }
+      if (response != null && !(response instanceof GroupResponse.NotLeader)) {
+        setLeaderHint(groupId, nodeId);
+        complete(response);
+        return;
+      }
+      unansweredSinceNanos.remove(nodeId);
+      if (nodeId == getLeaderHint(groupId)) {
+        failedNodeId = nodeId;
+      }
+      int hintedNodeId =
+          response instanceof GroupResponse.NotLeader(int leaderNodeId) ? leaderNodeId : NO_LEADER;
+      if (hintedNodeId != NO_LEADER && hintedNodeId != nodeId) {
+        setLeaderHint(groupId, hintedNodeId);
+        failedNodeId = NO_LEADER;
+        if (canSendTo(hintedNodeId) && redirectCount++ < MAX_IMMEDIATE_REDIRECT_COUNT) {
+          restartTimer(0);
+          return;
+        }
+      }
+      restartTimer(backoffNanos);
+      backoffNanos = Math.min(backoffNanos * 3 / 2, tuning.hedgeDelayNanos() / 2);
+    }
+
+    private void restartTimer(long delayNanos) {
+      cancelTimer();
+      timer = scheduler.schedule(Math.min(delayNanos, getRemainingNanos()), this::handleTimer);
+    }
+
+    private void handleTimer() {
+      if (getRemainingNanos() == 0) {
+        complete(null);
+      } else {
+        sendAttempt();
+      }
+    }
+
+    private void complete(@Nullable GroupResponse response) {
+      completed = true;
+      cancelTimer();
+      callback.handleResponse(response);
+    }
+
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+
+    private long getRemainingNanos() {
+      return Math.max(0, deadlineNanos - scheduler.getNanoTime());
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.Topic;
+import io.flotilla.raft.Member;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Constructors and queries for {@link Topology}. */
+public final class Topologies {
+  /** The topology of a node that has not joined a cluster. */
+  public static final Topology EMPTY =
+      new Topology(-1, List.of(), List.of(), List.of(), 0, -1, List.of());
+
+  private Topologies() {}
+
+  /** Returns version 0: the founding nodes and the catalog group. */
+  public static Topology createInitial(Founding founding) {
+    List<Integer> voterNodeIds = founding.catalogVoters().stream().map(Member::nodeId).toList();
+    var catalog = new Topology.Group(Topology.CATALOG_GROUP_ID, voterNodeIds, List.of());
+    return new Topology(0, founding.nodes(), List.of(), List.of(catalog), 1, 0, List.of());
+  }
+
+  public static @Nullable NodeInfo findNode(Topology topology, int nodeId) {
+    return topology.nodes().stream().filter(n -> n.nodeId() == nodeId).findFirst().orElse(null);
+  }
+
+  /** Returns the distinct nodes of {@code group}, voters first. */
+  public static List<Integer> listMemberNodeIds(Topology.Group group) {
+    return Stream.concat(group.voterNodeIds().stream(), group.learnerNodeIds().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the catalog's members, which relay routes and the topology. */
+  static List<Integer> listRelayNodeIds(Topology topology) {
+    return topology.groups().stream()
+        .filter(group -> group.groupId() == Topology.CATALOG_GROUP_ID)
+        .flatMap(group -> listMemberNodeIds(group).stream())
+        .toList();
+  }
+
+  static List<NodeInfo> listUnretiredNodes(Topology topology) {
+    var retiredNodeIds = new HashSet<>(topology.retiredNodeIds());
+    return topology.nodes().stream().filter(n -> !retiredNodeIds.contains(n.nodeId())).toList();
+  }
+
+  static Topology replaceTopics(Topology topology, List<Topic> topics) {
+    return new Topology(
+        topology.version(),
+        topology.nodes(),
+        topology.retiredNodeIds(),
+        topology.groups(),
+        topology.nextGroupId(),
+        topology.topicsVersion(),
+        topics);
+  }
+}
