@@ -1,0 +1,125 @@
+package io.flotilla.kafka;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.kafka.api.ApiHandlers;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.network.ConnectionAcceptor;
+import io.flotilla.kafka.network.ConnectionGroup;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Serves the Kafka wire protocol for one node, on its own event loops. */
+public final class KafkaServer implements AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 8192;
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+  private final EventLoopGroup eventLoops;
+  private final ExecutorService validationExecutor;
+  private final Channel listener;
+
+  private KafkaServer(
+      EventLoopGroup eventLoops, ExecutorService validationExecutor, Channel listener) {
+    this.eventLoops = eventLoops;
+    this.validationExecutor = validationExecutor;
+    this.listener = listener;
+  }
+
+  /**
+   * Binds {@code listenAddress} and starts serving. Blocks, so do not call it on an event loop.
+   *
+   * @param nodeThread runs tasks in submission order, also those submitted from the node thread;
+   *     both services are called only there
+   * @param clusterViews called on any thread; returns the same instance until the view changes
+   */
+  public static KafkaServer start(
+      InetSocketAddress listenAddress,
+      Executor nodeThread,
+      LogService logService,
+      TopicService topicService,
+      Supplier<ClusterView> clusterViews,
+      int localNodeId,
+      KafkaServerOptions options)
+      throws IOException {
+    var eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            options.eventLoopCount(),
+            new DefaultThreadFactory("kafka-network"),
+            EpollIoHandler.newFactory());
+    // The queue is bounded by the connection count: a connection has at most one task in it.
+    ExecutorService validationExecutor =
+        Executors.newFixedThreadPool(
+            options.validationThreadCount(),
+            new DefaultThreadFactory("kafka-validation", /* daemon= */ true));
+    var backend = new Backend(nodeThread, logService, topicService, clusterViews, localNodeId);
+    var handlers =
+        new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
+    var acceptor = new ConnectionAcceptor(options.connectionLimits().maxConnectionCount());
+    for (EventExecutor eventLoop : eventLoops) {
+      acceptor.addGroup(
+          new ConnectionGroup(
+              eventLoop, nodeThread, options.connectionLimits(), options.eventLoopCount()),
+          handlers.createProcessorFactory());
+    }
+    ChannelFuture binding =
+        createBootstrap(eventLoops, acceptor).bind(listenAddress).awaitUninterruptibly();
+    var server = new KafkaServer(eventLoops, validationExecutor, binding.channel());
+    if (!binding.isSuccess()) {
+      server.close();
+      throw new IOException(
+          "Cannot listen for Kafka clients on %s:%d: %s"
+              .formatted(
+                  listenAddress.getHostString(),
+                  listenAddress.getPort(),
+                  binding.cause().getMessage()),
+          binding.cause());
+    }
+    return server;
+  }
+
+  private static ServerBootstrap createBootstrap(
+      EventLoopGroup eventLoops, ConnectionAcceptor acceptor) {
+    return new ServerBootstrap()
+        .group(eventLoops)
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
+        // A producer with acks=0 closes its socket without waiting for its requests to be read.
+        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+        .childHandler(acceptor);
+  }
+
+  public InetSocketAddress getLocalAddress() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Closes all connections and stops the threads. Call it before the node thread stops. */
+  @Override
+  public void close() {
+    eventLoops
+        .shutdownGracefully(/* quietPeriod= */ 0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+    validationExecutor.shutdownNow();
+  }
+}

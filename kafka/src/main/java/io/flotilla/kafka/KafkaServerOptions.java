@@ -1,0 +1,25 @@
+package io.flotilla.kafka;
+
+import io.flotilla.kafka.api.ApiLimits;
+import io.flotilla.kafka.network.ConnectionLimits;
+
+/**
+ * Thread counts and limits of a {@link KafkaServer}.
+ *
+ * @param validationThreadCount threads that validate the batches too large for an event loop
+ */
+public record KafkaServerOptions(
+    int eventLoopCount,
+    int validationThreadCount,
+    ConnectionLimits connectionLimits,
+    ApiLimits apiLimits) {
+
+  public static KafkaServerOptions createDefault(long maxHeapBytes, int processorCount) {
+    int threadCount = Math.clamp(processorCount / 2, 1, 4);
+    return new KafkaServerOptions(
+        threadCount,
+        threadCount,
+        ConnectionLimits.createDefault(maxHeapBytes),
+        ApiLimits.createDefault(maxHeapBytes));
+  }
+}

@@ -1,0 +1,60 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.network.RequestProcessor;
+import io.flotilla.kafka.protocol.Api;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Creates the handlers of each event loop, and holds what all event loops share. */
+public final class ApiHandlers {
+  private final Backend backend;
+  private final ApiLimits limits;
+  private final TopicResolver topicResolver;
+  private final Executor validationExecutor;
+  private final Semaphore sessionPartitionPermits;
+
+  public ApiHandlers(
+      Backend backend,
+      ApiLimits limits,
+      ScheduledExecutorService timer,
+      Executor validationExecutor) {
+    this.backend = backend;
+    this.limits = limits;
+    this.topicResolver = new TopicResolver(backend, timer);
+    this.validationExecutor = validationExecutor;
+    this.sessionPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());
+  }
+
+  /** Returns a factory for the connections of one event loop. */
+  public Function<Connection, RequestProcessor> createProcessorFactory() {
+    Map<Api, ApiHandler> handlers = new EnumMap<>(Api.class);
+    for (Api api : Api.values()) {
+      handlers.put(api, createHandler(api));
+    }
+    return connection -> new Client(connection, handlers, limits);
+  }
+
+  private ApiHandler createHandler(Api api) {
+    return switch (api) {
+      case PRODUCE ->
+          new ProduceHandler(
+              backend, topicResolver, new ProduceValidator(validationExecutor, limits));
+      case FETCH -> new FetchHandler(backend, topicResolver, sessionPartitionPermits);
+      case LIST_OFFSETS -> new ListOffsetsHandler(new OffsetLookup(backend, topicResolver));
+      case OFFSET_FOR_LEADER_EPOCH ->
+          new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
+      case METADATA -> new MetadataHandler(backend, topicResolver);
+      case FIND_COORDINATOR -> new FindCoordinatorHandler();
+      case API_VERSIONS -> new ApiVersionsHandler();
+      case CREATE_TOPICS -> new CreateTopicsHandler(backend);
+      case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
+      case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(topicResolver);
+      case DESCRIBE_CLUSTER -> new DescribeClusterHandler(backend);
+    };
+  }
+}

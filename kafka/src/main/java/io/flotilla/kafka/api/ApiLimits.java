@@ -1,0 +1,29 @@
+package io.flotilla.kafka.api;
+
+import java.time.Duration;
+
+/**
+ * Bounds on the work that a request can cause.
+ *
+ * @param maxControlRequestBytes for every API but Produce; parsing multiplies a request's size
+ * @param maxFetchBytes the most batch bytes in one Fetch response, apart from its first batch
+ * @param maxSessionPartitionCount the partitions of all fetch sessions together
+ * @param sequenceGapTimeout how long a sequence gap is reported as a retriable error
+ */
+public record ApiLimits(
+    int maxControlRequestBytes,
+    int maxDecompressedBatchBytes,
+    int maxFetchBytes,
+    int maxSessionPartitionCount,
+    Duration sequenceGapTimeout) {
+  private static final int MIB = 1 << 20;
+
+  public static ApiLimits createDefault(long maxHeapBytes) {
+    return new ApiLimits(
+        /* maxControlRequestBytes= */ Math.clamp(maxHeapBytes / 256, MIB, 8 * MIB),
+        /* maxDecompressedBatchBytes= */ 64 * MIB,
+        /* maxFetchBytes= */ 4 * MIB,
+        /* maxSessionPartitionCount= */ Math.clamp(maxHeapBytes / 4096, 32_768, 4_194_304),
+        /* sequenceGapTimeout= */ Duration.ofSeconds(5));
+  }
+}

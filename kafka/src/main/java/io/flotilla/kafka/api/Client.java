@@ -1,0 +1,65 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.network.RequestProcessor;
+import io.flotilla.kafka.protocol.Api;
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The protocol state of one connection, and the dispatch of its requests.
+ *
+ * <p>Produce requests are pipelined. Any other request suspends the connection until it is
+ * answered, so a client has at most one response of unknown size outstanding.
+ */
+final class Client implements RequestProcessor {
+  /** The API key, the version and the correlation ID. */
+  private static final int HEADER_PREFIX_BYTES = 8;
+
+  final Connection connection;
+  final SequenceGapTracker sequenceGaps;
+  final FetchState fetchState;
+
+  private final Map<Api, ApiHandler> handlers;
+  private final int maxControlRequestBytes;
+
+  Client(Connection connection, Map<Api, ApiHandler> handlers, ApiLimits limits) {
+    this.connection = connection;
+    this.handlers = handlers;
+    maxControlRequestBytes = limits.maxControlRequestBytes();
+    sequenceGaps = new SequenceGapTracker(limits.sequenceGapTimeout().toNanos());
+    fetchState = new FetchState(connection.getResponseBudget(), limits.maxFetchBytes());
+  }
+
+  @Override
+  public void processRequest(ByteBuf frame) {
+    int requestBytes = frame.readableBytes();
+    if (requestBytes < HEADER_PREFIX_BYTES) {
+      throw new InvalidRequestException(
+          "requestBytes=%d is less than a request header".formatted(requestBytes));
+    }
+    short apiKey = frame.readShort();
+    short version = frame.readShort();
+    int correlationId = frame.readInt();
+    Api api = Api.findByKey(apiKey);
+    // A client learns the versions from ApiVersions, so that API answers every version.
+    if (api == null || (!api.isServed(version) && api != Api.API_VERSIONS)) {
+      throw new InvalidRequestException(
+          "Unsupported request: apiKey=%d apiVersion=%d".formatted(apiKey, version));
+    }
+    if (api != Api.PRODUCE) {
+      InvalidRequestException.checkRange("requestBytes", requestBytes, maxControlRequestBytes);
+      connection.suspendProcessing();
+    }
+    Objects.requireNonNull(handlers.get(api))
+        .handleRequest(new Request(this, api, version, correlationId, frame));
+  }
+
+  @Override
+  public void close() {
+    fetchState.closeSession();
+    fetchState.finishPoll(0);
+  }
+}

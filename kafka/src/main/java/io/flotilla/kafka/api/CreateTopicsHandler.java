@@ -1,0 +1,135 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * CreateTopics. The replication factor is a property of the cluster, so any requested one is
+ * accepted and has no effect. Everything else that cannot be honoured is refused.
+ */
+final class CreateTopicsHandler implements ApiHandler {
+  private static final int SERVER_DEFAULT = -1;
+  private static final int DEFAULT_PARTITION_COUNT = 1;
+  private static final int MAX_MESSAGE_LENGTH = 1000;
+
+  private record Refusal(Errors error, String message) {}
+
+  private final Backend backend;
+
+  CreateTopicsHandler(Backend backend) {
+    this.backend = backend;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    CreateTopicsRequestData body = request.parseBody(CreateTopicsRequestData::new);
+    Map<String, List<CreatableTopic>> topicsByName =
+        body.topics().stream()
+            .collect(
+                Collectors.groupingBy(
+                    CreatableTopic::name, LinkedHashMap::new, Collectors.toList()));
+    var response = new CreateTopicsResponseData();
+    List<TopicService.NewTopic> newTopics = new ArrayList<>();
+    topicsByName.forEach(
+        (name, entries) -> {
+          Refusal refusal = findRefusal(entries);
+          if (refusal == null) {
+            int count = entries.getFirst().numPartitions();
+            newTopics.add(
+                new TopicService.NewTopic(
+                    name, count == SERVER_DEFAULT ? DEFAULT_PARTITION_COUNT : count));
+          } else {
+            response.topics().add(createErrorResult(name, refusal.error(), refusal.message()));
+          }
+        });
+    if (newTopics.isEmpty()) {
+      request.sendResponse(response);
+      return;
+    }
+    request.<List<TopicService.CreationResult>>callNode(
+        callback -> backend.topicService().createTopics(newTopics, body.validateOnly(), callback),
+        results -> {
+          for (int i = 0; i < results.size(); i++) {
+            response.topics().add(convertResult(newTopics.get(i), results.get(i)));
+          }
+          request.sendResponse(response);
+        });
+  }
+
+  private static @Nullable Refusal findRefusal(List<CreatableTopic> entries) {
+    CreatableTopic topic = entries.getFirst();
+    if (entries.size() > 1) {
+      return new Refusal(
+          Errors.INVALID_REQUEST, "The request names the topic %d times".formatted(entries.size()));
+    }
+    if (!topic.assignments().isEmpty()) {
+      return new Refusal(
+          Errors.INVALID_REPLICA_ASSIGNMENT,
+          "Replica assignments are not supported; give a partition count instead");
+    }
+    if (topic.replicationFactor() < 1 && topic.replicationFactor() != SERVER_DEFAULT) {
+      return new Refusal(
+          Errors.INVALID_REPLICATION_FACTOR,
+          "replicationFactor=%d is neither positive nor -1".formatted(topic.replicationFactor()));
+    }
+    for (CreatableTopicConfig config : topic.configs()) {
+      String reason = TopicConfigs.findRefusalReason(config.name(), config.value());
+      if (reason != null) {
+        return new Refusal(Errors.INVALID_CONFIG, reason);
+      }
+    }
+    return null;
+  }
+
+  private CreatableTopicResult convertResult(
+      TopicService.NewTopic newTopic, TopicService.CreationResult result) {
+    Errors error =
+        switch (result.outcome()) {
+          case CREATED -> Errors.NONE;
+          case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case INVALID_NAME -> Errors.INVALID_TOPIC_EXCEPTION;
+          case INVALID_PARTITION_COUNT -> Errors.INVALID_PARTITIONS;
+          case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+        };
+    if (error != Errors.NONE) {
+      return createErrorResult(newTopic.name(), error, result.message());
+    }
+    var created =
+        new CreatableTopicResult()
+            .setName(newTopic.name())
+            .setErrorMessage(null)
+            .setNumPartitions(newTopic.partitionCount());
+    Topic topic = result.topic();
+    if (topic != null) {
+      created.setTopicId(TopicLookup.convertTopicId(topic.topicId()));
+      ClusterView view = backend.getView();
+      Route route = view.findRoute(topic.partitionIds()[0]);
+      if (route != null) {
+        created.setReplicationFactor((short) view.getVoterNodeIds(route.groupId()).size());
+      }
+    }
+    return created;
+  }
+
+  /** The message can quote a client's text, and must fit the protocol's string limit. */
+  private static CreatableTopicResult createErrorResult(String name, Errors error, String message) {
+    return new CreatableTopicResult()
+        .setName(name)
+        .setErrorCode(error.code())
+        .setErrorMessage(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+  }
+}

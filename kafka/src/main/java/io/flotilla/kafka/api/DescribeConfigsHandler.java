@@ -1,0 +1,80 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import java.util.List;
+import java.util.TreeMap;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** DescribeConfigs. Topics have fixed settings, and brokers have none. */
+final class DescribeConfigsHandler implements ApiHandler {
+  private static final byte TOPIC_RESOURCE_TYPE = 2;
+  private static final byte DEFAULT_CONFIG_SOURCE = 5;
+  private static final int MAX_RESOURCE_COUNT = 100_000;
+
+  /** Shared by all results, since encoding does not modify them. */
+  private final List<DescribeConfigsResourceResult> topicConfigs =
+      new TreeMap<>(TopicConfigs.FIXED_VALUES)
+          .entrySet().stream()
+              .map(
+                  config ->
+                      new DescribeConfigsResourceResult()
+                          .setName(config.getKey())
+                          .setValue(config.getValue())
+                          .setReadOnly(true)
+                          .setConfigSource(DEFAULT_CONFIG_SOURCE))
+              .toList();
+
+  private final TopicResolver topicResolver;
+
+  DescribeConfigsHandler(TopicResolver topicResolver) {
+    this.topicResolver = topicResolver;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    List<DescribeConfigsResource> resources =
+        request.parseBody(DescribeConfigsRequestData::new).resources();
+    InvalidRequestException.checkRange("resourceCount", resources.size(), MAX_RESOURCE_COUNT);
+    topicResolver.resolveTopics(
+        request,
+        lookup -> resources.stream().noneMatch(resource -> isMissingTopic(resource, lookup)),
+        lookup ->
+            request.sendResponse(
+                new DescribeConfigsResponseData()
+                    .setResults(
+                        resources.stream()
+                            .map(resource -> describeResource(resource, lookup))
+                            .toList())));
+  }
+
+  private static boolean isMissingTopic(DescribeConfigsResource resource, TopicLookup lookup) {
+    return resource.resourceType() == TOPIC_RESOURCE_TYPE
+        && lookup.findTopic(resource.resourceName()) == null;
+  }
+
+  private DescribeConfigsResult describeResource(
+      DescribeConfigsResource resource, TopicLookup lookup) {
+    var result =
+        new DescribeConfigsResult()
+            .setResourceType(resource.resourceType())
+            .setResourceName(resource.resourceName())
+            .setErrorMessage(null);
+    if (isMissingTopic(resource, lookup)) {
+      Errors error =
+          lookup.confirmed() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
+      result.setErrorCode(error.code());
+    } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE) {
+      List<String> keys = resource.configurationKeys();
+      result.setConfigs(
+          keys == null || keys.isEmpty()
+              ? topicConfigs
+              : topicConfigs.stream().filter(config -> keys.contains(config.name())).toList());
+    }
+    return result;
+  }
+}

@@ -1,0 +1,182 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.MemoryBudget;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetch. A session belongs to its connection and ends with it, so sessions need no eviction. Any
+ * doubt about a session is answered with a session error, after which the client sends a full
+ * request.
+ */
+final class FetchHandler implements ApiHandler {
+  private static final int NEW_SESSION_EPOCH = 0;
+  private static final int SESSIONLESS_EPOCH = -1;
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final int MAX_WAIT_MILLIS = 30_000;
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final Semaphore sessionPartitionPermits;
+
+  FetchHandler(Backend backend, TopicResolver topicResolver, Semaphore sessionPartitionPermits) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+    this.sessionPartitionPermits = sessionPartitionPermits;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    FetchRequestData fetch = request.parseBody(FetchRequestData::new);
+    if (fetch.sessionEpoch() == NEW_SESSION_EPOCH || fetch.sessionEpoch() == SESSIONLESS_EPOCH) {
+      topicResolver.resolveTopics(
+          request,
+          lookup -> hasAllPartitions(request, fetch, lookup),
+          lookup -> handleFullFetch(request, fetch, lookup));
+    } else {
+      handleIncrementalFetch(request, fetch, new TopicLookup(backend.getView(), false));
+    }
+  }
+
+  private void handleFullFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
+    var session =
+        new FetchSession(request.getConnection(), backend.logService(), sessionPartitionPermits);
+    request.client().fetchState.replaceSession(session);
+    var response = new FetchResponseBuilder(request.version());
+    setPositions(request, fetch, lookup, session, response);
+    // A session would have to repeat the errors of missing partitions in every response.
+    if (fetch.sessionEpoch() == NEW_SESSION_EPOCH && response.isEmpty() && !session.isEmpty()) {
+      var _ = session.tryRetain();
+    }
+    pollSession(request, fetch, session, response);
+  }
+
+  private void handleIncrementalFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
+    FetchSession session = request.client().fetchState.getSession();
+    if (session == null || session.getSessionId() != fetch.sessionId()) {
+      sendSessionError(request, Errors.FETCH_SESSION_ID_NOT_FOUND);
+      return;
+    }
+    if (!session.tryAdvanceEpoch(fetch.sessionEpoch())) {
+      sendSessionError(request, Errors.INVALID_FETCH_SESSION_EPOCH);
+      return;
+    }
+    for (ForgottenTopic forgotten : fetch.forgottenTopicsData()) {
+      Topic topic = findTopic(request, lookup, forgotten.topic(), forgotten.topicId());
+      for (int partitionIndex : forgotten.partitions()) {
+        session.removePartition(TopicLookup.findPartitionId(topic, partitionIndex));
+      }
+    }
+    var response = new FetchResponseBuilder(request.version());
+    setPositions(request, fetch, lookup, session, response);
+    if (response.isEmpty() && session.tryRetain()) {
+      pollSession(request, fetch, session, response);
+    } else {
+      sendSessionError(request, Errors.FETCH_SESSION_ID_NOT_FOUND);
+    }
+  }
+
+  private static void sendSessionError(Request request, Errors error) {
+    request.client().fetchState.closeSession();
+    request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
+  }
+
+  private static boolean hasAllPartitions(
+      Request request, FetchRequestData fetch, TopicLookup lookup) {
+    for (FetchTopic fetchTopic : fetch.topics()) {
+      Topic topic = findTopic(request, lookup, fetchTopic.topic(), fetchTopic.topicId());
+      for (FetchPartition position : fetchTopic.partitions()) {
+        if (TopicLookup.findPartitionId(topic, position.partition()) == TopicLookup.NO_PARTITION) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Passes the request's positions to {@code session}, and missing partitions to the response. */
+  private static void setPositions(
+      Request request,
+      FetchRequestData fetch,
+      TopicLookup lookup,
+      FetchSession session,
+      FetchResponseBuilder response) {
+    for (FetchTopic fetchTopic : fetch.topics()) {
+      Topic topic = findTopic(request, lookup, fetchTopic.topic(), fetchTopic.topicId());
+      Errors missingPartitionError =
+          topic == null && lookup.confirmed() && usesTopicIds(request)
+              ? Errors.UNKNOWN_TOPIC_ID
+              : lookup.getMissingPartitionError();
+      for (FetchPartition position : fetchTopic.partitions()) {
+        int partitionId = TopicLookup.findPartitionId(topic, position.partition());
+        if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
+          response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
+        } else {
+          session.setPosition(topic, partitionId, position);
+        }
+      }
+    }
+  }
+
+  private static @Nullable Topic findTopic(
+      Request request, TopicLookup lookup, String name, Uuid topicId) {
+    return usesTopicIds(request) ? lookup.findTopic(topicId) : lookup.findTopic(name);
+  }
+
+  private static boolean usesTopicIds(Request request) {
+    return request.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+  }
+
+  private void pollSession(
+      Request request,
+      FetchRequestData fetch,
+      FetchSession session,
+      FetchResponseBuilder response) {
+    if (session.isEmpty()) {
+      sendResults(request, session, response, List.of());
+      return;
+    }
+    MemoryBudget responseBudget = request.getConnection().getResponseBudget();
+    if (responseBudget.isExhausted()) {
+      responseBudget.addWaiter(
+          () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
+      return;
+    }
+    int maxBytes = request.client().fetchState.startPoll(fetch.maxBytes());
+    int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
+    int maxWaitMillis = response.isEmpty() ? Math.clamp(fetch.maxWaitMs(), 0, MAX_WAIT_MILLIS) : 0;
+    long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
+    request.<List<LogReader.PartitionData>>callNode(
+        callback -> session.pollReader(minBytes, maxBytes, maxWaitNanos, callback),
+        results -> sendResults(request, session, response, results));
+  }
+
+  private void sendResults(
+      Request request,
+      FetchSession session,
+      FetchResponseBuilder response,
+      List<LogReader.PartitionData> results) {
+    ClusterView view = backend.getView();
+    for (LogReader.PartitionData result : results) {
+      response.addResult(session.getPartition(result.partitionId()), result, view);
+    }
+    FetchState state = request.client().fetchState;
+    state.finishPoll(response.getBatchBytes());
+    if (session.getSessionId() == FetchSession.NO_SESSION_ID) {
+      state.closeSession();
+    }
+    request.sendResponse(response.build(session.getSessionId()));
+  }
+}

@@ -1,0 +1,143 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.Connection;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that a client reads, with their {@link LogReader}. It lasts for one request unless
+ * it is made incremental (KIP-227). Owned by the event loop, except for the reader.
+ */
+final class FetchSession {
+  static final int NO_SESSION_ID = 0;
+
+  /** A partition as the client names it. */
+  record Partition(Topic topic, int index) {}
+
+  private record Position(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {}
+
+  private final Connection connection;
+  private final LogService logService;
+  private final Semaphore partitionPermits;
+  private final Int2ObjectMap<Partition> partitionsById = new Int2ObjectOpenHashMap<>();
+
+  // The event loop records changes here, and the node thread applies them at the next poll.
+  private final List<Position> changedPositions = new ArrayList<>();
+  private final IntList removedPartitionIds = new IntArrayList();
+
+  private int sessionId = NO_SESSION_ID;
+  private int expectedEpoch = 1;
+  private int permitCount;
+
+  /** Confined to the node thread. */
+  private @Nullable LogReader reader;
+
+  FetchSession(Connection connection, LogService logService, Semaphore partitionPermits) {
+    this.connection = connection;
+    this.logService = logService;
+    this.partitionPermits = partitionPermits;
+  }
+
+  int getSessionId() {
+    return sessionId;
+  }
+
+  /** Returns false, and changes nothing, unless {@code epoch} is the next one of the session. */
+  boolean tryAdvanceEpoch(int epoch) {
+    if (epoch != expectedEpoch) {
+      return false;
+    }
+    expectedEpoch = epoch == Integer.MAX_VALUE ? 1 : epoch + 1;
+    return true;
+  }
+
+  /** Keeps the session beyond this request, if the server-wide limit admits its partitions. */
+  boolean tryRetain() {
+    int missingCount = partitionsById.size() - permitCount;
+    if (missingCount > 0) {
+      if (!partitionPermits.tryAcquire(missingCount)) {
+        return false;
+      }
+      permitCount += missingCount;
+    }
+    if (sessionId == NO_SESSION_ID) {
+      sessionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+    }
+    return true;
+  }
+
+  void setPosition(Topic topic, int partitionId, FetchRequestData.FetchPartition position) {
+    if (!partitionsById.containsKey(partitionId)) {
+      partitionsById.put(partitionId, new Partition(topic, position.partition()));
+    }
+    changedPositions.add(
+        new Position(
+            partitionId,
+            position.fetchOffset(),
+            Math.max(0, position.partitionMaxBytes()),
+            Math.max(LogService.ANY_LEADER_EPOCH, position.currentLeaderEpoch())));
+  }
+
+  /** In one request, all removals must precede all calls of {@link #setPosition}. */
+  void removePartition(int partitionId) {
+    if (partitionsById.remove(partitionId) != null) {
+      removedPartitionIds.add(partitionId);
+    }
+  }
+
+  boolean isEmpty() {
+    return partitionsById.isEmpty();
+  }
+
+  Partition getPartition(int partitionId) {
+    return Objects.requireNonNull(partitionsById.get(partitionId));
+  }
+
+  /** Called on the node thread, while the connection is suspended. */
+  void pollReader(
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      Consumer<List<LogReader.PartitionData>> callback) {
+    if (reader == null) {
+      reader = logService.openReader();
+    }
+    for (int i = 0; i < removedPartitionIds.size(); i++) {
+      reader.removePartition(removedPartitionIds.getInt(i));
+    }
+    for (Position position : changedPositions) {
+      reader.setPosition(
+          position.partitionId(),
+          position.offset(),
+          position.maxBytes(),
+          position.expectedLeaderEpoch());
+    }
+    removedPartitionIds.clear();
+    changedPositions.clear();
+    reader.poll(minBytes, maxBytes, maxWaitNanos, callback);
+  }
+
+  void close() {
+    partitionPermits.release(permitCount);
+    permitCount = 0;
+    connection.submitToNodeThread(
+        () -> {
+          if (reader != null) {
+            reader.close();
+          }
+        });
+  }
+}

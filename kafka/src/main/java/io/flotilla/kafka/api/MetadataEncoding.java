@@ -1,0 +1,151 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.protocol.Api;
+import io.flotilla.kafka.protocol.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of Metadata responses for one view and one version. Each part is encoded when it is
+ * first requested, so a response is a few array copies.
+ */
+final class MetadataEncoding {
+  private static final int NO_LEADER_EPOCH = -1;
+  private static final int AUTHORIZED_OPERATIONS_OMITTED = Integer.MIN_VALUE;
+  private static final int TYPICAL_PARTITION_BYTES = 48;
+  private static final int MAX_FRAMING_BYTES = 16;
+
+  private final ClusterView view;
+  private final short version;
+  private final boolean flexible;
+  private final byte[] prefix;
+  private final Map<String, byte[]> topicsByName = new HashMap<>();
+
+  /** The replica fields of a partition, by group ID and leader. */
+  private final Long2ObjectMap<byte[]> replicaFields = new Long2ObjectOpenHashMap<>();
+
+  MetadataEncoding(ClusterView view, short version, int localNodeId) {
+    this.view = view;
+    this.version = version;
+    this.flexible = Api.METADATA.isFlexible(version);
+    this.prefix = encodePrefix(localNodeId);
+  }
+
+  byte[] getTopic(Topic topic) {
+    return topicsByName.computeIfAbsent(
+        topic.name(),
+        _ -> encodeTopic(Errors.NONE, topic.name(), topic.topicId(), topic.partitionIds()));
+  }
+
+  /** Not cached, because clients choose the names. */
+  byte[] encodeMissingTopic(Errors error, @Nullable String name, UUID topicId) {
+    return encodeTopic(error, name == null && version < 12 ? "" : name, topicId, new int[0]);
+  }
+
+  void sendResponse(Request request, List<byte[]> topics) {
+    int topicBytes = topics.stream().mapToInt(topic -> topic.length).sum();
+    request.sendResponse(
+        prefix.length + topicBytes + MAX_FRAMING_BYTES,
+        output -> {
+          var writer = new WireWriter(output, flexible);
+          output.writeBytes(prefix);
+          writer.writeArrayLength(topics.size());
+          topics.forEach(output::writeBytes);
+          if (version >= 8 && version <= 10) {
+            output.writeInt(AUTHORIZED_OPERATIONS_OMITTED);
+          }
+          if (version >= 13) {
+            output.writeShort(Errors.NONE.code());
+          }
+          writer.writeNoTaggedFields();
+        });
+  }
+
+  private byte[] encodePrefix(int localNodeId) {
+    ByteBuf output = Unpooled.buffer();
+    if (version >= 3) {
+      output.writeInt(0); // Throttle time.
+    }
+    Brokers.writeBrokers(output, view.getBrokers(), flexible, /* includeRack= */ version >= 1);
+    if (version >= 2) {
+      new WireWriter(output, flexible).writeString(Brokers.formatClusterId(view));
+    }
+    if (version >= 1) {
+      output.writeInt(Brokers.getControllerId(view, localNodeId));
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  private byte[] encodeTopic(
+      Errors error, @Nullable String name, UUID topicId, int[] partitionIds) {
+    ByteBuf output = Unpooled.buffer((partitionIds.length + 1) * TYPICAL_PARTITION_BYTES);
+    var writer = new WireWriter(output, flexible);
+    output.writeShort(error.code());
+    writer.writeString(name);
+    if (version >= 10) {
+      writer.writeUuid(topicId);
+    }
+    if (version >= 1) {
+      output.writeBoolean(false); // Whether the topic is internal.
+    }
+    writer.writeArrayLength(partitionIds.length);
+    for (int index = 0; index < partitionIds.length; index++) {
+      writePartition(output, index, view.findRoute(partitionIds[index]));
+    }
+    if (version >= 8) {
+      output.writeInt(AUTHORIZED_OPERATIONS_OMITTED);
+    }
+    writer.writeNoTaggedFields();
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** A partition without a leader is listed too, since clients hash keys by the count. */
+  private void writePartition(ByteBuf output, int index, @Nullable Route route) {
+    output.writeShort((route == null ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code());
+    output.writeInt(index).writeInt(route == null ? Brokers.NO_NODE : route.leaderNodeId());
+    if (version >= 7) {
+      output.writeInt(route == null ? NO_LEADER_EPOCH : route.leaderEpoch());
+    }
+    long key = route == null ? -1 : ((long) route.groupId() << Integer.SIZE) + route.leaderNodeId();
+    byte[] fields = replicaFields.get(key);
+    if (fields == null) {
+      fields = encodeReplicaFields(route == null ? List.of() : listReplicas(route));
+      replicaFields.put(key, fields);
+    }
+    output.writeBytes(fields);
+  }
+
+  /** Omits nodes that are not brokers, and includes a leader that is ahead of the voter list. */
+  private List<Integer> listReplicas(Route route) {
+    return Stream.concat(
+            view.getVoterNodeIds(route.groupId()).stream(), Stream.of(route.leaderNodeId()))
+        .filter(nodeId -> Brokers.findBroker(view, nodeId) != null)
+        .distinct()
+        .toList();
+  }
+
+  private byte[] encodeReplicaFields(List<Integer> replicaNodeIds) {
+    ByteBuf output = Unpooled.buffer();
+    var writer = new WireWriter(output, flexible);
+    writer.writeIntArray(replicaNodeIds);
+    writer.writeIntArray(replicaNodeIds); // In-sync replicas.
+    if (version >= 5) {
+      writer.writeArrayLength(0); // Offline replicas.
+    }
+    writer.writeNoTaggedFields();
+    return ByteBufUtil.getBytes(output);
+  }
+}

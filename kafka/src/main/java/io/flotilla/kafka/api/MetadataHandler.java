@@ -1,0 +1,95 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Topic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Metadata. Known topics are answered on the event loop, and no topic is created. */
+final class MetadataHandler implements ApiHandler {
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
+  private @Nullable ClusterView encodedView;
+
+  MetadataHandler(Backend backend, TopicResolver topicResolver) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    List<MetadataRequestTopic> topics = request.parseBody(MetadataRequestData::new).topics();
+    if (topics == null || (request.version() == 0 && topics.isEmpty())) {
+      // Omitting a topic also claims that it does not exist, so a listing tries a refresh first.
+      topicResolver.resolveTopics(request, _ -> false, lookup -> sendAllTopics(request, lookup));
+    } else {
+      topicResolver.resolveTopics(
+          request,
+          lookup -> topics.stream().allMatch(topic -> findTopic(lookup, topic) != null),
+          lookup -> sendRequestedTopics(request, topics, lookup));
+    }
+  }
+
+  private void sendAllTopics(Request request, TopicLookup lookup) {
+    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+    encoding.sendResponse(
+        request, lookup.view().getTopics().values().stream().map(encoding::getTopic).toList());
+  }
+
+  private void sendRequestedTopics(
+      Request request, List<MetadataRequestTopic> requestedTopics, TopicLookup lookup) {
+    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+    List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
+    // Without deduplication, a short request could ask for gigabytes.
+    Set<String> includedNames = HashSet.newHashSet(requestedTopics.size());
+    for (MetadataRequestTopic requested : requestedTopics) {
+      Topic topic = findTopic(lookup, requested);
+      if (topic == null) {
+        encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+      } else if (includedNames.add(topic.name())) {
+        encodedTopics.add(encoding.getTopic(topic));
+      }
+    }
+    encoding.sendResponse(request, encodedTopics);
+  }
+
+  private static byte[] encodeMissingTopic(
+      MetadataEncoding encoding, MetadataRequestTopic requested, TopicLookup lookup) {
+    boolean byId = isRequestedById(requested);
+    Errors absentError = byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return encoding.encodeMissingTopic(
+        lookup.confirmed() ? absentError : Errors.LEADER_NOT_AVAILABLE,
+        requested.name(),
+        TopicLookup.convertTopicId(requested.topicId()));
+  }
+
+  private static @Nullable Topic findTopic(TopicLookup lookup, MetadataRequestTopic requested) {
+    return isRequestedById(requested)
+        ? lookup.findTopic(requested.topicId())
+        : lookup.findTopic(requested.name());
+  }
+
+  private static boolean isRequestedById(MetadataRequestTopic requested) {
+    return requested.name() == null || !requested.topicId().equals(Uuid.ZERO_UUID);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Views are immutable, and comparing them is expensive.
+  private MetadataEncoding getEncoding(ClusterView view, short version) {
+    if (view != encodedView) {
+      encodedView = view;
+      encodingsByVersion.clear();
+    }
+    return encodingsByVersion.computeIfAbsent(
+        version, _ -> new MetadataEncoding(view, version, backend.localNodeId()));
+  }
+}

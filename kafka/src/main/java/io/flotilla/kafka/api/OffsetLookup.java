@@ -1,0 +1,104 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Reads the bounds of the partitions in a ListOffsets or OffsetForLeaderEpoch request. */
+final class OffsetLookup {
+  /** Receives the bounds of a partition on the event loop. They are -1 after an error. */
+  interface ResultConsumer {
+    void acceptResult(Errors error, LogService.Offsets offsets);
+  }
+
+  /** One partition to look up. */
+  record Query(
+      String topicName, int partitionIndex, int currentLeaderEpoch, ResultConsumer consumer) {
+    int findPartitionId(TopicLookup lookup) {
+      return TopicLookup.findPartitionId(lookup.findTopic(topicName), partitionIndex);
+    }
+  }
+
+  private record ResolvedQuery(int partitionId, Query query) {}
+
+  private static final LogService.Offsets NO_OFFSETS =
+      new LogService.Offsets(LogError.NOT_LEADER, -1, -1, null);
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+
+  OffsetLookup(Backend backend, TopicResolver topicResolver) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+  }
+
+  /** Passes each query its result, and then sends {@code response}, which the queries fill in. */
+  void answerQueries(
+      Request request, List<Query> queries, boolean offsetNotAvailableKnown, ApiMessage response) {
+    topicResolver.resolveTopics(
+        request,
+        lookup ->
+            queries.stream()
+                .allMatch(query -> query.findPartitionId(lookup) != TopicLookup.NO_PARTITION),
+        lookup -> {
+          List<ResolvedQuery> resolved = resolveQueries(queries, lookup);
+          request.<List<LogService.Offsets>>callNode(
+              callback -> readOffsets(resolved, callback),
+              results -> {
+                for (int i = 0; i < resolved.size(); i++) {
+                  LogService.Offsets offsets = results.get(i);
+                  Errors error =
+                      ErrorMapping.mapReadError(offsets.error(), offsetNotAvailableKnown);
+                  resolved.get(i).query().consumer().acceptResult(error, offsets);
+                }
+                request.sendResponse(response);
+              });
+        });
+  }
+
+  /** Answers the queries of missing partitions, and returns the others. */
+  private static List<ResolvedQuery> resolveQueries(List<Query> queries, TopicLookup lookup) {
+    List<ResolvedQuery> resolved = new ArrayList<>();
+    for (Query query : queries) {
+      int partitionId = query.findPartitionId(lookup);
+      if (partitionId == TopicLookup.NO_PARTITION) {
+        query.consumer().acceptResult(lookup.getMissingPartitionError(), NO_OFFSETS);
+      } else {
+        resolved.add(new ResolvedQuery(partitionId, query));
+      }
+    }
+    return resolved;
+  }
+
+  /** Called on the node thread. */
+  private void readOffsets(
+      List<ResolvedQuery> queries, Consumer<List<LogService.Offsets>> callback) {
+    if (queries.isEmpty()) {
+      callback.accept(List.of());
+      return;
+    }
+    var results = new LogService.Offsets[queries.size()];
+    var pendingCount = new AtomicInteger(queries.size());
+    for (int i = 0; i < queries.size(); i++) {
+      int index = i;
+      ResolvedQuery resolved = queries.get(i);
+      backend
+          .logService()
+          .getOffsets(
+              resolved.partitionId(),
+              Math.max(LogService.ANY_LEADER_EPOCH, resolved.query().currentLeaderEpoch()),
+              offsets -> {
+                results[index] = offsets;
+                if (pendingCount.decrementAndGet() == 0) {
+                  callback.accept(Arrays.asList(results));
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Route;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The batch of one partition in a Produce request, and its outcome. */
+final class PartitionAppend implements LogService.AppendCallback {
+  private static final byte[] NO_BATCH = {};
+
+  private final ProduceOperation operation;
+
+  final String topicName;
+
+  final int partitionIndex;
+  int partitionId = TopicLookup.NO_PARTITION;
+  byte[] batch;
+  long producerId = RecordBatches.NO_PRODUCER_ID;
+  short producerEpoch;
+
+  Errors error = Errors.NONE;
+  @Nullable String errorMessage;
+  boolean sequenceGap;
+  long baseOffset = -1;
+  long startOffset = -1;
+  @Nullable Route route;
+
+  PartitionAppend(ProduceOperation operation, String topicName, int partitionIndex, byte[] batch) {
+    this.operation = operation;
+    this.topicName = topicName;
+    this.partitionIndex = partitionIndex;
+    this.batch = batch;
+  }
+
+  boolean hasError() {
+    return error != Errors.NONE;
+  }
+
+  void refuse(Errors error, @Nullable String errorMessage) {
+    this.error = error;
+    this.errorMessage = errorMessage;
+    batch = NO_BATCH;
+  }
+
+  /** Hands the validated batch to {@code logService}, which owns it afterwards. */
+  void submitTo(LogService logService) {
+    byte[] submittedBatch = batch;
+    batch = NO_BATCH;
+    producerId = RecordBatches.getProducerId(submittedBatch, 0);
+    producerEpoch = RecordBatches.getProducerEpoch(submittedBatch, 0);
+    logService.append(partitionId, submittedBatch, this);
+  }
+
+  @Override
+  public void completeAppend(
+      LogError outcome, long baseOffset, long startOffset, @Nullable Route route) {
+    error = ErrorMapping.mapAppendError(outcome, route);
+    sequenceGap = outcome == LogError.SEQUENCE_GAP;
+    this.baseOffset = outcome == LogError.NONE ? baseOffset : -1;
+    this.startOffset = startOffset;
+    this.route = route;
+    operation.finishAppend();
+  }
+}

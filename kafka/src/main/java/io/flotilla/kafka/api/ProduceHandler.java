@@ -1,0 +1,93 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.Connection;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Produce. Appends reach the log service in the order in which a connection sent them. acks=1 is
+ * treated as acks=all, and the request's timeout is ignored because every append completes in
+ * bounded time.
+ */
+final class ProduceHandler implements ApiHandler {
+  /** An estimate of the heap that a request or an append takes besides the received bytes. */
+  private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final ProduceValidator validator;
+
+  ProduceHandler(Backend backend, TopicResolver topicResolver, ProduceValidator validator) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+    this.validator = validator;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    int frameBytes = request.frame().readableBytes();
+    var operation = new ProduceOperation(request, backend);
+    ProduceCodec.parseRequest(request.openBody(), operation);
+    Connection connection = request.getConnection();
+    connection.addPipelinedResponse(
+        operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);
+    if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
+      validator.validateAndSubmit(operation);
+      return;
+    }
+    connection.suspendProcessing();
+    topicResolver.refreshTopics(
+        connection,
+        lookup -> {
+          refuseMissingPartitions(operation, lookup);
+          validator.validateAndSubmit(operation);
+          connection.resumeProcessing();
+        });
+  }
+
+  /** Returns whether the whole request was refused. */
+  private static boolean refuseIfUnsupported(ProduceOperation operation) {
+    if (operation.transactional) {
+      refuseAll(operation, Transactions.ERROR, Transactions.MESSAGE);
+      return true;
+    }
+    if (operation.acks < -1 || operation.acks > 1) {
+      refuseAll(
+          operation,
+          Errors.INVALID_REQUIRED_ACKS,
+          "acks=%d is not -1, 0 or 1".formatted(operation.acks));
+      return true;
+    }
+    return false;
+  }
+
+  private static void refuseAll(ProduceOperation operation, Errors error, String message) {
+    operation.appends.forEach(append -> append.refuse(error, message));
+  }
+
+  /** Returns whether {@code view} has all the partitions. */
+  private static boolean resolvePartitions(ProduceOperation operation, ClusterView view) {
+    Map<String, Topic> topics = view.getTopics();
+    boolean resolved = true;
+    for (int i = 0; i < operation.appends.size(); i++) {
+      PartitionAppend append = operation.appends.get(i);
+      append.partitionId =
+          TopicLookup.findPartitionId(topics.get(append.topicName), append.partitionIndex);
+      resolved &= append.partitionId != TopicLookup.NO_PARTITION;
+    }
+    return resolved;
+  }
+
+  private static void refuseMissingPartitions(ProduceOperation operation, TopicLookup lookup) {
+    if (resolvePartitions(operation, lookup.view())) {
+      return;
+    }
+    for (PartitionAppend append : operation.appends) {
+      if (append.partitionId == TopicLookup.NO_PARTITION) {
+        append.refuse(lookup.getMissingPartitionError(), null);
+      }
+    }
+  }
+}

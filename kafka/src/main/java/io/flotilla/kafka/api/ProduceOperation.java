@@ -1,0 +1,85 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.network.PipelinedResponse;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * One Produce request from parsing to its response. It passes from the event loop to the node
+ * thread and back, and only one thread uses it at a time.
+ */
+final class ProduceOperation extends PipelinedResponse {
+  final Client client;
+  final short version;
+  final int correlationId;
+  final List<PartitionAppend> appends = new ArrayList<>(1);
+  short acks;
+  boolean transactional;
+
+  private final Backend backend;
+  private int pendingAppendCount;
+
+  ProduceOperation(Request request, Backend backend) {
+    this.client = request.client();
+    this.version = request.version();
+    this.correlationId = request.correlationId();
+    this.backend = backend;
+  }
+
+  /** Submits the appends that have no error. Called on the node thread. */
+  void submitAppends() {
+    // Callbacks can run inside append(), so the loop itself counts as pending.
+    pendingAppendCount = 1;
+    for (int i = 0; i < appends.size(); i++) {
+      PartitionAppend append = appends.get(i);
+      if (!append.hasError()) {
+        pendingAppendCount++;
+        append.submitTo(backend.logService());
+      }
+    }
+    finishAppend();
+  }
+
+  /** Called on the node thread. */
+  void finishAppend() {
+    if (--pendingAppendCount == 0) {
+      client.connection.submitFromNodeThread(this::completeResponse);
+    }
+  }
+
+  private void completeResponse() {
+    for (int i = 0; i < appends.size(); i++) {
+      PartitionAppend append = appends.get(i);
+      trackSequenceGap(append);
+      if (acks == 0 && append.hasError()) {
+        // Without a response, only a disconnection makes the client refresh its metadata.
+        client.connection.closeWithReason(
+            "An append with acks=0 failed: partitionId=%d error=%s"
+                .formatted(append.partitionId, append.error));
+      }
+    }
+    client.connection.completePipelinedResponse(this);
+  }
+
+  private void trackSequenceGap(PartitionAppend append) {
+    if (!append.sequenceGap) {
+      client.sequenceGaps.recordOtherOutcome(append.partitionId, append.producerId);
+      return;
+    }
+    if (client.sequenceGaps.recordGap(
+        append.partitionId, append.producerId, append.producerEpoch, System.nanoTime())) {
+      append.error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    }
+    append.errorMessage =
+        "An earlier batch of producerId=%d is missing".formatted(append.producerId);
+  }
+
+  @Override
+  protected void writeFrame(ByteBuf output) {
+    if (acks != 0) {
+      ProduceCodec.writeResponse(this, backend.clusterViews(), output);
+    }
+  }
+}

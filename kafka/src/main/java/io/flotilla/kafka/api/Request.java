@@ -1,0 +1,97 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.protocol.Api;
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.flotilla.kafka.protocol.WireReader;
+import io.flotilla.kafka.protocol.WireWriter;
+import io.netty.buffer.ByteBuf;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.Readable;
+
+/**
+ * One request of a client.
+ *
+ * @param frame positioned after the correlation ID; valid until the handler returns
+ */
+record Request(Client client, Api api, short version, int correlationId, ByteBuf frame) {
+  private static final int MAX_RESPONSE_HEADER_BYTES = 9;
+
+  Connection getConnection() {
+    return client.connection;
+  }
+
+  /** Returns a reader that is positioned at the body. */
+  WireReader openBody() {
+    var reader = new WireReader(frame, api.isFlexible(version));
+    reader.skipHeaderRemainder();
+    return reader;
+  }
+
+  /** Parses the body with a constructor of a generated class, which checks lengths itself. */
+  <T> T parseBody(BiFunction<Readable, Short, T> parser) {
+    var _ = openBody();
+    try {
+      return parser.apply(new ByteBufferAccessor(frame.nioBuffer()), version);
+    } catch (RuntimeException e) {
+      throw new InvalidRequestException(
+          "Malformed request: api=%s apiVersion=%d: %s".formatted(api, version, e));
+    }
+  }
+
+  /**
+   * Starts {@code call} on the node thread, and passes the result that it reports to {@code
+   * continuation} on the event loop, unless the connection has closed.
+   */
+  <T> void callNode(Consumer<Consumer<T>> call, Consumer<T> continuation) {
+    Connection connection = getConnection();
+    Consumer<T> resultConsumer =
+        result ->
+            connection.submitFromNodeThread(() -> runIfOpen(() -> continuation.accept(result)));
+    connection.submitToNodeThread(() -> call.accept(resultConsumer));
+  }
+
+  /** Runs a later step of this request on the event loop, unless the connection has closed. */
+  void runIfOpen(Runnable step) {
+    if (getConnection().isOpen()) {
+      getConnection().runGuarded(step);
+    }
+  }
+
+  void sendResponse(ApiMessage body) {
+    sendResponse(body, version);
+  }
+
+  void sendResponse(ApiMessage body, short bodyVersion) {
+    var cache = new ObjectSerializationCache();
+    int bodyBytes = body.size(cache, bodyVersion);
+    sendResponse(
+        bodyBytes,
+        output -> {
+          int position = output.writerIndex();
+          body.write(
+              new ByteBufferAccessor(output.nioBuffer(position, bodyBytes)), cache, bodyVersion);
+          output.writerIndex(position + bodyBytes);
+        });
+  }
+
+  /** Sends the response and resumes the connection. Not for Produce, which is pipelined. */
+  void sendResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
+    Connection connection = getConnection();
+    ByteBuf output = connection.allocateBuffer(MAX_RESPONSE_HEADER_BYTES + expectedBodyBytes);
+    try {
+      int framePosition =
+          WireWriter.startFrame(output, correlationId, api.hasFlexibleResponseHeader(version));
+      bodyWriter.accept(output);
+      WireWriter.finishFrame(output, framePosition);
+      connection.sendResponse(output.retain());
+    } finally {
+      output.release();
+    }
+    connection.resumeProcessing();
+  }
+}

@@ -1,0 +1,5 @@
+/** One handler per Kafka API. Handlers run on the event loop of their connection. */
+@NullMarked
+package io.flotilla.kafka.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,162 @@
+package io.flotilla.kafka.batch;
+
+import io.flotilla.common.log.RecordBatches;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.xerial.snappy.SnappyError;
+
+/**
+ * Checks that a batch can be stored unchanged. Offsets are assigned from the record count in the
+ * header, so they are dense only if the records agree with it. Every record is parsed, because a
+ * malformed one would stop all consumers of the partition. Not thread-safe.
+ */
+public final class BatchValidator {
+  static final byte MAGIC = 2;
+
+  private static final int MAGIC_POSITION = 16;
+  private static final int ATTRIBUTES_POSITION = 21;
+  private static final int LAST_OFFSET_DELTA_POSITION = 23;
+  private static final int WINDOW_BYTES = 16 * 1024;
+
+  private final byte[] window = new byte[WINDOW_BYTES];
+  private final BufferSupplier decompressionBuffers = BufferSupplier.create();
+
+  /**
+   * Throws unless {@code batch} is exactly one valid batch.
+   *
+   * @return the number of bytes decompressed, or 0 if the batch is not compressed
+   */
+  public long validateBatch(byte[] batch, long maxDecompressedBytes) throws InvalidBatchException {
+    checkEnvelope(batch);
+    checkHeader(batch);
+    int recordCount = RecordBatches.getRecordCount(batch, 0);
+    try {
+      if (Codecs.getCodec(batch, 0) == Codecs.NONE) {
+        checkRecords(new RecordCursor(batch, RecordBatches.HEADER_BYTES), recordCount);
+        return 0;
+      }
+      try (InputStream stream = Codecs.openRecordStream(batch, decompressionBuffers)) {
+        var cursor = new RecordCursor(stream, window, maxDecompressedBytes);
+        checkRecords(cursor, recordCount);
+        return cursor.getPosition();
+      }
+    } catch (IOException | RuntimeException e) {
+      // The codec libraries report invalid input with unchecked exceptions of several types.
+      throw new InvalidBatchException(
+          "Cannot decompress the batch with codec=%d: %s".formatted(Codecs.getCodec(batch, 0), e));
+    } catch (LinkageError | SnappyError | OutOfMemoryError e) {
+      // For example, the native library of the codec cannot be loaded.
+      throw new InvalidBatchException(
+          Errors.UNKNOWN_SERVER_ERROR, "The server cannot decompress the batch: " + e);
+    }
+  }
+
+  private static void checkEnvelope(byte[] batch) throws InvalidBatchException {
+    if (batch.length > RecordBatches.MAX_BATCH_BYTES) {
+      throw new InvalidBatchException(
+          Errors.MESSAGE_TOO_LARGE,
+          "batchBytes=%d exceeds maxBatchBytes=%d"
+              .formatted(batch.length, RecordBatches.MAX_BATCH_BYTES));
+    }
+    if (batch.length > MAGIC_POSITION && batch[MAGIC_POSITION] != MAGIC) {
+      throw new InvalidBatchException(
+          "magic=%d is not supported; expected 2".formatted(batch[MAGIC_POSITION]));
+    }
+    if (batch.length < RecordBatches.HEADER_BYTES) {
+      throw new InvalidBatchException(
+          "batchBytes=%d is less than a batch header".formatted(batch.length));
+    }
+    if (RecordBatches.getSizeBytes(batch, 0) != batch.length) {
+      throw new InvalidBatchException(
+          "Expected exactly one batch per partition: declaredBytes=%d receivedBytes=%d"
+              .formatted(RecordBatches.getSizeBytes(batch, 0), batch.length));
+    }
+    if (!RecordBatches.isIntact(batch, 0, batch.length)) {
+      throw new InvalidBatchException(
+          Errors.CORRUPT_MESSAGE,
+          "The batch does not match its crc=%08x".formatted(RecordBatches.getCrc(batch, 0)));
+    }
+  }
+
+  private static void checkHeader(byte[] batch) throws InvalidBatchException {
+    ByteBuffer header = ByteBuffer.wrap(batch);
+    short attributes = header.getShort(ATTRIBUTES_POSITION);
+    if ((attributes & ~Codecs.MASK) != 0) {
+      throw new InvalidBatchException(
+          "Transactional, control and log-append-time batches are not supported: attributes=0x%04x"
+              .formatted(attributes));
+    }
+    int recordCount = RecordBatches.getRecordCount(batch, 0);
+    int lastOffsetDelta = header.getInt(LAST_OFFSET_DELTA_POSITION);
+    if (recordCount < 1
+        || recordCount > RecordBatches.MAX_RECORD_COUNT
+        || lastOffsetDelta != recordCount - 1) {
+      throw new InvalidBatchException(
+          "Expected recordCount=%d to be between 1 and %d and one more than lastOffsetDelta=%d"
+              .formatted(recordCount, RecordBatches.MAX_RECORD_COUNT, lastOffsetDelta));
+    }
+    long producerId = RecordBatches.getProducerId(batch, 0);
+    short producerEpoch = RecordBatches.getProducerEpoch(batch, 0);
+    int baseSequence = RecordBatches.getBaseSequence(batch, 0);
+    if (producerId != RecordBatches.NO_PRODUCER_ID
+        && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
+      throw new InvalidBatchException(
+          "Negative producer field: producerId=%d producerEpoch=%d baseSequence=%d"
+              .formatted(producerId, producerEpoch, baseSequence));
+    }
+  }
+
+  private static void checkRecords(RecordCursor cursor, int recordCount)
+      throws IOException, InvalidBatchException {
+    for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
+      if (cursor.isAtEnd()) {
+        throw new InvalidBatchException(
+            "The batch has %d records but recordCount=%d".formatted(recordIndex, recordCount));
+      }
+      checkRecord(cursor, recordIndex);
+    }
+    if (!cursor.isAtEnd()) {
+      throw new InvalidBatchException(
+          "The batch has more data after recordCount=%d records".formatted(recordCount));
+    }
+  }
+
+  private static void checkRecord(RecordCursor cursor, int recordIndex)
+      throws IOException, InvalidBatchException {
+    int declaredBytes = cursor.readVarint();
+    long startPosition = cursor.getPosition();
+    cursor.skipBytes(1); // Attributes.
+    cursor.skipVarlong(); // Timestamp delta.
+    int offsetDelta = cursor.readVarint();
+    if (offsetDelta != recordIndex) {
+      throw new InvalidBatchException(
+          "offsetDelta=%d differs from recordIndex=%d".formatted(offsetDelta, recordIndex));
+    }
+    cursor.skipBytes(readLength(cursor, "keyLength", -1));
+    cursor.skipBytes(readLength(cursor, "valueLength", -1));
+    int headerCount = readLength(cursor, "headerCount", 0);
+    for (int i = 0; i < headerCount; i++) {
+      cursor.skipBytes(readLength(cursor, "headerKeyLength", 0));
+      cursor.skipBytes(readLength(cursor, "headerValueLength", -1));
+    }
+    long actualBytes = cursor.getPosition() - startPosition;
+    if (actualBytes != declaredBytes) {
+      throw new InvalidBatchException(
+          "Wrong record length: recordIndex=%d declaredBytes=%d actualBytes=%d"
+              .formatted(recordIndex, declaredBytes, actualBytes));
+    }
+  }
+
+  /** {@code minLength} is -1 for a nullable field. */
+  private static int readLength(RecordCursor cursor, String name, int minLength)
+      throws IOException, InvalidBatchException {
+    int length = cursor.readVarint();
+    if (length < minLength) {
+      throw new InvalidBatchException("%s=%d is less than %d".formatted(name, length, minLength));
+    }
+    return length;
+  }
+}

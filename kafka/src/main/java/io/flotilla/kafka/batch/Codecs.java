@@ -1,0 +1,54 @@
+package io.flotilla.kafka.batch;
+
+import io.flotilla.common.log.RecordBatches;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/** The compression codecs of a batch, which are the low three bits of its attributes. */
+public final class Codecs {
+  static final int MASK = 0x07;
+  static final int NONE = 0;
+  private static final int GZIP = 1;
+  private static final int SNAPPY = 2;
+  private static final int LZ4 = 3;
+  private static final int ZSTD = 4;
+  private static final int ATTRIBUTES_LOW_BYTE_POSITION = 22;
+
+  private Codecs() {}
+
+  static int getCodec(byte[] bytes, int position) {
+    return bytes[position + ATTRIBUTES_LOW_BYTE_POSITION] & MASK;
+  }
+
+  /** Returns whether any of the whole, consecutive {@code batches} uses zstd. */
+  public static boolean containsZstd(byte[] batches) {
+    for (int position = 0;
+        position < batches.length;
+        position += RecordBatches.getSizeBytes(batches, position)) {
+      if (getCodec(batches, position) == ZSTD) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static InputStream openRecordStream(byte[] batch, BufferSupplier buffers)
+      throws InvalidBatchException {
+
+    int codec = getCodec(batch, 0);
+    if (codec == SNAPPY) {
+      return new SnappyBlockStream(batch, RecordBatches.HEADER_BYTES);
+    }
+    Compression compression =
+        switch (codec) {
+          case GZIP -> Compression.gzip().build();
+          case LZ4 -> Compression.lz4().build();
+          case ZSTD -> Compression.zstd().build();
+          default -> throw new InvalidBatchException("Unknown compression codec=" + codec);
+        };
+    ByteBuffer records = ByteBuffer.wrap(batch).position(RecordBatches.HEADER_BYTES).slice();
+    return compression.wrapForInput(records, BatchValidator.MAGIC, buffers);
+  }
+}

@@ -1,0 +1,264 @@
+package io.flotilla.kafka.network;
+
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. Requests are processed in arrival order while the limits permit; then the
+ * socket is no longer read, so that backpressure reaches the client. Confined to its event loop,
+ * except where a method says otherwise.
+ */
+public final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  private final Channel channel;
+  private final ConnectionGroup group;
+  private final FrameBuffer input;
+  private final ResponseQueue responses;
+  private final RequestProcessor processor;
+  private final Runnable serviceTask = this::service;
+
+  private long pendingRequestBytes;
+  private int suspensionCount;
+  private boolean serviceScheduled;
+  private boolean inputShutDown;
+  private boolean closed;
+
+  Connection(
+      Channel channel,
+      ConnectionGroup group,
+      Function<Connection, RequestProcessor> processorFactory) {
+    this.channel = channel;
+    this.group = group;
+    input =
+        new FrameBuffer(
+            channel.alloc(), group.incompleteRequestBudget, group.limits.maxRequestBytes());
+    responses = new ResponseQueue(channel, group.responseBudget, this::scheduleService);
+    processor = processorFactory.apply(this);
+  }
+
+  /** Reserves the next position in the response order, and charges {@code requestBytes}. */
+  public void addPipelinedResponse(PipelinedResponse response, int requestBytes) {
+    response.requestBytes = requestBytes;
+    pendingRequestBytes += requestBytes;
+    group.appendBudget.charge(requestBytes);
+    responses.addPipelined(response);
+  }
+
+  /** Must be called for every added response, also after the connection has closed. */
+  public void completePipelinedResponse(PipelinedResponse response) {
+    response.complete = true;
+    pendingRequestBytes -= response.requestBytes;
+    group.appendBudget.release(response.requestBytes);
+    scheduleService();
+  }
+
+  /** Sends {@code frame} after all earlier responses, and takes ownership of it. */
+  public void sendResponse(ByteBuf frame) {
+    if (closed) {
+      frame.release();
+      return;
+    }
+    responses.addEncoded(frame);
+    scheduleService();
+  }
+
+  public ByteBuf allocateBuffer(int initialCapacity) {
+    return channel.alloc().ioBuffer(initialCapacity);
+  }
+
+  public MemoryBudget getResponseBudget() {
+    return group.responseBudget;
+  }
+
+  /** Processes no later request until the matching {@link #resumeProcessing}. */
+  public void suspendProcessing() {
+    suspensionCount++;
+  }
+
+  public void resumeProcessing() {
+    suspensionCount--;
+    scheduleService();
+  }
+
+  /** Runs {@code task} on the node thread, after the earlier tasks of this connection. */
+  public void submitToNodeThread(Runnable task) {
+    group.toNodeThread.execute(task);
+  }
+
+  /** Called on the node thread. Runs {@code task} on the event loop; it must not throw. */
+  public void submitFromNodeThread(Runnable task) {
+    group.fromNodeThread.execute(task);
+  }
+
+  /** Called on any thread. Runs {@code task} on the event loop as {@link #runGuarded} does. */
+  public void submitFromOtherThread(Runnable task) {
+    BurstQueue.submitUnlessStopped(group.eventLoop, () -> runGuarded(task));
+  }
+
+  /** Runs {@code task}. A failure closes this connection and does not affect the others. */
+  public void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      closeAfterFailure(e);
+    }
+  }
+
+  /** Can be called on any thread. */
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  /** Closes the connection without sending the pending responses. */
+  public void closeWithReason(String reason) {
+    if (!closed) {
+      group.logClosure(channel.remoteAddress(), reason);
+      close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    group.addConnection(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    input.addBytes((ByteBuf) message);
+    processRequests();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputShutDown = true;
+      scheduleService();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    group.removeConnection(this);
+    input.release();
+    responses.release();
+    processor.close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterFailure(cause);
+  }
+
+  private void scheduleService() {
+    if (!serviceScheduled && !closed) {
+      serviceScheduled = true;
+      group.scheduleService(this);
+    }
+  }
+
+  void runScheduledService() {
+    serviceScheduled = false;
+    service();
+  }
+
+  private void service() {
+    if (closed) {
+      return;
+    }
+    try {
+      responses.flush();
+      processRequests();
+      if (inputShutDown && isIdle()) {
+        close();
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      closeAfterFailure(e);
+    }
+  }
+
+  private boolean isIdle() {
+    return suspensionCount == 0
+        && responses.getEntryCount() == 0
+        && !responses.isBlocked()
+        && !input.hasCompleteFrame();
+  }
+
+  private void processRequests() {
+    while (!closed && input.hasCompleteFrame() && tryAdmitRequest()) {
+      processor.processRequest(input.readFrame());
+    }
+    input.discardReadFrames();
+    if (!closed && !inputShutDown) {
+      channel.config().setAutoRead(input.isEmpty() || tryAdmitInput());
+    }
+  }
+
+  /** After returning false, the end of the blocking condition services the connection again. */
+  private boolean tryAdmitRequest() {
+    if (suspensionCount > 0
+        || responses.getEntryCount() >= group.limits.maxPendingRequestCount()
+        || pendingRequestBytes + responses.getUnwrittenBytes() >= group.limits.maxPendingBytes()
+        || (responses.getUnwrittenBytes() > 0 && group.responseBudget.isExhausted())) {
+      return false;
+    }
+    if (group.appendBudget.isExhausted()) {
+      group.appendBudget.addWaiter(serviceTask);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean tryAdmitInput() {
+    if (input.hasCompleteFrame() || (!input.isReserved() && !tryAdmitRequest())) {
+      return false;
+    }
+    if (!input.tryReserveIncompleteFrame()) {
+      group.incompleteRequestBudget.addWaiter(serviceTask);
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * A complete frame keeps its reservation while earlier responses are unread, so a blocked write
+   * can exhaust either budget.
+   */
+  void closeIfStalledSince(long cutoffNanos) {
+    boolean holdsRequestBudget = input.isReserved() && group.incompleteRequestBudget.isExhausted();
+    boolean stalledSending = holdsRequestBudget && input.isIncompleteSince(cutoffNanos);
+    boolean stalledReading =
+        (holdsRequestBudget || group.responseBudget.isExhausted())
+            && responses.isBlockedSince(cutoffNanos);
+    if (stalledSending || stalledReading) {
+      closeWithReason(
+          "The client did not %s within stallTimeoutMillis=%d while server memory was exhausted"
+              .formatted(
+                  stalledSending ? "complete its request" : "read its responses",
+                  group.limits.stallTimeout().toMillis()));
+    }
+  }
+
+  private void closeAfterFailure(Throwable cause) {
+    switch (cause) {
+      case InvalidRequestException _ -> closeWithReason(String.valueOf(cause.getMessage()));
+      case IOException _ -> LOGGER.debug("Lost the client {}", channel.remoteAddress(), cause);
+      default -> LOGGER.error("Failed to serve the client {}", channel.remoteAddress(), cause);
+    }
+    close();
+  }
+
+  private void close() {
+    closed = true;
+    var _ = channel.close();
+  }
+}

@@ -1,0 +1,47 @@
+package io.flotilla.kafka.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Builds the pipeline of each accepted channel. */
+public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
+  private record Target(
+      ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {}
+
+  private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
+  private final int maxConnectionCount;
+  private final Semaphore connectionPermits;
+
+  public ConnectionAcceptor(int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
+    this.connectionPermits = new Semaphore(maxConnectionCount);
+  }
+
+  /** Must be called for every event loop before the port is bound. */
+  public void addGroup(
+      ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {
+    targetsByEventLoop.put(group.eventLoop, new Target(group, processorFactory));
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    Target target = Objects.requireNonNull(targetsByEventLoop.get(channel.eventLoop()));
+    if (!connectionPermits.tryAcquire()) {
+      target
+          .group()
+          .logClosure(
+              channel.remoteAddress(),
+              "The server has reached maxConnectionCount=" + maxConnectionCount);
+      var _ = channel.close();
+      return;
+    }
+    var _ = channel.closeFuture().addListener(_ -> connectionPermits.release());
+    channel.pipeline().addLast(new Connection(channel, target.group(), target.processorFactory()));
+  }
+}

@@ -1,0 +1,105 @@
+package io.flotilla.kafka.network;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * The connections of one event loop and what they share, confined to that loop.
+ *
+ * <p>There are three budgets because they have different remedies. Pending appends complete in
+ * bounded time, so every connection waits for them. Incomplete requests and unwritten responses
+ * depend on a client, so they delay only large requests and fetches, until the stalled connections
+ * are closed.
+ */
+public final class ConnectionGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final EventExecutor eventLoop;
+  final ConnectionLimits limits;
+  final MemoryBudget incompleteRequestBudget;
+  final MemoryBudget appendBudget;
+  final MemoryBudget responseBudget;
+  final BurstQueue toNodeThread;
+  final BurstQueue fromNodeThread;
+
+  private final Set<Connection> connections = new HashSet<>();
+  private final Queue<Connection> connectionsToService = new ArrayDeque<>();
+  private final Runnable serviceTask = this::serviceConnections;
+  private boolean serviceScheduled;
+  private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+
+  /** The group gets one of {@code groupCount} equal shares of each budget. */
+  public ConnectionGroup(
+      EventExecutor eventLoop, Executor nodeThread, ConnectionLimits limits, int groupCount) {
+    this.eventLoop = eventLoop;
+    this.limits = limits;
+    long shareBytes = limits.budgetBytes() / groupCount;
+    incompleteRequestBudget = new MemoryBudget(eventLoop, shareBytes);
+    appendBudget = new MemoryBudget(eventLoop, shareBytes);
+    responseBudget = new MemoryBudget(eventLoop, shareBytes);
+    toNodeThread = new BurstQueue(eventLoop, nodeThread);
+    fromNodeThread = new BurstQueue(nodeThread, eventLoop);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            this::closeStalledConnections,
+            STALL_CHECK_INTERVAL_MILLIS,
+            STALL_CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
+  }
+
+  /** Services {@code connection} after the current burst, so that it is flushed once per burst. */
+  void scheduleService(Connection connection) {
+    connectionsToService.add(connection);
+    if (!serviceScheduled) {
+      serviceScheduled = true;
+      BurstQueue.submitUnlessStopped(eventLoop, serviceTask);
+    }
+  }
+
+  private void serviceConnections() {
+    serviceScheduled = false;
+    // Connections that are added meanwhile wait for another task, so that I/O is not starved.
+    for (int remainingCount = connectionsToService.size(); remainingCount > 0; remainingCount--) {
+      connectionsToService.remove().runScheduledService();
+    }
+  }
+
+  private void closeStalledConnections() {
+    if (incompleteRequestBudget.isExhausted() || responseBudget.isExhausted()) {
+      long cutoffNanos = System.nanoTime() - limits.stallTimeout().toNanos();
+      for (Connection connection : List.copyOf(connections)) {
+        connection.closeIfStalledSince(cutoffNanos);
+      }
+    }
+  }
+
+  /** Warns at a limited rate, because clients decide how often this happens. */
+  void logClosure(Object clientAddress, String reason) {
+    long nowNanos = System.nanoTime();
+    Level level = Level.DEBUG;
+    if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+      lastWarningNanos = nowNanos;
+      level = Level.WARN;
+    }
+    LOGGER.atLevel(level).log("Closing the Kafka connection from {}: {}", clientAddress, reason);
+  }
+}

@@ -1,0 +1,120 @@
+package io.flotilla.kafka.network;
+
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+
+/** Splits received bytes into request frames. Frames that arrive in one read are not copied. */
+final class FrameBuffer {
+  /**
+   * A frame takes from the budget only after this much of it has arrived, so that small requests
+   * never wait and a length prefix alone reserves nothing.
+   */
+  private static final int UNBUDGETED_BYTES = 32 * 1024;
+
+  /** Netty's largest read, which can extend beyond the end of a frame. */
+  private static final int MAX_READ_BYTES = 64 * 1024;
+
+  private final ByteBufAllocator allocator;
+  private final MemoryBudget budget;
+  private final int maxRequestBytes;
+  private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+  private int reservedBytes;
+  private long reservationNanos;
+
+  FrameBuffer(ByteBufAllocator allocator, MemoryBudget budget, int maxRequestBytes) {
+    this.allocator = allocator;
+    this.budget = budget;
+    this.maxRequestBytes = maxRequestBytes;
+  }
+
+  /** Takes ownership of {@code received}. */
+  void addBytes(ByteBuf received) {
+    if (!bytes.isReadable()) {
+      replaceBuffer(received);
+      return;
+    }
+    try {
+      if (bytes.writableBytes() < received.readableBytes()) {
+        int totalBytes = bytes.readableBytes() + received.readableBytes();
+        moveToNewBuffer(
+            totalBytes <= reservedBytes ? reservedBytes + MAX_READ_BYTES : 2 * totalBytes);
+      }
+      bytes.writeBytes(received);
+    } finally {
+      received.release();
+    }
+  }
+
+  boolean isEmpty() {
+    return !bytes.isReadable();
+  }
+
+  boolean hasCompleteFrame() {
+    return bytes.readableBytes() >= Integer.BYTES
+        && bytes.readableBytes() - Integer.BYTES >= getFrameLength();
+  }
+
+  private int getFrameLength() {
+    int length = bytes.getInt(bytes.readerIndex());
+    InvalidRequestException.checkRange("requestBytes", length, maxRequestBytes);
+    return length;
+  }
+
+  /** Returns the complete frame at the front, which is valid until the next change. */
+  ByteBuf readFrame() {
+    releaseReservation();
+    return bytes.readSlice(bytes.readInt());
+  }
+
+  /** Returns whether more of the incomplete frame at the front may be received. */
+  boolean tryReserveIncompleteFrame() {
+    if (isReserved() || bytes.readableBytes() < UNBUDGETED_BYTES) {
+      return true;
+    }
+    if (budget.isExhausted()) {
+      return false;
+    }
+    reservedBytes = Integer.BYTES + getFrameLength();
+    reservationNanos = System.nanoTime();
+    budget.charge(reservedBytes);
+    return true;
+  }
+
+  boolean isReserved() {
+    return reservedBytes > 0;
+  }
+
+  boolean isIncompleteSince(long cutoffNanos) {
+    return isReserved() && reservationNanos - cutoffNanos < 0 && !hasCompleteFrame();
+  }
+
+  /** Frees the memory of the frames that were read. */
+  void discardReadFrames() {
+    if (!bytes.isReadable()) {
+      replaceBuffer(Unpooled.EMPTY_BUFFER);
+    } else if (bytes.readerIndex() > bytes.readableBytes()) {
+      moveToNewBuffer(bytes.readableBytes());
+    }
+  }
+
+  void release() {
+    releaseReservation();
+    replaceBuffer(Unpooled.EMPTY_BUFFER);
+  }
+
+  private void releaseReservation() {
+    budget.release(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  private void moveToNewBuffer(int capacity) {
+    replaceBuffer(allocator.ioBuffer(capacity).writeBytes(bytes));
+  }
+
+  private void replaceBuffer(ByteBuf replacement) {
+    bytes.release();
+    bytes = replacement;
+  }
+}

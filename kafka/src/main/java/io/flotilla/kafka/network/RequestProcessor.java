@@ -1,0 +1,12 @@
+package io.flotilla.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+
+/** Interprets the requests of one connection, on its event loop. */
+public interface RequestProcessor {
+  /** {@code frame} excludes the length prefix and is valid only during the call. */
+  void processRequest(ByteBuf frame);
+
+  /** Frees the state of the connection, which has closed. */
+  void close();
+}

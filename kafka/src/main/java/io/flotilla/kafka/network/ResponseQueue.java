@@ -1,0 +1,133 @@
+package io.flotilla.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Writes the responses of a connection in request order, and counts the unwritten bytes. */
+final class ResponseQueue {
+  /** A position in the response order. */
+  sealed interface Entry permits EncodedResponse, PipelinedResponse {}
+
+  private record EncodedResponse(ByteBuf frame) implements Entry {}
+
+  private final Channel channel;
+  private final MemoryBudget budget;
+  private final Runnable writeListener;
+  private final Queue<Entry> entries = new ArrayDeque<>(4);
+  private long unwrittenBytes;
+  private int blockedWriteCount;
+  private long lastProgressNanos;
+
+  /** {@code writeListener} runs when a write that the socket did not take at once has finished. */
+  ResponseQueue(Channel channel, MemoryBudget budget, Runnable writeListener) {
+    this.channel = channel;
+    this.budget = budget;
+    this.writeListener = writeListener;
+  }
+
+  void addPipelined(PipelinedResponse response) {
+    entries.add(response);
+  }
+
+  void addEncoded(ByteBuf frame) {
+    chargeBytes(frame.readableBytes());
+    entries.add(new EncodedResponse(frame));
+  }
+
+  int getEntryCount() {
+    return entries.size();
+  }
+
+  long getUnwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  /** Returns whether the socket has not taken all that was flushed. */
+  boolean isBlocked() {
+    return blockedWriteCount > 0;
+  }
+
+  boolean isBlockedSince(long cutoffNanos) {
+    return isBlocked() && lastProgressNanos - cutoffNanos < 0;
+  }
+
+  /** Writes the complete responses at the front with one system call. */
+  void flush() {
+    ChannelFuture lastWrite = null;
+    long flushedBytes = 0;
+    while (isFirstEntryComplete()) {
+      ByteBuf frames = removeFrames();
+      flushedBytes += frames.readableBytes();
+      lastWrite = channel.write(frames);
+    }
+    if (lastWrite == null) {
+      return;
+    }
+    channel.flush();
+    if (lastWrite.isDone()) {
+      releaseBytes(flushedBytes);
+    } else {
+      trackBlockedWrite(lastWrite, flushedBytes);
+    }
+  }
+
+  private boolean isFirstEntryComplete() {
+    return switch (entries.peek()) {
+      case null -> false;
+      case EncodedResponse _ -> true;
+      case PipelinedResponse response -> response.complete;
+    };
+  }
+
+  /** Removes one encoded response, or a run of pipelined ones, which then share a buffer. */
+  private ByteBuf removeFrames() {
+    if (entries.peek() instanceof EncodedResponse(ByteBuf frame)) {
+      entries.remove();
+      return frame;
+    }
+    ByteBuf frames = channel.alloc().ioBuffer();
+    while (entries.peek() instanceof PipelinedResponse response && response.complete) {
+      entries.remove();
+      response.writeFrame(frames);
+    }
+    chargeBytes(frames.readableBytes());
+    return frames;
+  }
+
+  private void trackBlockedWrite(ChannelFuture write, long flushedBytes) {
+    if (blockedWriteCount++ == 0) {
+      lastProgressNanos = System.nanoTime();
+    }
+    var _ =
+        write.addListener(
+            _ -> {
+              blockedWriteCount--;
+              lastProgressNanos = System.nanoTime();
+              releaseBytes(flushedBytes);
+              writeListener.run();
+            });
+  }
+
+  void release() {
+    for (Entry entry : entries) {
+      if (entry instanceof EncodedResponse(ByteBuf frame)) {
+        releaseBytes(frame.readableBytes());
+        frame.release();
+      }
+    }
+    entries.clear();
+  }
+
+  private void chargeBytes(long bytes) {
+    unwrittenBytes += bytes;
+    budget.charge(bytes);
+  }
+
+  private void releaseBytes(long bytes) {
+    unwrittenBytes -= bytes;
+    budget.release(bytes);
+  }
+}

@@ -1,0 +1,76 @@
+package io.flotilla.kafka.protocol;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The served APIs and their versions. All nodes must advertise the same ranges, because some
+ * clients apply the ranges of the first node to every other.
+ */
+public enum Api {
+  /** librdkafka enables gzip, snappy and lz4 only if version 0 is advertised. */
+  PRODUCE(ApiKeys.PRODUCE, 0, 3, 11),
+  FETCH(ApiKeys.FETCH, 4, 16),
+  LIST_OFFSETS(ApiKeys.LIST_OFFSETS, 1, 7),
+  METADATA(ApiKeys.METADATA, 0, 13),
+  FIND_COORDINATOR(ApiKeys.FIND_COORDINATOR, 0, 4),
+  API_VERSIONS(ApiKeys.API_VERSIONS, 0, 4),
+  CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7),
+  INIT_PRODUCER_ID(ApiKeys.INIT_PRODUCER_ID, 0, 4),
+  OFFSET_FOR_LEADER_EPOCH(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4),
+  DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 1, 4),
+  DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2);
+
+  private static final Api[] ALL = values();
+
+  private final ApiKeys key;
+  private final short minAdvertisedVersion;
+  private final short minVersion;
+  private final short maxVersion;
+
+  Api(ApiKeys key, int minVersion, int maxVersion) {
+    this(key, minVersion, minVersion, maxVersion);
+  }
+
+  Api(ApiKeys key, int minAdvertisedVersion, int minVersion, int maxVersion) {
+    this.key = key;
+    this.minAdvertisedVersion = (short) minAdvertisedVersion;
+    this.minVersion = (short) minVersion;
+    this.maxVersion = (short) maxVersion;
+  }
+
+  public static @Nullable Api findByKey(short apiKey) {
+    for (Api api : ALL) {
+      if (api.key.id == apiKey) {
+        return api;
+      }
+    }
+    return null;
+  }
+
+  public short getKey() {
+    return key.id;
+  }
+
+  public short getMinAdvertisedVersion() {
+    return minAdvertisedVersion;
+  }
+
+  public short getMaxVersion() {
+    return maxVersion;
+  }
+
+  public boolean isServed(short version) {
+    return version >= minVersion && version <= maxVersion;
+  }
+
+  /** Returns whether {@code version} has compact lengths and tagged fields. */
+  public boolean isFlexible(short version) {
+    return key.requestHeaderVersion(version) >= 2;
+  }
+
+  /** Differs from {@link #isFlexible} for ApiVersions, whose response header never changes. */
+  public boolean hasFlexibleResponseHeader(short version) {
+    return key.responseHeaderVersion(version) >= 1;
+  }
+}
