@@ -1,0 +1,183 @@
+package io.flotilla.cluster;
+
+import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.raft.Member;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's membership in its cluster: identity, discovery, init, topology and routes. Confined to
+ * the node thread, except for {@link #getView}.
+ *
+ * <p>The node calls {@link #recover}, recovers its own storage, calls {@link #renewDirectoryId} if
+ * that storage has lost synced writes, and then calls {@link #start}.
+ */
+public final class Cluster {
+  /** Receives events on the node thread, never before {@link #start} has returned. */
+  public interface Listener {
+    /**
+     * The node is a member, and its messenger has the cluster ID. Called once in each process.
+     *
+     * @param catalogMember non-null if this node, with its current directory ID, is a founding
+     *     voter of the catalog. Unless that replica exists or was deleted, the node creates it with
+     *     {@code founding.catalogVoters()}.
+     */
+    void handleJoined(Founding founding, @Nullable Member catalogMember);
+
+    /** The node must exit with {@code message}. It no longer takes part in the cluster. */
+    void handleFatalError(String message);
+  }
+
+  private final NodeContext context;
+  private final IdentityStore identity;
+  private final TopologyStore topologies;
+  private final RouteTable routes = new RouteTable();
+  private final GroupClient groupClient;
+  private final RouteDistribution routeDistribution;
+  private @Nullable InitProposer initProposer;
+
+  private Cluster(NodeContext context, IdentityStore identity, TopologyStore topologies) {
+    this.context = context;
+    this.identity = identity;
+    this.topologies = topologies;
+    this.groupClient = new GroupClient(context.messenger(), context.scheduler(), context.tuning());
+    this.routeDistribution = new RouteDistribution(context, routes, topologies);
+    applyTopology(topologies.getTopology());
+    topologies.addListener(this::applyTopology);
+  }
+
+  /**
+   * Reads or creates the identity, and reads the topology. Blocks. The cluster ID and the addresses
+   * of {@code messenger} are managed by the result.
+   *
+   * @throws IOException with a message for the operator, if the directories belong to another node
+   *     or to different clusters
+   */
+  public static Cluster recover(ClusterOptions options, NodeRuntime runtime, Messenger messenger)
+      throws IOException {
+    var context =
+        new NodeContext(
+            options,
+            messenger,
+            runtime.getScheduler(),
+            runtime.getRandom(),
+            runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+    IoExecutor fileExecutor = runtime.createIoExecutor("cluster-files");
+    IdentityStore identity = IdentityStore.recover(options.nodeId(), runtime, fileExecutor);
+    return new Cluster(
+        context, identity, TopologyStore.recover(context, identity, runtime, fileExecutor));
+  }
+
+  /** Durably takes a new directory ID. Blocks, and must precede {@link #start}. */
+  public void renewDirectoryId() throws IOException {
+    if (initProposer != null) {
+      throw new InvariantViolationError(
+          "renewDirectoryId after start: nodeId=" + context.getNodeId());
+    }
+    identity.renewDirectoryId(context.random());
+  }
+
+  /** Starts to join the cluster, or to wait for init. */
+  public void start(Listener listener) {
+    var discovery = new Discovery(context, identity, topologies, routeDistribution, listener);
+    InitAcceptor.serve(context.messenger(), identity, discovery);
+    initProposer = new InitProposer(context, discovery);
+    discovery.start();
+  }
+
+  /**
+   * Founds the cluster from all nodes that answer, once there are {@code expectedNodeCount}. {@code
+   * callback} runs once, after this method has returned and within {@code timeoutNanos}. Success
+   * follows {@link Listener#handleJoined}.
+   */
+  public void init(
+      int groupCount,
+      int expectedNodeCount,
+      int replicationFactor,
+      long timeoutNanos,
+      Consumer<InitResult> callback) {
+    requireNonNull(initProposer, "init before start")
+        .init(
+            new InitParameters(groupCount, expectedNodeCount, replicationFactor),
+            timeoutNanos,
+            callback);
+  }
+
+  /**
+   * Returns the persisted cluster ID, which can precede the join, or {@link Messenger#NO_CLUSTER}.
+   */
+  public long getClusterId() {
+    return identity.getClusterId();
+  }
+
+  /** Returns whether the node has joined and has had no fatal error. */
+  public boolean isJoined() {
+    return context.messenger().getClusterId() != NO_CLUSTER;
+  }
+
+  /** Returns the outcome of init, which every member keeps, or null before the first join. */
+  public @Nullable Founding findFounding() {
+    return identity.findFounding();
+  }
+
+  public NodeInfo getLocalNode() {
+    return context.options().createNodeInfo(identity.getDirectoryId());
+  }
+
+  /** Returns a random number that identifies this start of the node. */
+  public long getProcessId() {
+    return context.processId();
+  }
+
+  /** Returns the latest known topology; {@link Topologies#EMPTY} before the first join. */
+  public Topology getTopology() {
+    return topologies.getTopology();
+  }
+
+  /** Applies and distributes a committed topology, unless a version at least as high is known. */
+  public void publish(Topology topology) {
+    topologies.publish(topology);
+  }
+
+  /** Registers a listener for later topologies. It runs after the view has changed. */
+  public void addTopologyListener(Consumer<Topology> listener) {
+    topologies.addListener(listener);
+  }
+
+  /**
+   * Passes true, possibly at once, when the version is at least {@code version}, or false after the
+   * timeout.
+   */
+  public void waitForTopology(long version, long timeoutNanos, Consumer<Boolean> callback) {
+    topologies.waitForVersion(version, timeoutNanos, callback);
+  }
+
+  public RouteTable getRouteTable() {
+    return routes;
+  }
+
+  public GroupClient getGroupClient() {
+    return groupClient;
+  }
+
+  /** Returns the current view. Callable from any thread. */
+  public ClusterView getView() {
+    return routes.getView();
+  }
+
+  private void applyTopology(Topology topology) {
+    groupClient.setTopology(topology);
+    routes.setTopology(identity.getClusterId(), topology);
+  }
+}

@@ -1,0 +1,378 @@
+package io.flotilla.cluster;
+
+import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
+
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Endpoint.Empty;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.raft.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins the cluster, and keeps the node reachable afterwards.
+ *
+ * <p>A node that has not joined sends its status to its seeds, and joins the cluster of the first
+ * member among them. A member announces itself to its successors in the ring of nodes. That reaches
+ * a node whose seeds are gone, or that is its own only seed, with a constant number of connections.
+ */
+final class Discovery {
+  /** A node's status and the addresses of the nodes without a cluster that it knows. */
+  record Survey(PeerStatus status, List<String> addresses) {}
+
+  private record ClusterState(Founding founding, EncodedTopology topology) {}
+
+  static final Endpoint<Empty, Survey> SURVEY =
+      Endpoint.create("survey", Lane.CONTROL, Empty.class, Survey.class);
+
+  private static final Endpoint<PeerStatus, PeerStatus> HELLO =
+      Endpoint.create("hello", Lane.CONTROL, PeerStatus.class, PeerStatus.class);
+  private static final Endpoint<PeerStatus, Empty> ANNOUNCE =
+      Endpoint.createOneWay("announce", Lane.CONTROL, PeerStatus.class);
+  private static final Endpoint<Empty, ClusterState> JOIN =
+      Endpoint.create("join", Lane.BULK, Empty.class, ClusterState.class);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
+  private static final int SUCCESSOR_COUNT = 2;
+  private static final int DUPLICATE_PROBE_COUNT = 3;
+  private static final int STARTUP_ANNOUNCE_INTERVAL_COUNT = 3;
+  private static final int CONTACT_EXPIRY_INTERVAL_COUNT = 15;
+  private static final int MAX_CONTACT_COUNT = 10_000;
+
+  private enum Phase {
+    SEARCHING,
+    JOINING,
+    JOINED,
+    FAILED
+  }
+
+  private final NodeContext context;
+  private final Messenger messenger;
+  private final ClusterTuning tuning;
+  private final IdentityStore identity;
+  private final TopologyStore topologies;
+  private final RouteDistribution routeDistribution;
+  private final Cluster.Listener listener;
+  private final long startNanos;
+
+  /** When each node without a cluster last sent its status, by peer address. */
+  private final Map<String, Long> contactNanos = new LinkedHashMap<>();
+
+  private Phase phase = Phase.SEARCHING;
+  private boolean clusterConfirmedBySeed;
+
+  Discovery(
+      NodeContext context,
+      IdentityStore identity,
+      TopologyStore topologies,
+      RouteDistribution routeDistribution,
+      Cluster.Listener listener) {
+    this.context = context;
+    this.messenger = context.messenger();
+    this.tuning = context.tuning();
+    this.identity = identity;
+    this.topologies = topologies;
+    this.routeDistribution = routeDistribution;
+    this.listener = listener;
+    this.startNanos = context.scheduler().getNanoTime();
+  }
+
+  void start() {
+    messenger.serveDiscovery(HELLO, (_, peer, responder) -> handleHello(peer, responder));
+    messenger.serveDiscovery(ANNOUNCE, (_, peer, _) -> handleTrustedStatus(peer));
+    messenger.serveDiscovery(SURVEY, (_, _, responder) -> handleSurvey(responder));
+    messenger.serveDiscovery(JOIN, (_, _, responder) -> handleJoinRequest(responder));
+    Founding founding = identity.findFounding();
+    if (founding != null) {
+      phase = Phase.JOINING;
+      context
+          .scheduler()
+          .execute(
+              () ->
+                  checkNodeIdFree(
+                      topologies.getTopology(), DUPLICATE_PROBE_COUNT, () -> activate(founding)));
+    }
+    context.scheduler().execute(this::probeSeeds);
+    context.scheduler().scheduleRepeatedly(tuning.discoveryIntervalNanos(), this::searchCluster);
+    context.scheduler().scheduleRepeatedly(tuning.announceIntervalNanos(), this::maintainContact);
+  }
+
+  /** Returns whether the node has never joined a cluster and is not about to. */
+  boolean canTakePartInInit() {
+    return phase == Phase.SEARCHING && identity.getClusterId() == NO_CLUSTER;
+  }
+
+  /** Returns the founding record once the node has joined. */
+  @Nullable Founding findJoinedFounding() {
+    return phase == Phase.JOINED ? identity.findFounding() : null;
+  }
+
+  /** Joins the cluster that the local init has chosen, and tells the other founding nodes. */
+  void joinFoundedCluster(Founding founding) {
+    if (canTakePartInInit()) {
+      phase = Phase.JOINING;
+      join(
+          founding,
+          EncodedTopology.encode(Topologies.createInitial(founding)),
+          () -> announceTo(founding.nodes()));
+    }
+  }
+
+  /**
+   * Handles the status of a node whose cluster this node may join: a seed, or one that names it.
+   */
+  void handleTrustedStatus(PeerStatus peer) {
+    handleStatus(peer);
+    long clusterId = identity.getClusterId();
+    if (phase == Phase.SEARCHING
+        && peer.joined()
+        && (clusterId == NO_CLUSTER || clusterId == peer.clusterId())) {
+      requestJoin(peer);
+    }
+  }
+
+  private void handleHello(PeerStatus peer, Consumer<PeerStatus> responder) {
+    if (phase == Phase.FAILED) {
+      return;
+    }
+    if (peer.clusterId() == NO_CLUSTER
+        && canTakePartInInit()
+        && contactNanos.size() < MAX_CONTACT_COUNT) {
+      contactNanos.put(peer.node().peerAddress(), context.scheduler().getNanoTime());
+    }
+    responder.accept(createStatus());
+    handleStatus(peer);
+  }
+
+  private void handleSurvey(Consumer<Survey> responder) {
+    if (phase != Phase.FAILED) {
+      List<String> addresses = new ArrayList<>(context.options().seedAddresses());
+      addresses.addAll(contactNanos.keySet());
+      responder.accept(new Survey(createStatus(), addresses));
+    }
+  }
+
+  private void handleJoinRequest(Consumer<ClusterState> responder) {
+    Founding founding = findJoinedFounding();
+    if (founding != null) {
+      responder.accept(new ClusterState(founding, topologies.getEncoded()));
+    }
+  }
+
+  private void handleStatus(PeerStatus peer) {
+    int peerNodeId = peer.node().nodeId();
+    if (peerNodeId == context.getNodeId()) {
+      if (createStatus().isDuplicateOf(peer)) {
+        fail(
+            "--node-id %d is in use by the node at %s, which is up. Choose another ID, or stop that node."
+                .formatted(peerNodeId, peer.node().peerAddress()));
+      }
+    } else if (phase == Phase.JOINED
+        && peer.joined()
+        && peer.clusterId() == identity.getClusterId()) {
+      // A node whose address has changed may be needed for the quorum that records the change.
+      messenger.setAddress(peerNodeId, peer.node().peerAddress());
+      topologies.offerVersion(peerNodeId, peer.topologyVersion());
+    }
+  }
+
+  private void searchCluster() {
+    long expiryNanos = CONTACT_EXPIRY_INTERVAL_COUNT * tuning.discoveryIntervalNanos();
+    long nowNanos = context.scheduler().getNanoTime();
+    contactNanos.values().removeIf(lastNanos -> nowNanos - lastNanos > expiryNanos);
+    if (phase == Phase.SEARCHING) {
+      probeSeeds();
+    }
+  }
+
+  private void probeSeeds() {
+    List<String> seedAddresses = context.options().seedAddresses();
+    Broadcast.callAll(
+        messenger,
+        seedAddresses,
+        HELLO,
+        createStatus(),
+        tuning.callTimeoutNanos(),
+        this::handleSeedStatus,
+        this::checkSeedClusters);
+  }
+
+  private void handleSeedStatus(PeerStatus seed) {
+    clusterConfirmedBySeed |=
+        seed.processId() != context.processId()
+            && seed.clusterId() != NO_CLUSTER
+            && seed.clusterId() == identity.getClusterId();
+    handleTrustedStatus(seed);
+  }
+
+  /** Applies only at startup: a running member must not stop because a seed address is reused. */
+  private void checkSeedClusters(List<PeerStatus> seeds) {
+    long clusterId = identity.getClusterId();
+    if (clusterId == NO_CLUSTER
+        || clusterConfirmedBySeed
+        || (phase == Phase.JOINED && !isStartingUp())) {
+      return;
+    }
+    for (PeerStatus seed : seeds) {
+      if (seed.joined() && seed.clusterId() != clusterId) {
+        fail(
+            "This node belongs to cluster %x, but the node at %s from --join belongs to cluster %x. Correct --join, or use empty data and state directories."
+                .formatted(clusterId, seed.node().peerAddress(), seed.clusterId()));
+      }
+    }
+  }
+
+  private void requestJoin(PeerStatus member) {
+    phase = Phase.JOINING;
+    messenger.callAddress(
+        member.node().peerAddress(),
+        JOIN,
+        new Empty(),
+        tuning.bulkTimeoutNanos(),
+        state -> {
+          if (phase != Phase.JOINING) {
+            return;
+          }
+          if (state == null || state.founding.clusterId() != member.clusterId()) {
+            phase = Phase.SEARCHING;
+          } else {
+            join(state.founding, state.topology, () -> {});
+          }
+        });
+  }
+
+  private void join(Founding founding, EncodedTopology encoded, Runnable onJoined) {
+    Topology topology = encoded.decode();
+    Runnable onDurable =
+        () -> {
+          topologies.install(topology, encoded);
+          activate(founding);
+          onJoined.run();
+        };
+    checkNodeIdFree(
+        topology, DUPLICATE_PROBE_COUNT, () -> identity.saveFounding(founding, onDurable));
+  }
+
+  /** Runs {@code onFree} unless a process at the address in {@code topology} keeps the node ID. */
+  private void checkNodeIdFree(Topology topology, int probeCount, Runnable onFree) {
+    if (phase == Phase.FAILED) {
+      return;
+    }
+    String address = findOtherListedAddress(topology);
+    if (address == null || probeCount == 0) {
+      onFree.run();
+      return;
+    }
+    messenger.callAddress(
+        address,
+        HELLO,
+        createStatus(),
+        tuning.callTimeoutNanos(),
+        peer -> {
+          if (peer != null) {
+            handleStatus(peer);
+          }
+          checkNodeIdFree(topology, peer == null ? probeCount - 1 : 0, onFree);
+        });
+  }
+
+  private @Nullable String findOtherListedAddress(Topology topology) {
+    NodeInfo listed = Topologies.findNode(topology, context.getNodeId());
+    return listed == null || listed.peerAddress().equals(context.options().peerAddress())
+        ? null
+        : listed.peerAddress();
+  }
+
+  private void activate(Founding founding) {
+    if (phase != Phase.JOINING) {
+      return;
+    }
+    phase = Phase.JOINED;
+    messenger.setClusterId(founding.clusterId());
+    routeDistribution.start();
+    LOGGER.info(
+        "Joined: clusterId={} nodeId={}",
+        Long.toHexString(founding.clusterId()),
+        context.getNodeId());
+    Member catalogMember =
+        founding.catalogVoters().stream()
+            .filter(
+                voter ->
+                    voter.nodeId() == context.getNodeId()
+                        && voter.directoryId() == identity.getDirectoryId())
+            .findFirst()
+            .orElse(null);
+    listener.handleJoined(founding, catalogMember);
+    announce();
+  }
+
+  private void maintainContact() {
+    if (phase != Phase.JOINED) {
+      return;
+    }
+    announce();
+    checkNodeIdFree(topologies.getTopology(), 1, () -> {});
+    if (routeDistribution.areRelaysUnreachable() || (isStartingUp() && !clusterConfirmedBySeed)) {
+      probeSeeds();
+    }
+  }
+
+  /** Until the catalog has recorded a changed address, every node needs the announcement. */
+  private void announce() {
+    Topology topology = topologies.getTopology();
+    List<NodeInfo> nodes = Topologies.listUnretiredNodes(topology);
+    int localNodeId = context.getNodeId();
+    announceTo(
+        findOtherListedAddress(topology) != null
+            ? nodes
+            : nodes.stream()
+                .filter(node -> node.nodeId() != localNodeId)
+                .sorted(
+                    Comparator.comparingLong(
+                        node -> Integer.toUnsignedLong(node.nodeId() - localNodeId)))
+                .limit(SUCCESSOR_COUNT)
+                .toList());
+  }
+
+  private void announceTo(List<NodeInfo> nodes) {
+    PeerStatus status = createStatus();
+    nodes.forEach(node -> messenger.send(node.nodeId(), ANNOUNCE, status));
+  }
+
+  private void fail(String message) {
+    if (phase != Phase.FAILED) {
+      phase = Phase.FAILED;
+      messenger.setClusterId(NO_CLUSTER);
+      listener.handleFatalError(message);
+    }
+  }
+
+  private boolean isStartingUp() {
+    return getUptimeNanos() < STARTUP_ANNOUNCE_INTERVAL_COUNT * tuning.announceIntervalNanos();
+  }
+
+  private long getUptimeNanos() {
+    return context.scheduler().getNanoTime() - startNanos;
+  }
+
+  private PeerStatus createStatus() {
+    return new PeerStatus(
+        context.options().createNodeInfo(identity.getDirectoryId()),
+        identity.getClusterId(),
+        phase == Phase.JOINED,
+        context.processId(),
+        getUptimeNanos(),
+        topologies.getEncoded().version());
+  }
+}

@@ -1,0 +1,41 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Topic;
+import java.util.List;
+
+/**
+ * A topology in two parts, so that the large one is encoded and sent only when it changes.
+ *
+ * @param layout the topology without its topics
+ * @param topics empty in a response to a node that already has {@code topicsVersion}
+ */
+record EncodedTopology(long version, long topicsVersion, byte[] layout, byte[] topics) {
+  private record TopicList(List<Topic> topics) {}
+
+  private static final Codec<Topology> LAYOUT_CODEC = Codec.create(Topology.class);
+  private static final Codec<TopicList> TOPICS_CODEC = Codec.create(TopicList.class);
+
+  static EncodedTopology encode(Topology topology) {
+    return encodeLayout(topology, TOPICS_CODEC.encode(new TopicList(topology.topics())));
+  }
+
+  /** {@code topics} is the encoding of the topics of {@code topology}. */
+  static EncodedTopology encodeLayout(Topology topology, byte[] topics) {
+    byte[] layout = LAYOUT_CODEC.encode(Topologies.replaceTopics(topology, List.of()));
+    return new EncodedTopology(topology.version(), topology.topicsVersion(), layout, topics);
+  }
+
+  Topology decode() {
+    return decodeLayout(TOPICS_CODEC.decode(topics).topics());
+  }
+
+  Topology decodeLayout(List<Topic> decodedTopics) {
+    return Topologies.replaceTopics(LAYOUT_CODEC.decode(layout), decodedTopics);
+  }
+
+  EncodedTopology withTopics(byte[] newTopics) {
+    return new EncodedTopology(version, topicsVersion, layout, newTopics);
+  }
+}

@@ -1,0 +1,114 @@
+package io.flotilla.cluster;
+
+import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
+
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A view whose parts are shared with its predecessor unless they have changed. */
+final class ImmutableClusterView implements ClusterView {
+  private record TopicIndex(long version, Map<String, Topic> byName, Map<UUID, Topic> byId) {
+    static TopicIndex create(Topology topology) {
+      Map<String, Topic> byName = LinkedHashMap.newLinkedHashMap(topology.topics().size());
+      Map<UUID, Topic> byId = HashMap.newHashMap(topology.topics().size());
+      for (Topic topic : topology.topics()) {
+        byName.put(topic.name(), topic);
+        byId.put(topic.topicId(), topic);
+      }
+      return new TopicIndex(topology.topicsVersion(), Collections.unmodifiableMap(byName), byId);
+    }
+  }
+
+  private record Layout(
+      long clusterId,
+      List<Broker> brokers,
+      IntSet brokerNodeIds,
+      Int2ObjectMap<List<Integer>> votersByGroup) {}
+
+  static final ImmutableClusterView EMPTY =
+      new ImmutableClusterView(
+          createLayout(NO_CLUSTER, Topologies.EMPTY, IntSet.of()),
+          TopicIndex.create(Topologies.EMPTY),
+          RouteArray.EMPTY);
+
+  private final Layout layout;
+  private final TopicIndex topics;
+  private final RouteArray routes;
+
+  private ImmutableClusterView(Layout layout, TopicIndex topics, RouteArray routes) {
+    this.layout = layout;
+    this.topics = topics;
+    this.routes = routes;
+  }
+
+  ImmutableClusterView withRoutes(RouteArray newRoutes) {
+    return new ImmutableClusterView(layout, topics, newRoutes);
+  }
+
+  ImmutableClusterView withTopology(long clusterId, Topology topology, IntSet hiddenNodeIds) {
+    return new ImmutableClusterView(
+        createLayout(clusterId, topology, hiddenNodeIds),
+        topology.topicsVersion() == topics.version ? topics : TopicIndex.create(topology),
+        routes);
+  }
+
+  @Override
+  public long getClusterId() {
+    return layout.clusterId;
+  }
+
+  @Override
+  public List<Broker> getBrokers() {
+    return layout.brokers;
+  }
+
+  @Override
+  public Map<String, Topic> getTopics() {
+    return topics.byName;
+  }
+
+  @Override
+  public @Nullable Topic findTopic(UUID topicId) {
+    return topics.byId.get(topicId);
+  }
+
+  /** A route can arrive before the topology that has its leader, which clients could not reach. */
+  @Override
+  public @Nullable Route findRoute(int partitionId) {
+    Route route = routes.findRoute(partitionId);
+    return route != null && layout.brokerNodeIds.contains(route.leaderNodeId()) ? route : null;
+  }
+
+  @Override
+  public List<Integer> getVoterNodeIds(int groupId) {
+    return layout.votersByGroup.getOrDefault(groupId, List.of());
+  }
+
+  private static Layout createLayout(long clusterId, Topology topology, IntSet hiddenNodeIds) {
+    List<Broker> brokers =
+        topology.nodes().stream()
+            .filter(node -> !hiddenNodeIds.contains(node.nodeId()))
+            .sorted(Comparator.comparingInt(NodeInfo::nodeId))
+            .map(node -> new Broker(node.nodeId(), node.kafkaHost(), node.kafkaPort(), node.zone()))
+            .toList();
+    Int2ObjectMap<List<Integer>> votersByGroup = new Int2ObjectOpenHashMap<>();
+    topology.groups().forEach(group -> votersByGroup.put(group.groupId(), group.voterNodeIds()));
+    IntSet brokerNodeIds = IntOpenHashSet.toSet(brokers.stream().mapToInt(Broker::nodeId));
+    return new Layout(clusterId, brokers, brokerNodeIds, votersByGroup);
+  }
+}

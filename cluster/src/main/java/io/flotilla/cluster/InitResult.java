@@ -1,0 +1,18 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Founding;
+
+/** The outcome of {@link Cluster#init}. */
+public sealed interface InitResult {
+  /** This call created the cluster. At most one call in a cluster's life gets this result. */
+  record Founded(Founding founding) implements InitResult {}
+
+  /** An earlier or concurrent call chose {@code founding}; this call's parameters are ignored. */
+  record AlreadyInitialized(Founding founding) implements InitResult {}
+
+  /** The timeout passed, usually because nodes are missing. The call can be repeated. */
+  record Waiting(String reason) implements InitResult {}
+
+  /** The parameters are invalid, or cannot be met by the nodes that were found. */
+  record Refused(String reason) implements InitResult {}
+}

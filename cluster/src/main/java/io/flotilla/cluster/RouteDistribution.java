@@ -1,0 +1,67 @@
+package io.flotilla.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.cluster.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Connects the local route table to the other nodes. The node publishes to all relays and watches
+ * all of them, so the loss of one causes no failover delay and no reload. Relays watch each other.
+ */
+final class RouteDistribution {
+  private final NodeContext context;
+  private final RouteTable table;
+  private final TopologyStore topologies;
+  private final Map<Integer, RelayLink> linksByNode = new TreeMap<>();
+
+  RouteDistribution(NodeContext context, RouteTable table, TopologyStore topologies) {
+    this.context = context;
+    this.table = table;
+    this.topologies = topologies;
+  }
+
+  /** Called when the node has joined. Routes that were published earlier are delivered too. */
+  void start() {
+    RouteRelay.serve(context, table, topologies);
+    RoutePoller poller = new RoutePoller(context, table, topologies);
+    poller.serve();
+    table.addPublicationListener(
+        routes -> linksByNode.values().forEach(link -> link.enqueueRoutes(routes)));
+    topologies.addListener(this::updateLinks);
+    updateLinks(topologies.getTopology());
+    context
+        .scheduler()
+        .scheduleRepeatedly(
+            context.tuning().discoveryIntervalNanos(),
+            () -> {
+              if (areRelaysUnreachable()) {
+                poller.pollNextNodes();
+              }
+            });
+  }
+
+  /** The local node does not count: it may have left the catalog while it was down. */
+  boolean areRelaysUnreachable() {
+    return !linksByNode.isEmpty()
+        && linksByNode.values().stream().noneMatch(RelayLink::isReachable);
+  }
+
+  private void updateLinks(Topology topology) {
+    List<Integer> relayNodeIds = Topologies.listRelayNodeIds(topology);
+    for (int nodeId : List.copyOf(linksByNode.keySet())) {
+      if (!relayNodeIds.contains(nodeId)) {
+        requireNonNull(linksByNode.remove(nodeId)).close();
+      }
+    }
+    for (int nodeId : relayNodeIds) {
+      if (nodeId != context.getNodeId() && !linksByNode.containsKey(nodeId)) {
+        RelayLink link = new RelayLink(context, table, topologies, nodeId);
+        linksByNode.put(nodeId, link);
+        link.sendWatch();
+      }
+    }
+  }
+}

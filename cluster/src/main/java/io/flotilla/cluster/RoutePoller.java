@@ -1,0 +1,93 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routing without relays: asks the other nodes in rotation, a bounded number at a time, for the
+ * routes that they lead and for their topology version. Every node serves these polls.
+ */
+final class RoutePoller {
+  /** Identifies the set of routes that a node has published. */
+  private record Revision(long processId, long publicationCount) {
+    static final Revision NONE = new Revision(0, 0);
+  }
+
+  /** {@code routes} is empty if the request had the same revision. */
+  private record Response(Revision revision, long topologyVersion, PackedRoutes routes) {}
+
+  private static final Endpoint<Revision, Response> POLL =
+      Endpoint.create("poll-routes", Lane.REPLICATION, Revision.class, Response.class);
+
+  private final NodeContext context;
+  private final RouteTable table;
+  private final TopologyStore topologies;
+  private final Int2ObjectMap<Revision> revisionsByNode = new Int2ObjectOpenHashMap<>();
+  private final IntSet pendingNodeIds = new IntOpenHashSet();
+  private long publicationCount;
+  private @Nullable PackedRoutes localRoutes;
+  private int rotationIndex;
+
+  RoutePoller(NodeContext context, RouteTable table, TopologyStore topologies) {
+    this.context = context;
+    this.table = table;
+    this.topologies = topologies;
+    this.rotationIndex = context.getNodeId();
+  }
+
+  void serve() {
+    table.addPublicationListener(
+        _ -> {
+          publicationCount++;
+          localRoutes = null;
+        });
+    context
+        .messenger()
+        .serve(POLL, (_, revision, responder) -> responder.accept(createResponse(revision)));
+  }
+
+  void pollNextNodes() {
+    List<NodeInfo> nodes = Topologies.listUnretiredNodes(topologies.getTopology());
+    for (int i = 0; i < Math.min(nodes.size(), context.tuning().pollFanOut()); i++) {
+      rotationIndex = (rotationIndex + 1) % nodes.size();
+      int nodeId = nodes.get(rotationIndex).nodeId();
+      if (nodeId != context.getNodeId() && pendingNodeIds.add(nodeId)) {
+        context
+            .messenger()
+            .call(
+                nodeId,
+                POLL,
+                revisionsByNode.getOrDefault(nodeId, Revision.NONE),
+                context.tuning().callTimeoutNanos(),
+                response -> handleResponse(nodeId, response));
+      }
+    }
+  }
+
+  private void handleResponse(int nodeId, @Nullable Response response) {
+    pendingNodeIds.remove(nodeId);
+    if (response != null) {
+      revisionsByNode.put(nodeId, response.revision);
+      table.mergeRoutes(response.routes.unpack());
+      topologies.offerVersion(nodeId, response.topologyVersion);
+    }
+  }
+
+  private Response createResponse(Revision knownRevision) {
+    Revision revision = new Revision(context.processId(), publicationCount);
+    if (localRoutes == null) {
+      localRoutes = PackedRoutes.pack(table.listRoutesOfLeader(context.getNodeId()));
+    }
+    return new Response(
+        revision,
+        topologies.getEncoded().version(),
+        revision.equals(knownRevision) ? PackedRoutes.EMPTY : localRoutes);
+  }
+}

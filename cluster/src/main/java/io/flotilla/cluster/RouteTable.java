@@ -1,0 +1,118 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Route;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The route with the highest known epoch of each partition. Confined to the node thread. */
+public final class RouteTable {
+  private final List<Consumer<List<Route>>> changeListeners = new ArrayList<>();
+  private final List<Consumer<List<Route>>> publicationListeners = new ArrayList<>();
+  private final Int2IntOpenHashMap routeCountsByLeader = new Int2IntOpenHashMap();
+  private RouteArray routes = RouteArray.EMPTY;
+  private Topology topology = Topologies.EMPTY;
+  private IntSet hiddenNodeIds = IntSet.of();
+
+  /** The only field that other threads read. */
+  private volatile ImmutableClusterView view = ImmutableClusterView.EMPTY;
+
+  RouteTable() {}
+
+  /** Returns null if no leader is known. */
+  public @Nullable Route findRoute(int partitionId) {
+    return routes.findRoute(partitionId);
+  }
+
+  /** Takes each of {@code candidates} whose epoch is higher than the known one. */
+  public void mergeRoutes(List<Route> candidates) {
+    Int2ObjectMap<Route> changes = new Int2ObjectLinkedOpenHashMap<>();
+    for (Route route : candidates) {
+      Route previous =
+          changes.containsKey(route.partitionId())
+              ? changes.get(route.partitionId())
+              : findRoute(route.partitionId());
+      if (previous == null || route.leaderEpoch() > previous.leaderEpoch()) {
+        changes.put(route.partitionId(), route);
+        routeCountsByLeader.addTo(route.leaderNodeId(), 1);
+        if (previous != null) {
+          routeCountsByLeader.addTo(previous.leaderNodeId(), -1);
+        }
+      }
+    }
+    if (!changes.isEmpty()) {
+      applyChanges(List.copyOf(changes.values()));
+    }
+  }
+
+  /** Merges the committed routes of a local leader, and delivers them to all nodes. */
+  public void publishRoutes(List<Route> localRoutes) {
+    mergeRoutes(localRoutes);
+    publicationListeners.forEach(listener -> listener.accept(localRoutes));
+  }
+
+  /**
+   * Registers a listener for the routes that a merge has changed. It runs after the view has them.
+   */
+  public void addListener(Consumer<List<Route>> listener) {
+    changeListeners.add(listener);
+  }
+
+  void addPublicationListener(Consumer<List<Route>> listener) {
+    publicationListeners.add(listener);
+  }
+
+  ClusterView getView() {
+    return view;
+  }
+
+  int getIdLimit() {
+    return routes.getIdLimit();
+  }
+
+  /** Scans the whole table. */
+  List<Route> listRoutesOfLeader(int nodeId) {
+    List<Route> found = new ArrayList<>();
+    for (int partitionId = 0; partitionId < getIdLimit(); partitionId++) {
+      Route route = findRoute(partitionId);
+      if (route != null && route.leaderNodeId() == nodeId) {
+        found.add(route);
+      }
+    }
+    return found;
+  }
+
+  void setTopology(long clusterId, Topology newTopology) {
+    topology = newTopology;
+    hiddenNodeIds = computeHiddenNodeIds();
+    view = view.withTopology(clusterId, topology, hiddenNodeIds);
+  }
+
+  private void applyChanges(List<Route> changes) {
+    routes = routes.withRoutes(changes);
+    ImmutableClusterView newView = view.withRoutes(routes);
+    IntSet newHiddenNodeIds = computeHiddenNodeIds();
+    if (!newHiddenNodeIds.equals(hiddenNodeIds)) {
+      hiddenNodeIds = newHiddenNodeIds;
+      newView = newView.withTopology(newView.getClusterId(), topology, hiddenNodeIds);
+    }
+    view = newView;
+    List.copyOf(changeListeners).forEach(listener -> listener.accept(changes));
+  }
+
+  /** Returns the retired nodes that no route names. */
+  private IntSet computeHiddenNodeIds() {
+    return IntOpenHashSet.toSet(
+        topology.retiredNodeIds().stream()
+            .mapToInt(Integer::intValue)
+            .filter(nodeId -> routeCountsByLeader.get(nodeId) == 0));
+  }
+}

@@ -1,0 +1,269 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.storage.file.AtomicFile;
+import io.flotilla.storage.file.FileFormat;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The latest topology: applies it, persists it, serves it, and fetches a newer one from whichever
+ * node reports it. Encoding has its own executor, so a stalled disk does not delay distribution.
+ */
+final class TopologyStore {
+  private record FetchRequest(long topicsVersion) {}
+
+  private record Snapshot(Topology topology, EncodedTopology encoded) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
+  private static final Codec<EncodedTopology> FILE_CODEC = Codec.create(EncodedTopology.class);
+  private static final Endpoint<FetchRequest, EncodedTopology> FETCH =
+      Endpoint.create("fetch-topology", Lane.BULK, FetchRequest.class, EncodedTopology.class);
+
+  private final NodeContext context;
+  private final IdentityStore identity;
+  private final AtomicFile file;
+  private final IoExecutor fileExecutor;
+  private final IoExecutor codecExecutor;
+  private final List<Consumer<Topology>> listeners = new ArrayList<>();
+  private final List<Runnable> encodingListeners = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final IntSet fetchSourceNodeIds = new IntOpenHashSet();
+  private Topology topology = Topologies.EMPTY;
+
+  /** What other nodes get. It lags behind {@code topology} while a published one is encoded. */
+  private Snapshot snapshot =
+      new Snapshot(Topologies.EMPTY, EncodedTopology.encode(Topologies.EMPTY));
+
+  private long savedVersion;
+  private long lastFetchNanos;
+  private int offeringNodeId;
+  private long offeredVersion;
+  private boolean encoding;
+  private boolean saving;
+
+  private TopologyStore(
+      NodeContext context, IdentityStore identity, NodeRuntime runtime, IoExecutor fileExecutor) {
+    this.context = context;
+    this.identity = identity;
+    this.file = new AtomicFile(runtime.getDataDisk(), "topology", FileFormat.create("FTOP", 1));
+    this.fileExecutor = fileExecutor;
+    this.codecExecutor = runtime.createIoExecutor("topology-codec");
+  }
+
+  static TopologyStore recover(
+      NodeContext context, IdentityStore identity, NodeRuntime runtime, IoExecutor fileExecutor)
+      throws IOException {
+    TopologyStore store = new TopologyStore(context, identity, runtime, fileExecutor);
+    Founding founding = identity.findFounding();
+    if (founding != null) {
+      EncodedTopology encoded = store.load(founding);
+      store.savedVersion = encoded.version();
+      store.install(encoded.decode(), encoded);
+    }
+    context
+        .messenger()
+        .serve(FETCH, (_, request, responder) -> responder.accept(store.createResponse(request)));
+    return store;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  EncodedTopology getEncoded() {
+    return snapshot.encoded;
+  }
+
+  void addListener(Consumer<Topology> listener) {
+    listeners.add(listener);
+  }
+
+  /** Registers a listener for changes of {@link #getEncoded}. */
+  void addEncodingListener(Runnable listener) {
+    encodingListeners.add(listener);
+  }
+
+  void publish(Topology newTopology) {
+    applyTopology(newTopology);
+    encodeLatest();
+  }
+
+  void install(Topology newTopology, EncodedTopology encoded) {
+    applyTopology(newTopology);
+    if (encoded.version() > snapshot.encoded.version()) {
+      snapshot = new Snapshot(newTopology, encoded);
+      encodingListeners.forEach(Runnable::run);
+      saveLatest();
+    }
+  }
+
+  void waitForVersion(long version, long timeoutNanos, Consumer<Boolean> callback) {
+    if (topology.version() >= version) {
+      callback.accept(true);
+      return;
+    }
+    Waiter waiter = new Waiter(version, callback);
+    waiters.add(waiter);
+    context.scheduler().schedule(timeoutNanos, () -> waiter.complete(false));
+  }
+
+  /**
+   * Notes that {@code nodeId} has {@code version}. Offers recur, so a failed fetch needs no timer.
+   */
+  void offerVersion(int nodeId, long version) {
+    if (version <= topology.version()) {
+      return;
+    }
+    offeringNodeId = nodeId;
+    offeredVersion = version;
+    long nowNanos = context.scheduler().getNanoTime();
+    boolean due =
+        fetchSourceNodeIds.isEmpty()
+            || nowNanos - lastFetchNanos >= context.tuning().callTimeoutNanos();
+    if (due && fetchSourceNodeIds.add(nodeId)) {
+      lastFetchNanos = nowNanos;
+      Snapshot base = snapshot;
+      context
+          .messenger()
+          .call(
+              nodeId,
+              FETCH,
+              new FetchRequest(base.encoded.topicsVersion()),
+              context.tuning().bulkTimeoutNanos(),
+              response -> handleFetchResponse(nodeId, base, response));
+    }
+  }
+
+  private void handleFetchResponse(int nodeId, Snapshot base, @Nullable EncodedTopology response) {
+    if (response == null || response.version() <= topology.version()) {
+      fetchSourceNodeIds.remove(nodeId);
+      if (offeringNodeId != nodeId) {
+        offerVersion(offeringNodeId, offeredVersion);
+      }
+      return;
+    }
+    codecExecutor.submit(
+        () ->
+            response.topicsVersion() == base.encoded.topicsVersion()
+                ? new Snapshot(
+                    response.decodeLayout(base.topology.topics()),
+                    response.withTopics(base.encoded.topics()))
+                : new Snapshot(response.decode(), response),
+        fetched -> {
+          fetchSourceNodeIds.remove(nodeId);
+          install(fetched.topology, fetched.encoded);
+          offerVersion(offeringNodeId, offeredVersion);
+        });
+  }
+
+  private EncodedTopology createResponse(FetchRequest request) {
+    EncodedTopology encoded = snapshot.encoded;
+    return request.topicsVersion == encoded.topicsVersion()
+        ? encoded.withTopics(new byte[0])
+        : encoded;
+  }
+
+  private void applyTopology(Topology newTopology) {
+    if (newTopology.version() <= topology.version()) {
+      return;
+    }
+    // An unchanged entry must not replace a newer address that the node itself has announced.
+    Set<NodeInfo> previousNodes = new HashSet<>(topology.nodes());
+    for (NodeInfo node : newTopology.nodes()) {
+      if (!previousNodes.contains(node)) {
+        context.messenger().setAddress(node.nodeId(), node.peerAddress());
+      }
+    }
+    topology = newTopology;
+    List.copyOf(listeners).forEach(listener -> listener.accept(topology));
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.version <= topology.version()) {
+        waiter.complete(true);
+      }
+    }
+  }
+
+  private void encodeLatest() {
+    Topology latest = topology;
+    EncodedTopology base = snapshot.encoded;
+    if (encoding || latest.version() <= base.version()) {
+      return;
+    }
+    encoding = true;
+    codecExecutor.submit(
+        () ->
+            latest.topicsVersion() == base.topicsVersion()
+                ? EncodedTopology.encodeLayout(latest, base.topics())
+                : EncodedTopology.encode(latest),
+        encoded -> {
+          encoding = false;
+          install(latest, encoded);
+          encodeLatest();
+        });
+  }
+
+  /** Version 0 is never written, because it follows from the founding record. */
+  private void saveLatest() {
+    EncodedTopology encoded = snapshot.encoded;
+    long clusterId = identity.getClusterId();
+    if (saving || encoded.version() <= savedVersion) {
+      return;
+    }
+    saving = true;
+    fileExecutor.submit(
+        () -> {
+          file.write(clusterId, FILE_CODEC.encode(encoded));
+          return encoded.version();
+        },
+        version -> {
+          saving = false;
+          savedVersion = version;
+          saveLatest();
+        });
+  }
+
+  private EncodedTopology load(Founding founding) throws IOException {
+    AtomicFile.ReadResult result = file.read();
+    if (result instanceof AtomicFile.Present present
+        && present.clusterId() == founding.clusterId()) {
+      return FILE_CODEC.decode(present.contents());
+    }
+    if (result instanceof AtomicFile.Corrupt corrupt) {
+      LOGGER.warn("Fetching the topology again: {}", corrupt.reason());
+    }
+    return EncodedTopology.encode(Topologies.createInitial(founding));
+  }
+
+  private final class Waiter {
+    private final long version;
+    private final Consumer<Boolean> callback;
+
+    Waiter(long version, Consumer<Boolean> callback) {
+      this.version = version;
+      this.callback = callback;
+    }
+
+    void complete(boolean reached) {
+      if (waiters.remove(this)) {
+        callback.accept(reached);
+      }
+    }
+  }
+}
