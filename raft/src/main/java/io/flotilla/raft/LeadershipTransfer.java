@@ -1,0 +1,45 @@
+package io.flotilla.raft;
+
+import io.flotilla.raft.RaftMessage.TimeoutNow;
+
+/**
+ * One attempt to hand leadership to a voter. Proposals continue until the target's lag is small,
+ * and are then blocked until the target has the whole log and campaigns, or the attempt times out.
+ */
+final class LeadershipTransfer {
+  private final ReplicaContext context;
+  private final ReplicationStream target;
+  private long deadlineNanos;
+  private long nextTimeoutNowNanos;
+  private boolean blocking;
+
+  LeadershipTransfer(ReplicaContext context, ReplicationStream target) {
+    this.context = context;
+    this.target = target;
+    this.deadlineNanos = context.getNowNanos() + context.options().minElectionTimeoutNanos();
+  }
+
+  boolean isBlockingProposals() {
+    return blocking;
+  }
+
+  /** Returns false once the attempt has failed. */
+  boolean advance() {
+    long nowNanos = context.getNowNanos();
+    RaftOptions options = context.options();
+    if (nowNanos >= deadlineNanos || !target.isResponsive()) {
+      return false;
+    }
+    if (!blocking && target.getLagNanos() <= options.heartbeatIntervalNanos()) {
+      blocking = true;
+      deadlineNanos = nowNanos + options.minElectionTimeoutNanos() / 2;
+    }
+    if (blocking
+        && target.getMatchIndex() == context.log().getLastIndex()
+        && nowNanos >= nextTimeoutNowNanos) {
+      nextTimeoutNowNanos = nowNanos + options.heartbeatIntervalNanos();
+      context.outbox().addMessage(target.getMember(), new TimeoutNow(context.getTerm()));
+    }
+    return true;
+  }
+}

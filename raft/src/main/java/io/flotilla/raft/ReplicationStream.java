@@ -1,0 +1,210 @@
+package io.flotilla.raft;
+
+import io.flotilla.raft.RaftMessage.AppendRejection;
+import io.flotilla.raft.RaftMessage.AppendRequest;
+import io.flotilla.raft.RaftMessage.Heartbeat;
+import java.util.List;
+
+/**
+ * The leader's replication to one member in one term. Entries are sent optimistically within a
+ * window; a rejection rewinds the stream, and a probe without entries detects a lost tail.
+ */
+final class ReplicationStream {
+  private final ReplicaContext context;
+  private final Member member;
+  private final LagTracker lag;
+
+  /** The last entry that the member has reported as durable. */
+  private EntryId matchEntry = EntryId.NONE;
+
+  /** The last index sent; at least the match index. Below the log's base, a snapshot is needed. */
+  private long sentIndex;
+
+  /** The sent index at the last rewind. Entries up to it do not occupy the window. */
+  private long startIndex;
+
+  /** Distinguishes a rejection of the current stream from those that a rewind has answered. */
+  private long rewindCount;
+
+  private long sentReadRound;
+  private long confirmedReadRound;
+  private long responseNanos;
+  private long progressNanos;
+  private boolean reachable;
+  private boolean regressed;
+  private boolean probeDue;
+
+  ReplicationStream(ReplicaContext context, Member member) {
+    this.context = context;
+    this.member = member;
+    this.lag = new LagTracker(context.log().getLastIndex(), context.getNowNanos());
+    // The last entry is the one that created this stream: a no-op or a configuration.
+    this.sentIndex = context.log().getLastIndex() - 1;
+    this.startIndex = sentIndex;
+    this.responseNanos = context.getNowNanos();
+    this.progressNanos = context.getNowNanos();
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  long getMatchIndex() {
+    return matchEntry.index();
+  }
+
+  long getConfirmedReadRound() {
+    return confirmedReadRound;
+  }
+
+  long getLagNanos() {
+    return lag.getLagNanos();
+  }
+
+  long getKeepingUpNanos() {
+    return lag.getKeepingUpNanos(context.getNowNanos());
+  }
+
+  /** Returns whether the member has been silent for an election timeout, for check-quorum. */
+  boolean isTimedOut() {
+    return regressed
+        || context.getNowNanos() - responseNanos >= context.options().minElectionTimeoutNanos();
+  }
+
+  boolean isResponsive() {
+    return reachable && !isTimedOut();
+  }
+
+  boolean isKeepingUp() {
+    return isResponsive()
+        && getMatchIndex() > 0
+        && !isSnapshotNeeded()
+        && lag.getLagNanos() <= context.options().maxPromotionLagNanos();
+  }
+
+  MemberStatus getStatus() {
+    return new MemberStatus(
+        member, getMatchIndex(), lag.getLagNanos(), isResponsive(), isSnapshotNeeded(), regressed);
+  }
+
+  void handleProcessDeath() {
+    reachable = false;
+  }
+
+  void handleRegression() {
+    regressed = true;
+    matchEntry = EntryId.NONE;
+    confirmedReadRound = 0;
+  }
+
+  void handleAcknowledgment(EntryId durableEntry, long readRound) {
+    if (regressed) {
+      return;
+    }
+    recordResponse();
+    confirmedReadRound = Math.max(confirmedReadRound, readRound);
+    // A snapshot from a later term can give the member an entry that this log lacks.
+    if (durableEntry.index() > getMatchIndex() && context.log().containsEntry(durableEntry)) {
+      matchEntry = durableEntry;
+      sentIndex = Math.max(sentIndex, durableEntry.index());
+      progressNanos = context.getNowNanos();
+    }
+  }
+
+  void handleRejection(AppendRejection rejection) {
+    recordResponse();
+    if (rejection.rewindCount() != rewindCount || rejection.previousIndex() <= getMatchIndex()) {
+      return;
+    }
+    rewindCount++;
+    long possibleMatch = context.log().findPossibleMatch(rejection.hint());
+    sentIndex = Math.max(getMatchIndex(), Math.min(possibleMatch, rejection.previousIndex() - 1));
+    startIndex = sentIndex;
+  }
+
+  void sendHeartbeat() {
+    RaftLog log = context.log();
+    long requiredSnapshotIndex = isSnapshotNeeded() ? log.getBaseIndex() : 0;
+    context
+        .outbox()
+        .addMessage(
+            member,
+            new Heartbeat(
+                context.getTerm(),
+                log.getCommitIndex(),
+                matchEntry,
+                requiredSnapshotIndex,
+                context.reads().getRound()));
+    probeDue =
+        isResponsive()
+            && getMatchIndex() < log.getLastIndex()
+            && context.getNowNanos() - progressNanos >= context.options().heartbeatIntervalNanos();
+  }
+
+  void sendEntries(boolean isVoter) {
+    updateLag();
+    if (regressed) {
+      return;
+    }
+    RaftLog log = context.log();
+    while (!isSnapshotNeeded() && sentIndex < log.getLastIndex() && getWindowBytes() > 0) {
+      long previousIndex = sentIndex;
+      sentIndex = findMessageEnd();
+      sendAppend(previousIndex, log.listEntries(previousIndex, sentIndex));
+    }
+    if (probeDue || (isVoter && sentReadRound < context.reads().getRound())) {
+      probeDue = false;
+      sendAppend(Math.max(sentIndex, log.getBaseIndex()), List.of());
+    }
+  }
+
+  private boolean isSnapshotNeeded() {
+    return sentIndex < context.log().getBaseIndex();
+  }
+
+  private long getWindowBytes() {
+    return context.options().maxInFlightBytes()
+        - context.log().countBytes(Math.max(getMatchIndex(), startIndex), sentIndex);
+  }
+
+  private long findMessageEnd() {
+    RaftLog log = context.log();
+    long maxBytes = Math.min(context.options().maxMessageBytes(), getWindowBytes());
+    if (log.countBytes(sentIndex, log.getLastIndex()) <= maxBytes) {
+      return log.getLastIndex();
+    }
+    long endIndex = sentIndex + 1;
+    while (endIndex < log.getLastIndex() && log.countBytes(sentIndex, endIndex + 1) <= maxBytes) {
+      endIndex++;
+    }
+    return endIndex;
+  }
+
+  private void sendAppend(long previousIndex, List<Entry> entries) {
+    RaftLog log = context.log();
+    sentReadRound = context.reads().getRound();
+    context
+        .outbox()
+        .addMessage(
+            member,
+            new AppendRequest(
+                context.getTerm(),
+                log.getEntryId(previousIndex),
+                entries,
+                log.getCommitIndex(),
+                rewindCount,
+                sentReadRound));
+  }
+
+  private void recordResponse() {
+    reachable = true;
+    responseNanos = context.getNowNanos();
+  }
+
+  private void updateLag() {
+    lag.recordProgress(getMatchIndex(), context.log().getLastIndex(), context.getNowNanos());
+    if (!isKeepingUp()) {
+      lag.restartKeepingUpInterval(context.getNowNanos());
+    }
+  }
+}

@@ -1,0 +1,332 @@
+package io.flotilla.raft;
+
+import io.flotilla.raft.RaftMessage.AppendRejection;
+import io.flotilla.raft.RaftMessage.AppendRequest;
+import io.flotilla.raft.RaftMessage.AppendResponse;
+import io.flotilla.raft.RaftMessage.Heartbeat;
+import io.flotilla.raft.RaftMessage.HeartbeatResponse;
+import io.flotilla.raft.RaftMessage.RegressionNotice;
+import io.flotilla.raft.RaftMessage.RemovalNotice;
+import io.flotilla.raft.RaftMessage.StaleTermNotice;
+import io.flotilla.raft.RaftMessage.StateRequest;
+import io.flotilla.raft.RaftMessage.StateResponse;
+import io.flotilla.raft.RaftMessage.TimeoutNow;
+import io.flotilla.raft.RaftMessage.VoteRequest;
+import io.flotilla.raft.RaftMessage.VoteResponse;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the rules of terms and votes, and passes other messages to the current role.
+ *
+ * <pre>
+ * follower      -> pre-candidate   election timeout, or the leader's process is dead
+ * follower      -> candidate       TimeoutNow
+ * pre-candidate -> candidate       quorum of pre-votes
+ * candidate     -> leader          quorum of votes
+ * any           -> follower        higher term, message of a leader, timeout or lost quorum
+ * </pre>
+ */
+final class RoleMachine {
+  private final ReplicaContext context;
+  private final StartupGuard guard;
+  private RoleState state;
+  private @Nullable Lifecycle finalLifecycle;
+
+  RoleMachine(ReplicaContext context, boolean markerMatched) {
+    this.context = context;
+    this.guard = new StartupGuard(context, markerMatched);
+    this.state = new FollowerState(context);
+  }
+
+  RoleState getState() {
+    return state;
+  }
+
+  boolean isStopped() {
+    return finalLifecycle != null;
+  }
+
+  Lifecycle getLifecycle() {
+    if (finalLifecycle != null) {
+      return finalLifecycle;
+    }
+    return guard.isActive() ? Lifecycle.ACTIVE : Lifecycle.STARTING;
+  }
+
+  void checkTimeouts() {
+    switch (state) {
+      case FollowerState follower -> {
+        if (follower.isElectionDue()
+            && !startCampaign(RaftMessage.VoteKind.PRE_VOTE)
+            && follower.getLeader() != null) {
+          becomeFollower();
+        }
+      }
+      case CandidateState candidate -> {
+        if (candidate.isExpired() && !startCampaign(RaftMessage.VoteKind.PRE_VOTE)) {
+          becomeFollower();
+        }
+      }
+      case LeaderState leader -> {
+        if (leader.mustStepDown()) {
+          becomeFollower();
+        }
+      }
+    }
+  }
+
+  void handlePeerDeath(int nodeId) {
+    if (state instanceof LeaderState leader) {
+      leader.handlePeerDeath(nodeId);
+    } else if (state instanceof FollowerState follower) {
+      follower.handlePeerDeath(nodeId);
+      checkTimeouts();
+    }
+  }
+
+  void handleMessage(Member sender, RaftMessage message) {
+    if (isStopped()) {
+      if (finalLifecycle == Lifecycle.REGRESSED && message instanceof Heartbeat) {
+        context.outbox().addMessage(sender, new RegressionNotice());
+      }
+      return;
+    }
+    switch (message) {
+      case AppendRequest request -> {
+        if (acceptLeader(sender, request.term())) {
+          getFollower().handleAppendRequest(sender, request, guard.isActive());
+        }
+      }
+      case Heartbeat heartbeat -> handleHeartbeat(sender, heartbeat);
+      case AppendResponse(long term, EntryId entry, long round) ->
+          updateStream(sender, term, stream -> stream.handleAcknowledgment(entry, round));
+      case HeartbeatResponse(long term, EntryId entry, long round) ->
+          updateStream(sender, term, stream -> stream.handleAcknowledgment(entry, round));
+      case AppendRejection rejection ->
+          updateStream(sender, rejection.term(), stream -> stream.handleRejection(rejection));
+      case RegressionNotice() ->
+          updateStream(sender, context.getTerm(), ReplicationStream::handleRegression);
+      case VoteRequest request -> handleVoteRequest(sender, request);
+      case VoteResponse response -> handleVoteResponse(sender, response);
+      case TimeoutNow(long term) -> {
+        if (term == context.getTerm()) {
+          startCampaign(RaftMessage.VoteKind.TRANSFER);
+        }
+      }
+      case StaleTermNotice(long term) -> observeTerm(term);
+      case RemovalNotice() -> stopReplica(Lifecycle.REMOVED);
+      case StateRequest request -> handleStateRequest(sender, request);
+      case StateResponse response -> {
+        if (guard.handleResponse(sender, response)) {
+          observeTerm(response.term());
+        }
+      }
+    }
+  }
+
+  boolean installSnapshot(EntryId snapshot, Configuration configuration) {
+    RaftLog log = context.log();
+    if (isStopped() || state instanceof LeaderState || snapshot.index() <= log.getCommitIndex()) {
+      return false;
+    }
+    // Entries that conflict with the snapshot may have been acknowledged to a deposed leader of
+    // this
+    // term. Leaving the term keeps that leader from relying on them or reporting them as lost.
+    boolean discardsEntries =
+        snapshot.index() <= log.getLastIndex() && !log.containsEntry(snapshot);
+    observeTerm(
+        discardsEntries && snapshot.term() < context.getTerm()
+            ? context.getTerm() + 1
+            : snapshot.term());
+    if (state instanceof CandidateState) {
+      becomeFollower();
+    }
+    context.writer().installSnapshot(snapshot, configuration);
+    return true;
+  }
+
+  void prepareFlush() {
+    if (isStopped()) {
+      return;
+    }
+    guard.advance(state.getLeader());
+    if (state instanceof FollowerState && isOnlyVoter()) {
+      startCampaign(RaftMessage.VoteKind.PRE_VOTE);
+    }
+    while (state instanceof CandidateState candidate && candidate.hasWon()) {
+      if (candidate.getRole() == Role.CANDIDATE) {
+        state = new LeaderState(context);
+      } else if (!startCampaign(RaftMessage.VoteKind.ELECTION)) {
+        becomeFollower();
+      }
+    }
+    state.prepareFlush();
+  }
+
+  private void handleHeartbeat(Member sender, Heartbeat heartbeat) {
+    // Within the sender's term, nothing removes an entry that was acknowledged to it.
+    if (heartbeat.term() >= context.getTerm()
+        && !context.log().containsEntry(heartbeat.acknowledgedEntry())) {
+      stopReplica(Lifecycle.REGRESSED);
+      context.outbox().addMessage(sender, new RegressionNotice());
+    } else if (acceptLeader(sender, heartbeat.term())) {
+      getFollower().handleHeartbeat(sender, heartbeat, guard.isActive());
+    }
+  }
+
+  private void handleStateRequest(Member sender, StateRequest request) {
+    RaftLog log = context.log();
+    if (!log.isEmpty()) {
+      context
+          .outbox()
+          .addMessage(
+              sender,
+              new StateResponse(
+                  request.startId(),
+                  context.getTerm(),
+                  log.getLastEntryId(),
+                  log.getEntryId(log.getCommitIndex()),
+                  log.getConfiguration()));
+    }
+  }
+
+  /** Answers without consulting the local configuration, which can be behind the candidate's. */
+  private void handleVoteRequest(Member sender, VoteRequest request) {
+    Configuration committed = context.log().getConfigurationAt(context.log().getCommitIndex());
+    if (committed.index() > request.configurationIndex() && !committed.containsMember(sender)) {
+      context.outbox().addMessage(sender, new RemovalNotice());
+      return;
+    }
+    boolean preVote = request.kind() == RaftMessage.VoteKind.PRE_VOTE;
+    boolean considered = request.kind() == RaftMessage.VoteKind.TRANSFER || !hasLiveLeader();
+    if (considered && !preVote) {
+      observeTerm(request.term());
+      if (request.term() == context.getTerm() && state instanceof CandidateState candidate) {
+        candidate.handleRivalCandidate();
+      }
+    }
+    if (!considered || !canGrantVote(sender, request)) {
+      context
+          .outbox()
+          .addMessage(sender, new VoteResponse(context.getTerm(), request.kind(), false));
+    } else if (preVote) {
+      context.outbox().addMessage(sender, new VoteResponse(request.term(), request.kind(), true));
+    } else {
+      context.writer().setHardState(new HardState(request.term(), sender.replicaId()));
+      getFollower().resetElectionDeadline();
+      context
+          .outbox()
+          .addMessageAfterHardState(sender, new VoteResponse(request.term(), request.kind(), true));
+    }
+  }
+
+  private boolean canGrantVote(Member candidate, VoteRequest request) {
+    long votedFor = context.writer().getHardState().votedFor();
+    boolean voteAvailable =
+        request.kind() == RaftMessage.VoteKind.PRE_VOTE
+            ? request.term() > context.getTerm()
+            : request.term() == context.getTerm()
+                && (votedFor == HardState.NO_VOTE || votedFor == candidate.replicaId());
+    return voteAvailable
+        && !request.lastEntry().isBehind(context.log().getLastEntryId())
+        && guard.permitsVote(request.term(), request.lastEntry());
+  }
+
+  private void handleVoteResponse(Member sender, VoteResponse response) {
+    if (!response.granted()) {
+      observeTerm(response.term());
+    } else if (state instanceof CandidateState candidate) {
+      candidate.handleGrant(sender, response);
+    }
+  }
+
+  private void updateStream(Member sender, long term, Consumer<ReplicationStream> action) {
+    observeTerm(term);
+    if (term == context.getTerm() && state instanceof LeaderState leader) {
+      ReplicationStream stream = leader.getReplicator().findStream(sender);
+      if (stream != null) {
+        action.accept(stream);
+      }
+    }
+  }
+
+  private boolean acceptLeader(Member sender, long term) {
+    if (term < context.getTerm()) {
+      context.outbox().addMessage(sender, new StaleTermNotice(context.getTerm()));
+      return false;
+    }
+    observeTerm(term);
+    if (state instanceof LeaderState) {
+      throw new RaftInvariantError(
+          "Two leaders in one term: term=%d self=%s sender=%s"
+              .formatted(term, context.self(), sender));
+    }
+    return true;
+  }
+
+  private boolean startCampaign(RaftMessage.VoteKind kind) {
+    long term = context.getTerm() + 1;
+    if (isStopped()
+        || !isElectable()
+        || context.isDiskStalled()
+        || !guard.permitsVote(term, context.log().getLastEntryId())) {
+      return false;
+    }
+    if (kind != RaftMessage.VoteKind.PRE_VOTE) {
+      context.writer().setHardState(new HardState(term, context.self().replicaId()));
+    }
+    changeState(new CandidateState(context, kind, term));
+    return true;
+  }
+
+  /**
+   * A demoted voter campaigns until its demotion commits, since it may hold the only copy of it.
+   */
+  private boolean isElectable() {
+    RaftLog log = context.log();
+    Configuration latest = log.getConfiguration();
+    return latest.isVoter(context.self())
+        || (!log.isConfigurationCommitted()
+            && log.getConfigurationAt(latest.index() - 1).isVoter(context.self()));
+  }
+
+  private boolean isOnlyVoter() {
+    Configuration configuration = context.getConfiguration();
+    return configuration.voters().size() == 1 && configuration.hasQuorum(context.self()::equals);
+  }
+
+  private boolean hasLiveLeader() {
+    return state instanceof LeaderState
+        || (state instanceof FollowerState follower && follower.hasRecentLeaderContact());
+  }
+
+  private void observeTerm(long term) {
+    if (term > context.getTerm()) {
+      context.writer().setHardState(new HardState(term, HardState.NO_VOTE));
+      becomeFollower();
+    }
+  }
+
+  private void stopReplica(Lifecycle lifecycle) {
+    finalLifecycle = lifecycle;
+    becomeFollower();
+  }
+
+  private FollowerState getFollower() {
+    return state instanceof FollowerState follower ? follower : becomeFollower();
+  }
+
+  private FollowerState becomeFollower() {
+    var follower = new FollowerState(context);
+    changeState(follower);
+    return follower;
+  }
+
+  private void changeState(RoleState next) {
+    if (state instanceof LeaderState) {
+      context.reads().failReads();
+    }
+    state = next;
+  }
+}

@@ -1,0 +1,143 @@
+package io.flotilla.raft;
+
+import io.flotilla.raft.RaftMessage.StateRequest;
+import io.flotilla.raft.RaftMessage.StateResponse;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Protects against a disk that has lost votes or entries, which the disk itself cannot show. After
+ * each start the replica asks the voters for their positions. It stays passive until their answers
+ * cover every quorum that it could have been part of, or until a timeout if its marker matched. It
+ * then casts no vote in a term that it heard of, and none for a log behind one that it heard of.
+ */
+final class StartupGuard {
+  private record Answer(StateResponse response, long arrivalNanos) {}
+
+  private final ReplicaContext context;
+  private final boolean markerMatched;
+  private final long startId;
+  private final Map<Member, Answer> answers = new LinkedHashMap<>();
+  private long startNanos;
+  private long nextRequestNanos;
+  private long highestTerm;
+  private EntryId highestCommittedEntry = EntryId.NONE;
+  private boolean active;
+
+  /**
+   * Whether the own log has reached every position that was heard, so that it is the only floor.
+   */
+  private boolean caughtUp;
+
+  StartupGuard(ReplicaContext context, boolean markerMatched) {
+    this.context = context;
+    this.markerMatched = markerMatched;
+    this.startId = context.random().nextLong();
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  /**
+   * Returns whether a log that ends at {@code lastEntry} can get this replica's vote in {@code
+   * term}.
+   */
+  boolean permitsVote(long term, EntryId lastEntry) {
+    return active && term > highestTerm && (caughtUp || !lastEntry.isBehind(findHighestEntry()));
+  }
+
+  /** Records {@code response}, and returns false if it is obsolete. */
+  boolean handleResponse(Member sender, StateResponse response) {
+    if (caughtUp || response.startId() != startId) {
+      return false;
+    }
+    // A later answer can name a term that began after this start, in which no vote was lost.
+    if (!active) {
+      highestTerm = Math.max(highestTerm, response.term());
+    }
+    if (highestCommittedEntry.isBehind(response.committedEntry())) {
+      highestCommittedEntry = response.committedEntry();
+    }
+    answers.put(sender, new Answer(response, context.getNowNanos()));
+    return true;
+  }
+
+  void advance(@Nullable Member leader) {
+    if (caughtUp) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    if (context.log().isEmpty()) {
+      startNanos = nowNanos;
+      return;
+    }
+    long timeoutNanos = context.options().minElectionTimeoutNanos();
+    active = active || hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos);
+    if (active && markerMatched) {
+      // The uncommitted tail of a voter that has since failed must not block every election.
+      answers.values().removeIf(answer -> nowNanos - answer.arrivalNanos > timeoutNanos);
+    }
+    EntryId durableEntry = context.log().getEntryId(context.writer().getDurableIndex());
+    caughtUp = active && !durableEntry.isBehind(findHighestEntry());
+    if (!caughtUp && nowNanos >= nextRequestNanos) {
+      nextRequestNanos = nowNanos + context.options().heartbeatIntervalNanos();
+      sendRequests(leader);
+    }
+  }
+
+  private void sendRequests(@Nullable Member leader) {
+    Set<Member> recipients = new LinkedHashSet<>(findLatestConfiguration().listVoters());
+    if (leader != null) {
+      recipients.add(leader);
+    }
+    recipients.remove(context.self());
+    recipients.forEach(member -> context.outbox().addMessage(member, new StateRequest(startId)));
+  }
+
+  private boolean hasEnoughAnswers(boolean timedOut) {
+    Configuration configuration = findLatestConfiguration();
+    if (configuration.listVoters().stream()
+        .allMatch(voter -> voter.equals(context.self()) || answers.containsKey(voter))) {
+      return true;
+    }
+    boolean intersectsQuorums =
+        !hasSilentMajority(configuration.voters())
+            && !hasSilentMajority(configuration.outgoingVoters());
+    // A silent voter may be a leader or candidate that still counts a lost response of this
+    // replica.
+    // It gives up within the timeout, and a matching marker shows that there is no such response.
+    return timedOut ? markerMatched || intersectsQuorums : markerMatched && intersectsQuorums;
+  }
+
+  private boolean hasSilentMajority(List<Member> voters) {
+    return voters.stream().filter(voter -> !answers.containsKey(voter)).count() > voters.size() / 2;
+  }
+
+  /** Returns the configuration of the most up-to-date log, since the local one can be outdated. */
+  private Configuration findLatestConfiguration() {
+    StateResponse latest = findLatestResponse();
+    return latest != null && context.log().getLastEntryId().isBehind(latest.lastEntry())
+        ? latest.configuration()
+        : context.getConfiguration();
+  }
+
+  private EntryId findHighestEntry() {
+    StateResponse latest = findLatestResponse();
+    return latest != null && highestCommittedEntry.isBehind(latest.lastEntry())
+        ? latest.lastEntry()
+        : highestCommittedEntry;
+  }
+
+  private @Nullable StateResponse findLatestResponse() {
+    return answers.values().stream()
+        .map(Answer::response)
+        .max(Comparator.comparing(StateResponse::lastEntry))
+        .orElse(null);
+  }
+}
