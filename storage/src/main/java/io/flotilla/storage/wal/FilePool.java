@@ -1,0 +1,127 @@
+package io.flotilla.storage.wal;
+
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.storage.wal.WalDirectory.SpareFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Decides on the node thread which files to allocate, recycle and delete, and has a background
+ * executor do it. File numbers are assigned in submission order, so spare files arrive in order.
+ */
+final class FilePool {
+  private static final int MIN_SPARE_COUNT = 2;
+
+  /** A new file has this fraction of the retained bytes, so disk use follows the write rate. */
+  private static final int GROWTH_DIVISOR = 4;
+
+  private record Spare(long number, long sizeBytes) {}
+
+  private final WalDirectory directory;
+  private final WalOptions options;
+  private final IoExecutor executor;
+  private final Consumer<SpareFile> spareConsumer;
+  private final ByteBuffer zeros;
+  private final ArrayDeque<UsedFile> usedFiles = new ArrayDeque<>();
+
+  /** Includes the files that the executor is still preparing. */
+  private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+
+  private long nextFileNumber;
+  private long retainedBytes;
+
+  FilePool(
+      WalDirectory directory,
+      WalOptions options,
+      IoExecutor executor,
+      Consumer<SpareFile> spareConsumer) {
+    this.directory = directory;
+    this.options = options;
+    this.executor = executor;
+    this.spareConsumer = spareConsumer;
+    this.zeros = Blocks.allocateBuffer(options.bufferBytes());
+  }
+
+  /** Takes over the files of a recovery. {@code spareFiles} has at least one element. */
+  void start(List<UsedFile> recoveredFiles, List<SpareFile> spareFiles) {
+    usedFiles.addAll(recoveredFiles);
+    retainedBytes = recoveredFiles.stream().mapToLong(UsedFile::endPosition).sum();
+    spareFiles.forEach(file -> spares.add(new Spare(file.number(), file.sizeBytes())));
+    nextFileNumber = spareFiles.getLast().number() + 1;
+    allocateSpares();
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Records the extent of {@code file} after a synced batch. */
+  void updateFile(UsedFile file) {
+    boolean rolled = usedFiles.isEmpty() || usedFiles.getLast().number() != file.number();
+    if (!rolled) {
+      retainedBytes -= usedFiles.removeLast().endPosition();
+    }
+    usedFiles.add(file);
+    retainedBytes += file.endPosition();
+    if (rolled) {
+      spares.remove();
+      allocateSpares();
+    }
+  }
+
+  /** Releases the files wholly below {@code sequence}, except the one with the last batch. */
+  void releaseFiles(WalIdentity identity, long sequence) {
+    List<UsedFile> releasedFiles = new ArrayList<>();
+    while (usedFiles.size() > 1) {
+      UsedFile oldestFile = usedFiles.remove();
+      if (usedFiles.element().firstSequence() > sequence) {
+        usedFiles.addFirst(oldestFile);
+        break;
+      }
+      releasedFiles.add(oldestFile);
+      retainedBytes -= oldestFile.endPosition();
+    }
+    if (!releasedFiles.isEmpty()) {
+      UsedFile head = usedFiles.element();
+      IoActions.submitAction(
+          executor, () -> directory.writeHead(identity, head.number(), head.firstSequence()));
+      recycleFiles(releasedFiles);
+    }
+  }
+
+  /** Keeps up to twice the released bytes as spares, since the next interval needs as many. */
+  private void recycleFiles(List<UsedFile> releasedFiles) {
+    long releasedBytes = releasedFiles.stream().mapToLong(UsedFile::sizeBytes).sum();
+    long maxSpareBytes = Math.min(options.maxSpareBytes(), 2 * releasedBytes);
+    long spareBytes = spares.stream().mapToLong(Spare::sizeBytes).sum();
+    for (UsedFile file : releasedFiles) {
+      if (spareBytes < maxSpareBytes || spares.size() <= MIN_SPARE_COUNT) {
+        spareBytes += file.sizeBytes();
+        long number = addSpare(file.sizeBytes());
+        executor.submit(() -> directory.recycleFile(file.number(), number), spareConsumer);
+      } else {
+        IoActions.submitAction(executor, () -> directory.deleteFile(file.number()));
+      }
+    }
+  }
+
+  private void allocateSpares() {
+    long sizeBytes =
+        Math.clamp(
+            Blocks.alignDown(retainedBytes / GROWTH_DIVISOR),
+            options.minFileBytes(),
+            options.maxFileBytes());
+    while (spares.size() < MIN_SPARE_COUNT) {
+      long number = addSpare(sizeBytes);
+      executor.submit(() -> directory.allocateFile(number, sizeBytes, zeros), spareConsumer);
+    }
+  }
+
+  private long addSpare(long sizeBytes) {
+    spares.add(new Spare(nextFileNumber, sizeBytes));
+    return nextFileNumber++;
+  }
+}

@@ -1,0 +1,100 @@
+package io.flotilla.storage.wal;
+
+import io.flotilla.common.runtime.Disk;
+import io.flotilla.storage.wal.MarkerFile.Value;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lower bound of the durable sequence number on the state disk, which exposes a data directory
+ * that was emptied or rolled back.
+ *
+ * <p>The mapped file is written after each fsync and survives a process crash. The synced file is
+ * written periodically, survives a power loss and names the current directory. They are separate
+ * because a sync write-protects mapped pages, and the resulting fault would delay a commit.
+ */
+final class Marker implements Closeable {
+  private static final String SYNCED_PATH = "wal-marker";
+  private static final String MAPPED_PATH = "wal-marker.mapped";
+
+  private final MarkerFile syncedFile;
+  private final MarkerFile mappedFile;
+
+  private Marker(MarkerFile syncedFile, MarkerFile mappedFile) {
+    this.syncedFile = syncedFile;
+    this.mappedFile = mappedFile;
+  }
+
+  static Marker open(Disk stateDisk) throws IOException {
+    Marker marker =
+        new Marker(
+            new MarkerFile(stateDisk.open(SYNCED_PATH), SYNCED_PATH),
+            new MarkerFile(stateDisk.openMapped(MAPPED_PATH, MarkerFile.FILE_BYTES), MAPPED_PATH));
+    // The previous process may have left an unsynced slot, which the next write must not rely on.
+    marker.syncedFile.sync();
+    stateDisk.syncDirectory("");
+    return marker;
+  }
+
+  /** Atomically replaces the marker by that of an empty log. */
+  static void create(Disk stateDisk, WalIdentity identity) throws IOException {
+    try (Marker oldMarker = open(stateDisk)) {
+      checkNodeId(oldMarker.syncedFile.readValue(_ -> true), identity);
+    }
+    String temporaryPath = SYNCED_PATH + ".tmp";
+    try (MarkerFile file = new MarkerFile(stateDisk.open(temporaryPath), temporaryPath)) {
+      Value value = new Value(identity, 0, true);
+      file.writeValue(value);
+      file.writeValue(value);
+      file.sync();
+    }
+    stateDisk.rename(temporaryPath, SYNCED_PATH);
+    stateDisk.delete(MAPPED_PATH);
+    stateDisk.syncDirectory("");
+  }
+
+  /** Returns the highest recorded value, or an unconfirmed zero if the marker is absent. */
+  Value readValue(WalIdentity identity) throws IOException, LostWritesException {
+    Value synced = syncedFile.readValue(_ -> true);
+    checkNodeId(synced, identity);
+    if (synced != null && synced.identity().directoryId() != identity.directoryId()) {
+      throw new LostWritesException(
+          "The marker names another data directory: markerDirectoryId=%d directoryId=%d"
+              .formatted(synced.identity().directoryId(), identity.directoryId()));
+    }
+    Value mapped =
+        mappedFile.readValue(value -> value.identity().directoryId() == identity.directoryId());
+    long durableSequence =
+        Math.max(
+            synced == null ? 0 : synced.durableSequence(),
+            mapped == null ? 0 : mapped.durableSequence());
+    return new Value(identity, durableSequence, synced != null && synced.confirmed());
+  }
+
+  /** Records {@code durableSequence} without a system call. Used only by the WAL thread. */
+  void writeMapped(WalIdentity identity, long durableSequence) throws IOException {
+    mappedFile.writeValue(new Value(identity, durableSequence, false));
+  }
+
+  /** Records {@code value} durably. Can run concurrently with {@link #writeMapped}. */
+  void writeSynced(Value value) throws IOException {
+    syncedFile.writeValue(value);
+    syncedFile.sync();
+  }
+
+  @Override
+  public void close() throws IOException {
+    syncedFile.close();
+    mappedFile.close();
+  }
+
+  private static void checkNodeId(@Nullable Value value, WalIdentity identity) throws IOException {
+    if (value != null && value.identity().nodeId() != identity.nodeId()) {
+      throw new IOException(
+          ("The state directory belongs to node %d, but the node ID is %d."
+                  + " Give each node its own state directory.")
+              .formatted(value.identity().nodeId(), identity.nodeId()));
+    }
+  }
+}

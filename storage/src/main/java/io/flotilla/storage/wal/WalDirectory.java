@@ -1,0 +1,106 @@
+package io.flotilla.storage.wal;
+
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.AtomicFile;
+import io.flotilla.storage.file.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Blocking operations on the files of the log, for one thread at a time. */
+final class WalDirectory {
+  private static final String DIRECTORY = "wal";
+  private static final String HEAD_NAME = "head";
+  private static final String FILE_SUFFIX = ".wal";
+  private static final Pattern FILE_PATTERN = Pattern.compile("\\d{18}\\.wal");
+  private static final FileFormat HEAD_FORMAT = FileFormat.create("FWHD", 1);
+  private static final Codec<Head> HEAD_CODEC = Codec.create(Head.class);
+
+  /** Files below {@code firstFileNumber} are released. The rest start at {@code firstSequence}. */
+  record Head(long directoryId, long firstFileNumber, long firstSequence) {}
+
+  /** An open file with a durable name under which nothing was written yet. */
+  record SpareFile(long number, DiskFile file, long sizeBytes) {}
+
+  private final Disk disk;
+  private final AtomicFile headFile;
+
+  WalDirectory(Disk disk) {
+    this.disk = disk;
+    this.headFile = new AtomicFile(disk, DIRECTORY + "/" + HEAD_NAME, HEAD_FORMAT);
+  }
+
+  static String getPath(long fileNumber) {
+    return String.format(Locale.ROOT, "%s/%018d%s", DIRECTORY, fileNumber, FILE_SUFFIX);
+  }
+
+  /** Renames the files of the current log, if any, and starts an empty one. */
+  void createEmptyLog(WalIdentity identity) throws IOException {
+    disk.createDirectory(DIRECTORY);
+    String suffix = ".replaced-by-" + Long.toHexString(identity.directoryId());
+    for (String name : disk.list(DIRECTORY)) {
+      if (name.equals(HEAD_NAME) || FILE_PATTERN.matcher(name).matches()) {
+        disk.rename(DIRECTORY + "/" + name, DIRECTORY + "/" + name + suffix);
+      }
+    }
+    disk.syncDirectory(DIRECTORY);
+    writeHead(identity, 1, 1);
+  }
+
+  Head readHead() throws IOException, LostWritesException {
+    return switch (headFile.read()) {
+      case AtomicFile.Present present -> HEAD_CODEC.decode(present.contents());
+      case AtomicFile.Corrupt corrupt -> throw new LostWritesException(corrupt.reason());
+      case AtomicFile.Absent _ -> throw new LostWritesException("The data directory has no WAL");
+    };
+  }
+
+  void writeHead(WalIdentity identity, long firstFileNumber, long firstSequence)
+      throws IOException {
+    Head head = new Head(identity.directoryId(), firstFileNumber, firstSequence);
+    headFile.write(identity.clusterId(), HEAD_CODEC.encode(head));
+  }
+
+  /** Returns the file numbers in ascending order. */
+  List<Long> listFileNumbers() throws IOException {
+    return disk.list(DIRECTORY).stream()
+        .filter(name -> FILE_PATTERN.matcher(name).matches())
+        .map(name -> Long.valueOf(name.substring(0, name.length() - FILE_SUFFIX.length())))
+        .toList();
+  }
+
+  DiskFile openFile(long fileNumber) throws IOException {
+    return disk.openDirect(getPath(fileNumber));
+  }
+
+  /**
+   * Creates a file and writes {@code zeros} to all of it. Space that is only reserved would need a
+   * journal commit for its first write.
+   */
+  SpareFile allocateFile(long fileNumber, long sizeBytes, ByteBuffer zeros) throws IOException {
+    DiskFile file = openFile(fileNumber);
+    for (long position = 0; position < sizeBytes; position += zeros.capacity()) {
+      file.write(
+          position, zeros.clear().limit((int) Math.min(zeros.capacity(), sizeBytes - position)));
+    }
+    file.sync();
+    disk.syncDirectory(DIRECTORY);
+    return new SpareFile(fileNumber, file, sizeBytes);
+  }
+
+  SpareFile recycleFile(long oldFileNumber, long newFileNumber) throws IOException {
+    disk.rename(getPath(oldFileNumber), getPath(newFileNumber));
+    disk.syncDirectory(DIRECTORY);
+    DiskFile file = openFile(newFileNumber);
+    return new SpareFile(newFileNumber, file, Blocks.alignDown(file.getSize()));
+  }
+
+  /** Deletes a released file. If a crash restores it, the head still excludes it. */
+  void deleteFile(long fileNumber) throws IOException {
+    disk.delete(getPath(fileNumber));
+  }
+}

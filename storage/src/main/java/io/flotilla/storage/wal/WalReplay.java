@@ -1,0 +1,117 @@
+package io.flotilla.storage.wal;
+
+import io.flotilla.common.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Replays the log, and distinguishes a torn last batch from damage to synced batches. */
+final class WalReplay {
+  /**
+   * The files and the end of an intact log.
+   *
+   * @param unusedFileNumbers files that are released or hold no complete batch
+   * @param nextFileNumber above every number that was ever used
+   */
+  record Result(
+      List<UsedFile> usedFiles,
+      List<Long> unusedFileNumbers,
+      long nextFileNumber,
+      long nextSequence) {}
+
+  private final WalDirectory directory;
+  private final long directoryId;
+  private final ByteBuffer buffer;
+  private final Wal.RecordConsumer consumer;
+  private final List<UsedFile> usedFiles = new ArrayList<>();
+  private final List<Long> unusedFileNumbers = new ArrayList<>();
+  private long nextSequence;
+
+  WalReplay(
+      WalDirectory directory, long directoryId, ByteBuffer buffer, Wal.RecordConsumer consumer) {
+    this.directory = directory;
+    this.directoryId = directoryId;
+    this.buffer = buffer;
+    this.consumer = consumer;
+  }
+
+  Result replayLog() throws IOException, LostWritesException {
+    WalDirectory.Head head = directory.readHead();
+    if (head.directoryId() != directoryId) {
+      throw new LostWritesException(
+          "The WAL belongs to another data directory: walDirectoryId=%d directoryId=%d"
+              .formatted(head.directoryId(), directoryId));
+    }
+    nextSequence = head.firstSequence();
+    long nextFileNumber = head.firstFileNumber();
+    boolean previousFileUsed = true;
+    for (long fileNumber : directory.listFileNumbers()) {
+      if (fileNumber < head.firstFileNumber()) {
+        unusedFileNumbers.add(fileNumber);
+      } else {
+        previousFileUsed = replayFile(fileNumber, previousFileUsed);
+        nextFileNumber = fileNumber + 1;
+      }
+    }
+    if (usedFiles.isEmpty() && nextSequence > 1) {
+      // The head only ever advances to a file that holds a synced batch.
+      throw new LostWritesException(
+          "The first WAL file is missing or damaged: path="
+              + WalDirectory.getPath(head.firstFileNumber()));
+    }
+    return new Result(usedFiles, unusedFileNumbers, nextFileNumber, nextSequence);
+  }
+
+  /** Returns whether the file holds a complete batch. */
+  private boolean replayFile(long fileNumber, boolean previousFileUsed)
+      throws IOException, LostWritesException {
+    try (DiskFile file = directory.openFile(fileNumber)) {
+      BatchReader reader = new BatchReader(file, fileNumber, directoryId, buffer);
+      long firstSequence = nextSequence;
+      long endPosition = replayBatches(reader);
+      boolean used = endPosition > 0;
+      // Files are written in order, so the spare files after the first one need no full scan.
+      if ((used || previousFileUsed) && reader.hasHeaderAfter(endPosition)) {
+        throw new LostWritesException(
+            "A synced WAL batch is damaged: path=%s position=%d sequence=%d"
+                .formatted(WalDirectory.getPath(fileNumber), endPosition, nextSequence));
+      }
+      if (used) {
+        usedFiles.add(new UsedFile(fileNumber, firstSequence, reader.getSizeBytes(), endPosition));
+      } else {
+        unusedFileNumbers.add(fileNumber);
+      }
+      return used;
+    }
+  }
+
+  /** Returns the position after the last complete batch. */
+  private long replayBatches(BatchReader reader) throws IOException, LostWritesException {
+    long position = 0;
+    while (true) {
+      BatchHeader header = reader.readHeader(position);
+      if (header == null) {
+        return position;
+      }
+      if (header.firstSequence() != nextSequence) {
+        throw new LostWritesException(
+            "Synced WAL records are missing: path=%s firstSequence=%d expectedSequence=%d"
+                .formatted(
+                    WalDirectory.getPath(header.fileNumber()),
+                    header.firstSequence(),
+                    nextSequence));
+      }
+      ByteBuffer payload = reader.readPayload(position, header);
+      if (payload == null) {
+        return position;
+      }
+      while (payload.hasRemaining()) {
+        byte[] record = new byte[payload.getInt()];
+        payload.get(record);
+        consumer.acceptRecord(nextSequence++, record);
+      }
+      position += BatchHeader.getBatchBytes(header.payloadBytes());
+    }
+  }
+}
