@@ -58,6 +58,11 @@ final class Client implements RequestProcessor {
   }
 
   @Override
+  public boolean isLongPolling() {
+    return fetchState.isLongPolling();
+  }
+
+  @Override
   public void close() {
     fetchState.closeSession();
     fetchState.finishPoll(0);

@@ -154,9 +154,10 @@ final class FetchHandler implements ApiHandler {
           () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
       return;
     }
-    int maxBytes = request.client().fetchState.startPoll(fetch.maxBytes());
-    int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
     int maxWaitMillis = response.isEmpty() ? Math.clamp(fetch.maxWaitMs(), 0, MAX_WAIT_MILLIS) : 0;
+    int maxBytes = request.client().fetchState.startPoll(fetch.maxBytes(), maxWaitMillis);
+    int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
+
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
     request.<List<LogReader.PartitionData>>callNode(
         callback -> session.pollReader(minBytes, maxBytes, maxWaitNanos, callback),

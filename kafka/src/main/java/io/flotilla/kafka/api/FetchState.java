@@ -21,6 +21,7 @@ final class FetchState {
   private @Nullable FetchSession session;
   private int allowanceBytes = MIN_ALLOWANCE_BYTES;
   private long reservedBytes;
+  private boolean longPolling;
 
   FetchState(MemoryBudget responseBudget, int maxFetchBytes) {
     this.responseBudget = responseBudget;
@@ -43,8 +44,13 @@ final class FetchState {
     }
   }
 
+  boolean isLongPolling() {
+    return longPolling;
+  }
+
   /** Reserves memory for a poll, and returns its byte limit. */
-  int startPoll(int requestedBytes) {
+  int startPoll(int requestedBytes, int maxWaitMillis) {
+    longPolling = maxWaitMillis > 0;
     int desiredBytes = Math.clamp(requestedBytes, 0, Math.min(allowanceBytes, maxFetchBytes));
     // Half of what is left at most, so that waiting polls alone never exhaust the budget.
     reservedBytes =
@@ -54,6 +60,7 @@ final class FetchState {
   }
 
   void finishPoll(long returnedBytes) {
+    longPolling = false;
     responseBudget.release(reservedBytes);
     reservedBytes = 0;
     long targetBytes = Math.max(GROWTH_FACTOR * returnedBytes, allowanceBytes / 2);

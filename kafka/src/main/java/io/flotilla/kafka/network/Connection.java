@@ -26,7 +26,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final RequestProcessor processor;
   private final Runnable serviceTask = this::service;
 
-  private long pendingRequestBytes;
   private int suspensionCount;
   private boolean serviceScheduled;
   private boolean inputShutDown;
@@ -48,7 +47,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Reserves the next position in the response order, and charges {@code requestBytes}. */
   public void addPipelinedResponse(PipelinedResponse response, int requestBytes) {
     response.requestBytes = requestBytes;
-    pendingRequestBytes += requestBytes;
+
     group.appendBudget.charge(requestBytes);
     responses.addPipelined(response);
   }
@@ -56,7 +55,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Must be called for every added response, also after the connection has closed. */
   public void completePipelinedResponse(PipelinedResponse response) {
     response.complete = true;
-    pendingRequestBytes -= response.requestBytes;
+
     group.appendBudget.release(response.requestBytes);
     scheduleService();
   }
@@ -178,7 +177,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     try {
       responses.flush();
       processRequests();
-      if (inputShutDown && isIdle()) {
+      // After the end of its input, a connection stays open only to finish its requests.
+      if (inputShutDown && (isIdle() || processor.isLongPolling())) {
         close();
       }
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -207,7 +207,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean tryAdmitRequest() {
     if (suspensionCount > 0
         || responses.getEntryCount() >= group.limits.maxPendingRequestCount()
-        || pendingRequestBytes + responses.getUnwrittenBytes() >= group.limits.maxPendingBytes()
+        || responses.getPendingBytes() >= group.limits.maxPendingBytes()
         || (responses.getUnwrittenBytes() > 0 && group.responseBudget.isExhausted())) {
       return false;
     }

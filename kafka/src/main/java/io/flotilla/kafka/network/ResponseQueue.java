@@ -17,6 +17,7 @@ final class ResponseQueue {
   private final MemoryBudget budget;
   private final Runnable writeListener;
   private final Queue<Entry> entries = new ArrayDeque<>(4);
+  private long pipelinedRequestBytes;
   private long unwrittenBytes;
   private int blockedWriteCount;
   private long lastProgressNanos;
@@ -29,6 +30,7 @@ final class ResponseQueue {
   }
 
   void addPipelined(PipelinedResponse response) {
+    pipelinedRequestBytes += response.requestBytes;
     entries.add(response);
   }
 
@@ -39,6 +41,11 @@ final class ResponseQueue {
 
   int getEntryCount() {
     return entries.size();
+  }
+
+  /** Returns the bytes of the pipelined requests and of the unwritten responses together. */
+  long getPendingBytes() {
+    return pipelinedRequestBytes + unwrittenBytes;
   }
 
   long getUnwrittenBytes() {
@@ -54,7 +61,7 @@ final class ResponseQueue {
     return isBlocked() && lastProgressNanos - cutoffNanos < 0;
   }
 
-  /** Writes the complete responses at the front with one system call. */
+  /** Writes the complete responses at the front, and flushes the channel once. */
   void flush() {
     ChannelFuture lastWrite = null;
     long flushedBytes = 0;
@@ -91,6 +98,7 @@ final class ResponseQueue {
     ByteBuf frames = channel.alloc().ioBuffer();
     while (entries.peek() instanceof PipelinedResponse response && response.complete) {
       entries.remove();
+      pipelinedRequestBytes -= response.requestBytes;
       response.writeFrame(frames);
     }
     chargeBytes(frames.readableBytes());

@@ -1,0 +1,177 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestBatches.createBatch;
+import static io.flotilla.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.ConnectionLimits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class BackpressureTest {
+  private static final int MIB = 1 << 20;
+  private static final int MAX_CONNECTION_COUNT = 20;
+  private static final int MAX_PENDING_REQUEST_COUNT = 8;
+  private static final int MAX_PENDING_BYTES = MIB;
+  private static final int BUDGET_BYTES = 2 * MIB;
+
+  @AutoClose
+  private final TestServers servers =
+      new TestServers(
+          new ConnectionLimits(
+              MAX_CONNECTION_COUNT,
+              /* maxRequestBytes= */ 4 * MIB,
+              MAX_PENDING_REQUEST_COUNT,
+              MAX_PENDING_BYTES,
+              BUDGET_BYTES,
+              /* stallTimeout= */ Duration.ofSeconds(1)),
+          TestServers.DEFAULT_OPTIONS.apiLimits());
+
+  private final InMemoryCluster cluster = servers.cluster;
+  private final Topic topic = cluster.createTopic("auth", 2);
+
+  @ParameterizedTest(name = "clientCount={0} valueBytes={2}")
+  @CsvSource({
+    // The limit is the request count, the bytes of the connection, and the budget of the server.
+    "1, 50, 10, 8, 8",
+    "1, 50, 300000, 4, 4",
+    "8, 6, 300000, 7, 15"
+  })
+  void appendsWaitInTheSocketAtEachLimit(
+      int clientCount, int requestCount, int valueBytes, int minHeldCount, int maxHeldCount)
+      throws IOException {
+    cluster.holdAppends = true;
+    List<RawClient> clients = new ArrayList<>();
+    for (int i = 0; i < clientCount; i++) {
+      clients.add(startClient(createProduce("auth", 0, createBatch(valueBytes)), 11, requestCount));
+    }
+    await()
+        .during(Duration.ofMillis(300))
+        .untilAsserted(
+            () -> assertThat(cluster.getHeldAppendCount()).isBetween(minHeldCount, maxHeldCount));
+
+    cluster.releaseAppends();
+
+    for (RawClient client : clients) {
+      for (int i = 0; i < requestCount; i++) {
+        assertThat(client.receiveAppendResult().errorCode()).isZero();
+      }
+    }
+    assertThat(cluster.getEndOffset(topic.partitionIds()[0]))
+        .isEqualTo((long) clientCount * requestCount);
+  }
+
+  @Test
+  void clientThatDoesNotReadIsPausedAndLosesNothing() throws IOException {
+    RawClient otherClient = servers.connectClient();
+    otherClient.appendBatch("auth", 0, createBatch(500_000));
+    RawClient client = startClient(TestRequests.createFetch(topic, 0, 0), 16, 100);
+    await().during(Duration.ofMillis(500)).until(() -> cluster.openedReaderCount.get() < 50);
+    assertThat(otherClient.appendBatch("auth", 1, createBatch(10)).baseOffset()).isZero();
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(client.receiveResponse(FetchResponseData.class).responses()).hasSize(1);
+    }
+  }
+
+  @Test
+  void clientsThatExhaustTheResponseBudgetAreDisconnected() throws IOException {
+    RawClient otherClient = servers.connectClient();
+    otherClient.appendBatch("auth", 0, createBatch(MIB - 100));
+    FetchRequestData fetch = TestRequests.createFetch(topic, 0, 0);
+    List<RawClient> clients =
+        List.of(
+            startClient(fetch, 16, 100), startClient(fetch, 16, 100), startClient(fetch, 16, 100));
+
+    // A write fails once the server has closed the connection.
+    await()
+        .until(
+            () -> {
+              assertThat(otherClient.appendBatch("auth", 1, createBatch(10)).errorCode()).isZero();
+              return clients.stream().anyMatch(BackpressureTest::isWriteRefused);
+            });
+
+    assertThat(otherClient.call(fetch, 16, FetchResponseData.class).responses()).hasSize(1);
+  }
+
+  @Test
+  void incompleteRequestIsDisconnectedWhenItExhaustsTheBudget() throws IOException {
+    RawClient stalledClient = servers.connectClient();
+    stalledClient.sendBytes(ByteBuffer.allocate(100_000).putInt(3 * MIB).array());
+    RawClient otherClient = servers.connectClient();
+    assertThat(otherClient.appendBatch("auth", 0, createBatch(10)).baseOffset()).isZero();
+    assertThat(otherClient.appendBatch("auth", 0, createBatch(900_000)).baseOffset()).isOne();
+    assertThat(stalledClient.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void lengthPrefixAloneReservesNothing() throws IOException {
+    RawClient slowClient = servers.connectClient();
+    byte[] request = slowClient.prepareRequest(createProduce("auth", 0, createBatch(3 * MIB)), 11);
+    slowClient.sendBytes(Arrays.copyOf(request, 100));
+
+    // With a reservation, this append would wait until the slow client is disconnected.
+    assertThat(servers.connectClient().appendBatch("auth", 0, createBatch(900_000)).baseOffset())
+        .isZero();
+
+    slowClient.sendBytes(Arrays.copyOfRange(request, 100, request.length));
+    assertThat(slowClient.receiveAppendResult().errorCode())
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+  }
+
+  @Test
+  void connectionBeyondTheLimitIsClosed() throws IOException {
+    for (int i = 0; i < MAX_CONNECTION_COUNT; i++) {
+      assertThat(servers.connectClient().appendBatch("auth", 0, createBatch(10)).baseOffset())
+          .isEqualTo(i);
+    }
+    assertThat(servers.connectClient().readUntilClosed()).isZero();
+  }
+
+  /** Sends from another thread, because the server stops reading. */
+  private RawClient startClient(ApiMessage request, int version, int requestCount)
+      throws IOException {
+    RawClient client = servers.connectClient();
+    var requests = new ByteArrayOutputStream();
+    for (int i = 0; i < requestCount; i++) {
+      requests.writeBytes(client.prepareRequest(request, version));
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            client.sendBytes(requests.toByteArray());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return client;
+  }
+
+  private static boolean isWriteRefused(RawClient client) {
+    try {
+      client.sendRequest(new ApiVersionsRequestData(), 0);
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+}

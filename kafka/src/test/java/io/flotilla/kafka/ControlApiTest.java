@@ -1,0 +1,217 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestRequests.createListOffsets;
+import static io.flotilla.kafka.TestRequests.createMetadata;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.protocol.Api;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The APIs other than Produce and Fetch. */
+@Timeout(60)
+class ControlApiTest {
+  @AutoClose private final TestServers servers = new TestServers();
+  private final InMemoryCluster cluster = servers.cluster;
+  private final Topic topic = cluster.createTopic("auth", 200);
+  private RawClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    client = servers.connectClient();
+  }
+
+  @Test
+  void everyServedVersionOfEveryApiIsAnswered() throws IOException {
+    var apis =
+        client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class).apiKeys();
+    assertThat(apis).hasSize(Api.values().length);
+    assertThat(apis.find(ApiKeys.PRODUCE.id).minVersion()).isZero();
+    for (ApiVersion api : apis) {
+      ApiMessage request = ApiMessageType.fromApiKey(api.apiKey()).newRequest();
+      if (request instanceof ProduceRequestData produce) {
+        produce.setAcks((short) 1);
+      }
+      int minVersion = Math.max(api.minVersion(), request.lowestSupportedVersion());
+      for (int version = minVersion; version <= api.maxVersion(); version++) {
+        assertThat(client.call(request, version, ApiMessage.class).apiKey())
+            .isEqualTo(api.apiKey());
+      }
+    }
+  }
+
+  @Test
+  void newerApiVersionsRequestGetsTheRangesInVersionZero() throws IOException {
+    client.sendRequest(new ApiVersionsRequestData(), 5);
+    ByteBuffer body = client.receiveFrame().position(Integer.BYTES);
+    var response = new ApiVersionsResponseData(new ByteBufferAccessor(body), (short) 0);
+    assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(response.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+  void metadataListsEveryPartitionInEveryVersion(int version) throws IOException {
+    client.call(createMetadata("auth"), version, MetadataResponseData.class);
+    cluster.moveLeader(topic.partitionIds()[1], 2);
+    cluster.runOnNodeThread(
+        () -> {
+          cluster.partitions.get(topic.partitionIds()[2]).route = null;
+          cluster.publishView();
+        });
+
+    var response =
+        client.call(createMetadata("auth", "absent", "auth"), version, MetadataResponseData.class);
+
+    assertThat(response.brokers().find(2).port()).isEqualTo(servers.getPort(2));
+    assertThat(response.topics()).hasSize(2);
+    assertThat(response.topics().find("absent").errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    List<MetadataResponsePartition> partitions = response.topics().find("auth").partitions();
+    assertThat(partitions).hasSize(200);
+    assertThat(partitions.get(1).leaderId()).isEqualTo(2);
+    assertThat(partitions.get(1).leaderEpoch()).isEqualTo(version >= 7 ? 2 : -1);
+    assertThat(partitions.get(1).replicaNodes()).containsExactly(1, 2);
+    assertThat(partitions.get(2).leaderId()).isEqualTo(-1);
+    assertThat(partitions.get(2).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    assertThat(cluster.getView().getTopics()).doesNotContainKey("absent");
+  }
+
+  @Test
+  void metadataFindsTopicsById() throws IOException {
+    var request =
+        new MetadataRequestData()
+            .setTopics(
+                Stream.of(TestRequests.getTopicId(topic), Uuid.randomUuid())
+                    .map(topicId -> new MetadataRequestTopic().setName(null).setTopicId(topicId))
+                    .toList());
+    assertThat(client.call(request, 12, MetadataResponseData.class).topics())
+        .extracting(MetadataResponseTopic::name, MetadataResponseTopic::errorCode)
+        .containsExactly(
+            tuple("auth", Errors.NONE.code()), tuple(null, Errors.UNKNOWN_TOPIC_ID.code()));
+  }
+
+  @Test
+  void metadataAsksTheCatalogOnlyAboutMissingTopics() throws IOException {
+    assertThat(getTopicError("auth")).isEqualTo(Errors.NONE);
+    assertThat(cluster.refreshCount).hasValue(0);
+    cluster.createUnpublishedTopic("new", 1);
+    assertThat(getTopicError("new")).isEqualTo(Errors.NONE);
+    cluster.catalogAvailable = false;
+    assertThat(getTopicError("absent")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+  }
+
+  @Test
+  void requestsShareOneRefreshAndDoNotWaitForASilentCatalog() throws IOException {
+    cluster.catalogSilent = true;
+    List<RawClient> clients = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      clients.add(servers.connectClient());
+      clients.getLast().sendRequest(createMetadata("absent-" + i), 12);
+    }
+    for (RawClient waitingClient : clients) {
+      assertThat(waitingClient.receiveResponse(MetadataResponseData.class).topics())
+          .extracting(MetadataResponseTopic::errorCode)
+          .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+    assertThat(cluster.refreshCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void listOffsetsReturnsTheBounds(int version) throws IOException {
+    client.appendBatch("auth", 0, TestBatches.createBatch("none", new byte[1], new byte[1]));
+    assertThat(listOffset("auth", -2, version).offset()).isZero();
+    assertThat(listOffset("auth", -1, version).offset()).isEqualTo(2);
+    assertThat(listOffset("auth", 1000, version).errorCode())
+        .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(listOffset("absent", -1, version).errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    cluster.readError = LogError.UNAVAILABLE;
+    assertThat(Errors.forCode(listOffset("auth", -1, version).errorCode()))
+        .isEqualTo(version >= 5 ? Errors.OFFSET_NOT_AVAILABLE : Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void everyEarlierEpochEndsAtTheCurrentEndOffset() throws IOException {
+    client.appendBatch("auth", 0, TestBatches.createBatch(10));
+    cluster.moveLeader(topic.partitionIds()[0], 1);
+    var epochs =
+        new OffsetForLeaderTopic()
+            .setTopic("auth")
+            .setPartitions(
+                Stream.of(1, 2, 3)
+                    .map(epoch -> new OffsetForLeaderPartition().setLeaderEpoch(epoch))
+                    .toList());
+    var request = new OffsetForLeaderEpochRequestData();
+    request.topics().add(epochs);
+
+    var response = client.call(request, 4, OffsetForLeaderEpochResponseData.class);
+
+    assertThat(response.topics().find("auth").partitions())
+        .extracting(
+            result -> Errors.forCode(result.errorCode()),
+            EpochEndOffset::leaderEpoch,
+            EpochEndOffset::endOffset)
+        .containsExactly(
+            tuple(Errors.NONE, 1, 1L),
+            tuple(Errors.NONE, 2, 1L),
+            tuple(Errors.UNKNOWN_LEADER_EPOCH, -1, -1L));
+  }
+
+  @Test
+  void occupiedPortIsNamedInTheError() {
+    int port = servers.getPort(1);
+    assertThatThrownBy(() -> servers.startServer(3, port, TestServers.DEFAULT_OPTIONS))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(":" + port);
+  }
+
+  private Errors getTopicError(String name) throws IOException {
+    var response = client.call(createMetadata(name), 12, MetadataResponseData.class);
+    return Errors.forCode(response.topics().find(name).errorCode());
+  }
+
+  private ListOffsetsPartitionResponse listOffset(String topicName, long timestamp, int version)
+      throws IOException {
+    var response =
+        client.call(
+            createListOffsets(topicName, timestamp), version, ListOffsetsResponseData.class);
+    return response.topics().getFirst().partitions().getFirst();
+  }
+}

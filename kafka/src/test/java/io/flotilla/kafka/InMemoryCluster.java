@@ -1,0 +1,261 @@
+package io.flotilla.kafka;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ClusterView.Broker;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The back end of the tests: partitions in memory, shared by all nodes and confined to one node
+ * thread. The volatile fields inject faults.
+ */
+final class InMemoryCluster implements TopicService {
+  static final long CLUSTER_ID = 0xf107111aL;
+  static final int GROUP_ID = 1;
+
+  /** An immutable view; {@code routes} is indexed by partition ID. */
+  record View(List<Broker> brokers, Map<String, Topic> topics, List<Route> routes)
+      implements ClusterView {
+    @Override
+    public long getClusterId() {
+      return CLUSTER_ID;
+    }
+
+    @Override
+    public List<Broker> getBrokers() {
+      return brokers;
+    }
+
+    @Override
+    public Map<String, Topic> getTopics() {
+      return topics;
+    }
+
+    @Override
+    public Topic findTopic(UUID topicId) {
+      return topics.values().stream()
+          .filter(topic -> topic.topicId().equals(topicId))
+          .findAny()
+          .orElse(null);
+    }
+
+    @Override
+    public Route findRoute(int partitionId) {
+      return routes.get(partitionId);
+    }
+
+    @Override
+    public List<Integer> getVoterNodeIds(int groupId) {
+      return brokers.stream().map(Broker::nodeId).toList();
+    }
+  }
+
+  final ScheduledExecutorService nodeThread = Executors.newSingleThreadScheduledExecutor();
+  final List<InMemoryPartition> partitions = new ArrayList<>();
+  final List<InMemoryReader> readers = new ArrayList<>();
+  final List<Runnable> heldAppends = new ArrayList<>();
+  final AtomicInteger refreshCount = new AtomicInteger();
+  final AtomicInteger openedReaderCount = new AtomicInteger();
+
+  volatile LogError appendError = LogError.NONE;
+  volatile LogError readError = LogError.NONE;
+  volatile boolean holdAppends;
+  volatile boolean catalogAvailable = true;
+  volatile boolean catalogSilent;
+
+  private final List<Broker> brokers = new ArrayList<>();
+  private final Map<String, Topic> topics = new TreeMap<>();
+  private volatile View view = new View(List.of(), Map.of(), List.of());
+  private long nextProducerId;
+
+  ClusterView getView() {
+    return view;
+  }
+
+  <T> T callOnNodeThread(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, nodeThread).join();
+  }
+
+  void runOnNodeThread(Runnable task) {
+    CompletableFuture.runAsync(task, nodeThread).join();
+  }
+
+  void addBroker(Broker broker) {
+    runOnNodeThread(
+        () -> {
+          brokers.add(broker);
+          publishView();
+        });
+  }
+
+  /** Creates a topic that is led by node 1. */
+  Topic createTopic(String name, int partitionCount) {
+    Topic topic = createUnpublishedTopic(name, partitionCount);
+    runOnNodeThread(this::publishView);
+    return topic;
+  }
+
+  /** Creates a topic that the view lacks until the next refresh. */
+  Topic createUnpublishedTopic(String name, int partitionCount) {
+    return callOnNodeThread(() -> addTopic(name, partitionCount));
+  }
+
+  /** Changes the leader without updating the view, so that only a leader hint reveals it. */
+  void moveLeader(int partitionId, int nodeId) {
+    runOnNodeThread(
+        () -> {
+          InMemoryPartition partition = partitions.get(partitionId);
+          partition.route =
+              new Route(partitionId, partition.route.leaderEpoch() + 1, GROUP_ID, nodeId);
+          notifyReaders();
+        });
+  }
+
+  void publishView() {
+    List<Route> routes = partitions.stream().map(partition -> partition.route).toList();
+    view = new View(List.copyOf(brokers), new TreeMap<>(topics), routes);
+  }
+
+  int getHeldAppendCount() {
+    return callOnNodeThread(heldAppends::size);
+  }
+
+  void releaseAppends() {
+    runOnNodeThread(
+        () -> {
+          holdAppends = false;
+          heldAppends.forEach(Runnable::run);
+          heldAppends.clear();
+        });
+  }
+
+  int getOpenReaderCount() {
+    return callOnNodeThread(readers::size);
+  }
+
+  long getEndOffset(int partitionId) {
+    return callOnNodeThread(() -> partitions.get(partitionId).endOffset);
+  }
+
+  LogError checkRead(int nodeId, int partitionId, int expectedLeaderEpoch) {
+    Route route = partitions.get(partitionId).route;
+    if (readError != LogError.NONE) {
+      return readError;
+    } else if (route.leaderNodeId() != nodeId) {
+      return LogError.NOT_LEADER;
+    } else if (expectedLeaderEpoch == LogService.ANY_LEADER_EPOCH
+        || expectedLeaderEpoch == route.leaderEpoch()) {
+      return LogError.NONE;
+    }
+    return expectedLeaderEpoch < route.leaderEpoch()
+        ? LogError.FENCED_LEADER_EPOCH
+        : LogError.UNKNOWN_LEADER_EPOCH;
+  }
+
+  private void notifyReaders() {
+    List.copyOf(readers).forEach(InMemoryReader::completePollIfReady);
+  }
+
+  private Topic addTopic(String name, int partitionCount) {
+    int[] ids = IntStream.range(partitions.size(), partitions.size() + partitionCount).toArray();
+    for (int partitionId : ids) {
+      partitions.add(new InMemoryPartition(new Route(partitionId, 1, GROUP_ID, 1)));
+    }
+    topics.put(name, new Topic(name, UUID.randomUUID(), ids));
+    return topics.get(name);
+  }
+
+  @Override
+  public void createTopics(
+      List<NewTopic> newTopics, boolean validateOnly, Consumer<List<CreationResult>> callback) {
+    List<CreationResult> results = new ArrayList<>();
+    for (NewTopic newTopic : newTopics) {
+      String name = newTopic.name();
+      if (topics.containsKey(name)) {
+        results.add(new CreationResult(name, Outcome.ALREADY_EXISTS, name + " exists", null));
+      } else {
+        Topic topic = validateOnly ? null : addTopic(name, newTopic.partitionCount());
+        results.add(new CreationResult(name, Outcome.CREATED, "", topic));
+      }
+    }
+    publishView();
+    callback.accept(results);
+  }
+
+  @Override
+  public void refreshTopics(Consumer<Boolean> callback) {
+    refreshCount.incrementAndGet();
+    if (catalogSilent) {
+      return;
+    }
+    if (catalogAvailable) {
+      publishView();
+    }
+    callback.accept(catalogAvailable);
+  }
+
+  LogService createLogService(int nodeId) {
+    return new LogService() {
+      @Override
+      public void append(int partitionId, byte[] batch, AppendCallback callback) {
+        if (holdAppends) {
+          heldAppends.add(() -> applyAppend(nodeId, partitionId, batch, callback));
+        } else {
+          applyAppend(nodeId, partitionId, batch, callback);
+        }
+      }
+
+      @Override
+      public void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback) {
+        InMemoryPartition partition = partitions.get(partitionId);
+        LogError error = checkRead(nodeId, partitionId, expectedLeaderEpoch);
+        callback.accept(
+            error == LogError.NONE
+                ? new Offsets(error, 0, partition.endOffset, partition.route)
+                : new Offsets(error, -1, -1, partition.route));
+      }
+
+      @Override
+      public LogReader openReader() {
+        openedReaderCount.incrementAndGet();
+        readers.add(new InMemoryReader(InMemoryCluster.this, nodeId));
+        return readers.getLast();
+      }
+
+      @Override
+      public void allocateProducerId(Consumer<OptionalLong> callback) {
+        callback.accept(OptionalLong.of(nextProducerId++));
+      }
+    };
+  }
+
+  private void applyAppend(
+      int nodeId, int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    InMemoryPartition partition = partitions.get(partitionId);
+    if (appendError != LogError.NONE) {
+      callback.completeAppend(appendError, -1, 0, null);
+    } else if (partition.route.leaderNodeId() != nodeId) {
+      callback.completeAppend(LogError.NOT_LEADER, -1, -1, partition.route);
+    } else {
+      partition.appendBatch(batch, callback);
+      notifyReaders();
+    }
+  }
+}

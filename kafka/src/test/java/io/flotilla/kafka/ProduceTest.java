@@ -1,0 +1,229 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestBatches.createBatch;
+import static io.flotilla.kafka.TestBatches.createIdempotentBatch;
+import static io.flotilla.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.api.ApiLimits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.LeaderIdAndEpoch;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ProduceTest {
+  @AutoClose private final TestServers servers = new TestServers();
+  private final InMemoryCluster cluster = servers.cluster;
+  private final Topic topic = cluster.createTopic("auth", 3);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void everyVersionMatchesTheGeneratedClasses(int version) throws IOException {
+    cluster.createTopic("refunds", 1);
+    cluster.moveLeader(topic.partitionIds()[1], 2);
+    ProduceRequestData request = createProduce("auth", 0, createBatch(500));
+    TestRequests.addBatch(request, "auth", 1, createBatch(10));
+    TestRequests.addBatch(request, "auth", 2, new byte[5]);
+    TestRequests.addBatch(request, "refunds", 0, createBatch(10));
+    if (version >= 9) {
+      request.unknownTaggedFields().add(new RawTaggedField(300, new byte[200]));
+    }
+
+    var response = servers.connectClient().call(request, version, ProduceResponseData.class);
+
+    assertThat(response.responses())
+        .extracting(TopicProduceResponse::name)
+        .containsExactly("auth", "refunds");
+    List<PartitionProduceResponse> results =
+        response.responses().iterator().next().partitionResponses();
+    assertThat(results)
+        .extracting(
+            PartitionProduceResponse::index,
+            ProduceTest::getError,
+            PartitionProduceResponse::baseOffset)
+        .containsExactly(
+            tuple(0, Errors.NONE, 0L),
+            tuple(1, Errors.NOT_LEADER_OR_FOLLOWER, -1L),
+            tuple(2, Errors.INVALID_RECORD, -1L));
+    if (version >= 8) {
+      assertThat(results.get(2).errorMessage()).contains("batchBytes=5");
+    }
+    if (version >= 10) {
+      assertThat(results.get(1).currentLeader())
+          .isEqualTo(new LeaderIdAndEpoch().setLeaderId(2).setLeaderEpoch(2));
+      assertThat(response.nodeEndpoints())
+          .extracting(NodeEndpoint::nodeId, NodeEndpoint::port)
+          .containsExactly(tuple(2, servers.getPort(2)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NOT_LEADER, LEADER_NOT_AVAILABLE",
+    "UNAVAILABLE, NOT_ENOUGH_REPLICAS",
+    "SEQUENCE_GAP, NOT_ENOUGH_REPLICAS",
+    "OUTCOME_UNKNOWN, REQUEST_TIMED_OUT",
+    "DUPLICATE_SEQUENCE, DUPLICATE_SEQUENCE_NUMBER",
+    "INVALID_PRODUCER_EPOCH, INVALID_PRODUCER_EPOCH",
+    "UNKNOWN_PRODUCER, UNKNOWN_PRODUCER_ID"
+  })
+  void failedAppendHasItsCodeAndNoOffset(LogError outcome, Errors expected) throws IOException {
+    cluster.appendError = outcome;
+    var result = servers.connectClient().appendBatch("auth", 0, createIdempotentBatch(7, 0));
+    assertThat(getError(result)).isEqualTo(expected);
+    assertThat(result.baseOffset()).isEqualTo(-1);
+    assertThat(result.logStartOffset()).isZero();
+  }
+
+  @Test
+  void sequenceGapBecomesPermanentOnlyWithoutOtherOutcomes() throws IOException {
+    var limits =
+        new ApiLimits(1 << 20, 1 << 20, 1 << 20, 100, /* sequenceGapTimeout= */ Duration.ZERO);
+    try (var zeroTimeoutServers =
+        new TestServers(TestServers.DEFAULT_OPTIONS.connectionLimits(), limits)) {
+      zeroTimeoutServers.cluster.createTopic("auth", 1);
+      RawClient client = zeroTimeoutServers.connectClient();
+      List<Errors> errors = new ArrayList<>();
+      for (int sequence : new int[] {5, 0, 5, 5}) {
+        errors.add(getError(client.appendBatch("auth", 0, createIdempotentBatch(7, sequence))));
+      }
+      assertThat(errors)
+          .containsExactly(
+              Errors.NOT_ENOUGH_REPLICAS,
+              Errors.NONE,
+              Errors.NOT_ENOUGH_REPLICAS,
+              Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+  }
+
+  @Test
+  void responsesKeepRequestOrderWhenAppendsCompleteInReverse() throws IOException {
+    cluster.holdAppends = true;
+    RawClient client = servers.connectClient();
+    for (int i = 0; i < 10; i++) {
+      client.sendRequest(createProduce("auth", 0, createBatch(10)), 11);
+      client.sendRequest(TestRequests.createMetadata("auth"), 12);
+    }
+    await().until(() -> cluster.getHeldAppendCount() == 10);
+    for (int i = 0; i < 10; i++) {
+      cluster.runOnNodeThread(() -> cluster.heldAppends.removeLast().run());
+    }
+    for (int i = 0; i < 10; i++) {
+      assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(9 - i);
+      assertThat(client.receiveResponse(MetadataResponseData.class).topics()).hasSize(1);
+    }
+  }
+
+  @Test
+  void slowValidationAndTopicRefreshDoNotReorderAppends() throws IOException {
+    cluster.createUnpublishedTopic("new", 1);
+    RawClient client = servers.connectClient();
+    List<byte[]> batches =
+        List.of(
+            createBatch(10),
+            createBatch("zstd", new byte[20 << 20]),
+            createBatch(10),
+            createBatch(900_000));
+    var requests = new ByteArrayOutputStream();
+    for (int i = 0; i < 12; i++) {
+      requests.writeBytes(client.prepareRequest(createProduce("new", 0, batches.get(i % 4)), 11));
+    }
+    client.sendBytes(requests.toByteArray());
+    for (int i = 0; i < 12; i++) {
+      assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(i);
+    }
+  }
+
+  @Test
+  void requestSplitIntoSingleBytesIsServed() throws IOException {
+    RawClient client = servers.connectClient();
+    for (byte next : client.prepareRequest(createProduce("auth", 0, createBatch(100)), 9)) {
+      client.sendBytes(new byte[] {next});
+    }
+    assertThat(client.receiveAppendResult().baseOffset()).isZero();
+  }
+
+  @Test
+  void acksZeroIsStoredWithoutResponseEvenIfTheClientClosesAtOnce() throws IOException {
+    RawClient client = servers.connectClient();
+    for (int i = 0; i < 10; i++) {
+      client.sendRequest(
+          createProduce("auth", 0, createBatch(i % 2 * 400_000)).setAcks((short) 0), 11);
+    }
+    client.shutDownOutput();
+    assertThat(client.readUntilClosed()).isZero();
+    assertThat(cluster.getEndOffset(topic.partitionIds()[0])).isEqualTo(10);
+  }
+
+  @Test
+  void failureWithAcksZeroClosesTheConnection() throws IOException {
+    cluster.moveLeader(topic.partitionIds()[0], 2);
+    RawClient client = servers.connectClient();
+    client.sendRequest(createProduce("auth", 0, createBatch(10)).setAcks((short) 0), 11);
+    assertThat(client.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void unsupportedRequestsAreRefusedAndTakeNoOffset() throws IOException {
+    RawClient client = servers.connectClient();
+    client.sendRequest(createProduce("auth", 0, createBatch(10)).setTransactionalId("t"), 11);
+    assertThat(getError(client.receiveAppendResult()))
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+    client.sendRequest(createProduce("auth", 0, createBatch(10)).setAcks((short) 2), 11);
+    assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.INVALID_REQUIRED_ACKS);
+    client.sendRequest(createProduce("auth", 0, createBatch("zstd", new byte[10])), 6);
+    assertThat(getError(client.receiveAppendResult()))
+        .isEqualTo(Errors.UNSUPPORTED_COMPRESSION_TYPE);
+    assertThat(getError(client.appendBatch("auth", 0, createBatch(2 << 20))))
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(getError(client.appendBatch("auth", 0, createBatch("zstd", new byte[65 << 20]))))
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    var initialization = new InitProducerIdRequestData().setTransactionalId("t");
+    assertThat(client.call(initialization, 4, InitProducerIdResponseData.class).errorCode())
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+
+    assertThat(client.appendBatch("auth", 0, createBatch(10)).baseOffset()).isZero();
+  }
+
+  @Test
+  void partitionIsUnknownOnlyAfterTheCatalogConfirmedIt() throws IOException {
+    RawClient client = servers.connectClient();
+    cluster.catalogAvailable = false;
+    assertThat(getError(client.appendBatch("absent", 0, createBatch(10))))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    cluster.catalogAvailable = true;
+    assertThat(getError(client.appendBatch("absent", 0, createBatch(10))))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(getError(client.appendBatch("auth", 3, createBatch(10))))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(getError(client.appendBatch("auth", -1, createBatch(10))))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  private static Errors getError(ProduceResponseData.PartitionProduceResponse result) {
+    return Errors.forCode(result.errorCode());
+  }
+}

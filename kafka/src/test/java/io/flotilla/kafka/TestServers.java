@@ -1,0 +1,75 @@
+package io.flotilla.kafka;
+
+import io.flotilla.common.log.ClusterView.Broker;
+import io.flotilla.kafka.api.ApiLimits;
+import io.flotilla.kafka.network.ConnectionLimits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Kafka servers for the nodes 1 and 2 of an {@link InMemoryCluster}, on ephemeral ports. */
+final class TestServers implements AutoCloseable {
+  static final KafkaServerOptions DEFAULT_OPTIONS =
+      KafkaServerOptions.createDefault(/* maxHeapBytes= */ 256 << 20, /* processorCount= */ 2);
+
+  final InMemoryCluster cluster = new InMemoryCluster();
+  private final List<KafkaServer> servers = new ArrayList<>();
+  private final List<RawClient> clients = new ArrayList<>();
+
+  TestServers() {
+    this(DEFAULT_OPTIONS.connectionLimits(), DEFAULT_OPTIONS.apiLimits());
+  }
+
+  TestServers(ConnectionLimits connectionLimits, ApiLimits apiLimits) {
+    var options = new KafkaServerOptions(1, 1, connectionLimits, apiLimits);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      try {
+        servers.add(startServer(nodeId, 0, options));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      cluster.addBroker(new Broker(nodeId, "127.0.0.1", getPort(nodeId), "zone-" + nodeId));
+    }
+  }
+
+  KafkaServer startServer(int nodeId, int port, KafkaServerOptions options) throws IOException {
+    return KafkaServer.start(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        cluster.nodeThread,
+        cluster.createLogService(nodeId),
+        cluster,
+        cluster::getView,
+        nodeId,
+        options);
+  }
+
+  int getPort(int nodeId) {
+    return servers.get(nodeId - 1).getLocalAddress().getPort();
+  }
+
+  /** Connects to node 1. The connection is closed with the servers. */
+  RawClient connectClient() throws IOException {
+    clients.add(new RawClient(getPort(1)));
+    return clients.getLast();
+  }
+
+  Map<String, Object> createClientConfig(Map<String, Object> overrides) {
+    Map<String, Object> config = new HashMap<>(overrides);
+    config.put("bootstrap.servers", "127.0.0.1:" + getPort(1));
+    return config;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (RawClient client : clients) {
+      client.close();
+    }
+    servers.forEach(KafkaServer::close);
+    cluster.nodeThread.shutdownNow();
+  }
+}
