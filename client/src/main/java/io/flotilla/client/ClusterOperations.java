@@ -1,0 +1,124 @@
+package io.flotilla.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The requests that any node can answer. Each goes to a node that has just answered Metadata. */
+final class ClusterOperations {
+  private static final int CREATE_TOPICS_VERSION = 7;
+  private static final int INIT_PRODUCER_ID_VERSION = 4;
+  private static final Duration CREATE_TOPICS_WAIT = Duration.ofSeconds(15);
+
+  private final MetadataCache metadata;
+  private final OperationRunner runner;
+  private final ConnectionPool connections;
+
+  ClusterOperations(MetadataCache metadata, OperationRunner runner, ConnectionPool connections) {
+    this.metadata = metadata;
+    this.runner = runner;
+    this.connections = connections;
+  }
+
+  CompletableFuture<List<Partition>> listPartitions(List<String> topics, boolean awaitCreation) {
+    return runner.runOperation(
+        () ->
+            metadata
+                .refreshTopics(topics)
+                .thenApply(response -> collectPartitions(topics, response, awaitCreation)));
+  }
+
+  CompletableFuture<List<Partition>> createTopics(List<String> topics, int partitionCount) {
+    var request = new CreateTopicsRequestData().setTimeoutMs((int) CREATE_TOPICS_WAIT.toMillis());
+    for (String topic : topics) {
+      request
+          .topics()
+          .add(
+              new CreateTopicsRequestData.CreatableTopic()
+                  .setName(topic)
+                  .setNumPartitions(partitionCount)
+                  .setReplicationFactor((short) -1));
+    }
+    return runner
+        .runOperation(
+            () ->
+                sendToAnyNode(
+                        new MessageRequest<>(
+                            request,
+                            CREATE_TOPICS_VERSION,
+                            CreateTopicsResponseData.class,
+                            CREATE_TOPICS_WAIT))
+                    .thenApply(ClusterOperations::checkCreation))
+        .thenCompose(_ -> listPartitions(topics, /* awaitCreation= */ true));
+  }
+
+  CompletableFuture<InitProducerIdResponseData> allocateProducerId() {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(null)
+            .setTransactionTimeoutMs(Integer.MAX_VALUE);
+    return runner.runOperation(
+        () ->
+            sendToAnyNode(
+                    new MessageRequest<>(
+                        request,
+                        INIT_PRODUCER_ID_VERSION,
+                        InitProducerIdResponseData.class,
+                        Duration.ZERO))
+                .thenApply(
+                    response -> {
+                      if (response.errorCode() != Errors.NONE.code()) {
+                        throw TransientException.createForError(
+                            Errors.forCode(response.errorCode()), "Cannot allocate a producer ID");
+                      }
+                      return response;
+                    }));
+  }
+
+  private <T extends ApiMessage> CompletableFuture<T> sendToAnyNode(MessageRequest<T> request) {
+    return metadata
+        .refreshTopics(List.of())
+        .thenCompose(response -> connections.sendRequest(response.responder(), request));
+  }
+
+  private static CreateTopicsResponseData checkCreation(CreateTopicsResponseData response) {
+    for (CreateTopicsResponseData.CreatableTopicResult topic : response.topics()) {
+      Errors error = Errors.forCode(topic.errorCode());
+      if (error != Errors.NONE && error != Errors.TOPIC_ALREADY_EXISTS) {
+        throw TransientException.createForError(
+            error,
+            "Cannot create topic '%s' (%s)"
+                .formatted(
+                    topic.name(),
+                    Objects.requireNonNullElse(topic.errorMessage(), error.message())));
+      }
+    }
+    return response;
+  }
+
+  private List<Partition> collectPartitions(
+      List<String> topics, MetadataCache.Response response, boolean awaitCreation) {
+    List<Partition> result = new ArrayList<>();
+    for (String topic : topics) {
+      List<Partition> partitions = metadata.getPartitions(topic);
+      if (partitions == null) {
+        Errors error = response.topicErrors().getOrDefault(topic, Errors.LEADER_NOT_AVAILABLE);
+        if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !awaitCreation) {
+          throw new ClientException("Topic '%s' does not exist".formatted(topic));
+        }
+        throw TransientException.createForError(
+            error, "No metadata for topic '%s'".formatted(topic));
+      }
+      result.addAll(partitions);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,54 @@
+package io.flotilla.client;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** At most one open connection per node, opened on demand. Owned by one event loop. */
+final class ConnectionPool {
+  private final EventLoop eventLoop;
+  private final Duration requestTimeout;
+  private final Map<Broker, Connection> connections = new HashMap<>();
+  private boolean closed;
+
+  ConnectionPool(EventLoop eventLoop, Duration requestTimeout) {
+    this.eventLoop = eventLoop;
+    this.requestTimeout = requestTimeout;
+  }
+
+  /** Returns null after {@link #close} and shortly after a failed attempt to connect. */
+  @Nullable Connection getConnection(Broker broker) {
+    Connection connection = connections.get(broker);
+    if (connection != null && !connection.isClosed()) {
+      return connection;
+    }
+    if (closed || !broker.isConnectAllowed()) {
+      return null;
+    }
+    connection = new Connection(eventLoop, broker, requestTimeout);
+    connections.put(broker, connection);
+    connection.connect();
+    return connection;
+  }
+
+  /** Callbacks must be attached at once: the response is valid only while the future completes. */
+  <T extends ApiMessage> CompletableFuture<T> sendRequest(
+      Broker broker, MessageRequest<T> request) {
+    Connection connection = getConnection(broker);
+    if (connection == null) {
+      request.handleFailure("Cannot connect to " + broker, false);
+    } else {
+      connection.send(request);
+    }
+    return request.getFuture();
+  }
+
+  void close() {
+    closed = true;
+    connections.values().forEach(connection -> connection.close(FlotillaClient.CLOSED_REASON));
+  }
+}

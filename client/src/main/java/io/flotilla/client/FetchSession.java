@@ -1,0 +1,173 @@
+package io.flotilla.client;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * A reader's long poll on one leader. After the first request it sends only the cursors that
+ * changed, unless the server declines to keep a session. Owned by the reader's event loop.
+ */
+final class FetchSession {
+  /** The last version that identifies topics by name. */
+  private static final int FETCH_VERSION = 12;
+
+  /** Also the longest time that a newly assigned cursor waits for the request in flight. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(100);
+
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final int MAX_PARTITION_BYTES = 1 << 20;
+
+  private final Reader reader;
+  private final EventLoop eventLoop;
+  private final ConnectionPool connections;
+  private final Broker leader;
+
+  /** Cursors that received records move to the end, so that full responses starve no partition. */
+  private final Set<ReadCursor> cursors = new LinkedHashSet<>();
+
+  private final Set<ReadCursor> changedCursors = new LinkedHashSet<>();
+  private final Set<Partition> forgottenPartitions = new LinkedHashSet<>();
+  private int sessionId;
+
+  /** Zero asks for a new session with a full request. */
+  private int sessionEpoch;
+
+  private boolean fetching;
+
+  FetchSession(Reader reader, EventLoop eventLoop, ConnectionPool connections, Broker leader) {
+    this.reader = reader;
+    this.eventLoop = eventLoop;
+    this.connections = connections;
+    this.leader = leader;
+  }
+
+  void addCursor(ReadCursor cursor) {
+    cursors.add(cursor);
+    changedCursors.add(cursor);
+    forgottenPartitions.remove(cursor.partition);
+    if (!fetching) {
+      fetching = true;
+      eventLoop.execute(this::sendFetch);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the reader.
+  private void sendFetch() {
+    if (cursors.isEmpty() || !reader.isActive()) {
+      fetching = false;
+      return;
+    }
+    var request =
+        new MessageRequest<>(createRequest(), FETCH_VERSION, FetchResponseData.class, MAX_WAIT);
+    connections
+        .sendRequest(leader, request)
+        .whenComplete(
+            (response, failure) -> {
+              try {
+                if (failure == null) {
+                  handleResponse(response);
+                } else {
+                  releaseCursors(String.valueOf(failure.getMessage()));
+                }
+                sendFetch();
+              } catch (RuntimeException | Error exception) {
+                reader.fail(exception);
+              }
+            });
+  }
+
+  private FetchRequestData createRequest() {
+    var request =
+        new FetchRequestData()
+            .setReplicaId(-1)
+            .setMinBytes(1)
+            .setMaxBytes(MAX_RESPONSE_BYTES)
+            .setMaxWaitMs((int) MAX_WAIT.toMillis())
+            .setSessionId(sessionId)
+            .setSessionEpoch(sessionEpoch);
+    Map<String, FetchRequestData.FetchTopic> topics = new LinkedHashMap<>();
+    for (ReadCursor cursor : sessionEpoch == 0 ? cursors : changedCursors) {
+      topics
+          .computeIfAbsent(
+              cursor.partition.getTopic(),
+              topic -> new FetchRequestData.FetchTopic().setTopic(topic))
+          .partitions()
+          .add(
+              new FetchRequestData.FetchPartition()
+                  .setPartition(cursor.partition.getIndex())
+                  .setCurrentLeaderEpoch(Objects.requireNonNull(cursor.route).leaderEpoch())
+                  .setFetchOffset(cursor.nextOffset)
+                  .setPartitionMaxBytes(MAX_PARTITION_BYTES));
+    }
+    if (sessionEpoch != 0) {
+      for (Partition partition : forgottenPartitions) {
+        request
+            .forgottenTopicsData()
+            .add(
+                new FetchRequestData.ForgottenTopic()
+                    .setTopic(partition.getTopic())
+                    .setPartitions(List.of(partition.getIndex())));
+      }
+    }
+    // clear() takes time in proportion to the capacity, which is that of the full request.
+    changedCursors.removeIf(_ -> true);
+    forgottenPartitions.removeIf(_ -> true);
+    return request.setTopics(List.copyOf(topics.values()));
+  }
+
+  private void handleResponse(FetchResponseData response) {
+    if (response.errorCode() != Errors.NONE.code()) {
+      ClientException exception =
+          TransientException.createForError(
+              Errors.forCode(response.errorCode()), "Fetch from " + leader);
+      if (!(exception instanceof TransientException)) {
+        throw exception;
+      }
+      sessionId = 0;
+      releaseCursors(String.valueOf(exception.getMessage()));
+      return;
+    }
+    sessionId = response.sessionId();
+    sessionEpoch = sessionId == 0 ? 0 : sessionEpoch % Integer.MAX_VALUE + 1;
+    for (FetchResponseData.FetchableTopicResponse topic : response.responses()) {
+      for (FetchResponseData.PartitionData data : topic.partitions()) {
+        ReadCursor cursor = reader.findCursor(topic.topic(), data.partitionIndex());
+        // A changed cursor was added after the request was sent, so the data is not its own.
+        if (cursor != null
+            && reader.isActive()
+            && cursors.contains(cursor)
+            && !changedCursors.contains(cursor)) {
+          handlePartitionData(cursor, data);
+        }
+      }
+    }
+  }
+
+  private void handlePartitionData(ReadCursor cursor, FetchResponseData.PartitionData data) {
+    long fetchOffset = cursor.nextOffset;
+    if (!reader.handlePartitionData(cursor, data)) {
+      cursors.remove(cursor);
+      forgottenPartitions.add(cursor.partition);
+    } else if (cursor.nextOffset != fetchOffset) {
+      cursors.remove(cursor);
+      cursors.add(cursor);
+      changedCursors.add(cursor);
+    }
+  }
+
+  private void releaseCursors(String reason) {
+    sessionEpoch = 0;
+    cursors.forEach(cursor -> reader.reassignCursor(cursor, reason));
+    cursors.clear();
+    changedCursors.clear();
+  }
+}

@@ -1,0 +1,119 @@
+package io.flotilla.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A Kafka-protocol client that shares its event loops and its metadata among any number of
+ * producers. Thread-safe. Futures fail with {@link ClientException}. Futures and append callbacks
+ * complete on the client's threads, which must not be blocked.
+ */
+public final class FlotillaClient implements AutoCloseable {
+  static final String CLOSED_REASON = "The client, producer or reader was closed";
+
+  private final ClientOptions options;
+  private final EventLoopGroup producerLoops;
+  private final EventLoopGroup controlLoop;
+  private final MetadataCache metadata;
+  private final OperationRunner runner;
+  private final ClusterOperations operations;
+  private final ConnectionPool offsetConnections;
+  private final Semaphore bufferBytes;
+  private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
+  private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
+
+  /** Connects on first use. Throws {@link IllegalArgumentException} for a malformed address. */
+  public FlotillaClient(ClientOptions options) {
+    List<Broker> bootstrapBrokers = Broker.parseBootstrapServers(options.bootstrapServers());
+    this.options = options;
+    producerLoops = createEventLoops("flotilla-producer", options.threadCount());
+    controlLoop = createEventLoops("flotilla-control", 1);
+    EventLoop eventLoop = controlLoop.next();
+    metadata = new MetadataCache(eventLoop, bootstrapBrokers, options.requestTimeout());
+    runner = new OperationRunner(eventLoop, options.operationTimeout());
+    operations =
+        new ClusterOperations(
+            metadata, runner, new ConnectionPool(eventLoop, options.requestTimeout()));
+    offsetConnections = new ConnectionPool(eventLoop, options.requestTimeout());
+    bufferBytes = new Semaphore(options.maxBufferedBytes());
+  }
+
+  /**
+   * Creates those of {@code topics} that do not exist, with the cluster's default replication
+   * factor, and returns the same result as {@link #listPartitions}.
+   */
+  public CompletableFuture<List<Partition>> createTopics(List<String> topics, int partitionCount) {
+    return operations.createTopics(List.copyOf(topics), partitionCount);
+  }
+
+  /** Returns the partitions of {@code topics}, by topic and then by index. */
+  public CompletableFuture<List<Partition>> listPartitions(List<String> topics) {
+    return operations.listPartitions(List.copyOf(topics), /* awaitCreation= */ false);
+  }
+
+  /** Returns the number of nodes in the latest metadata. */
+  public int getNodeCount() {
+    return metadata.getBrokerCount();
+  }
+
+  /** Returns exclusive end offsets that cover every append acknowledged before this call. */
+  public CompletableFuture<long[]> fetchEndOffsets(List<Partition> partitions) {
+    return fetchOffsets(partitions, OffsetLookup.LATEST_TIMESTAMP);
+  }
+
+  public CompletableFuture<long[]> fetchStartOffsets(List<Partition> partitions) {
+    return fetchOffsets(partitions, OffsetLookup.EARLIEST_TIMESTAMP);
+  }
+
+  /** Creates an idempotent producer with its own producer ID and its own connections. */
+  public Producer createProducer() {
+    var producer =
+        new Producer(
+            producerLoops.next(), options, metadata, operations, bufferBytes, producers::remove);
+    producers.add(producer);
+    return producer;
+  }
+
+  /** Reads {@code ranges}, at most one per partition, on a new thread with its own connections. */
+  public Reader startReader(List<ReadRange> ranges, RecordListener listener) {
+    var reader = new Reader(options, metadata, ranges, listener, readers::remove);
+    readers.add(reader);
+    reader.start();
+    return reader;
+  }
+
+  /** Ends all unfinished work without waiting for responses. Must not be called from a callback. */
+  @Override
+  public void close() {
+    readers.forEach(Reader::close);
+    producers.forEach(Producer::close);
+    runner.close();
+    shutDownEventLoops(controlLoop);
+    shutDownEventLoops(producerLoops);
+  }
+
+  private CompletableFuture<long[]> fetchOffsets(List<Partition> partitions, long timestamp) {
+    return runner.runOperation(
+        new OffsetLookup(metadata, offsetConnections, partitions, timestamp)::runAttempt);
+  }
+
+  static EventLoopGroup createEventLoops(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, /* daemon= */ true),
+        EpollIoHandler.newFactory());
+  }
+
+  static void shutDownEventLoops(EventLoopGroup group) {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

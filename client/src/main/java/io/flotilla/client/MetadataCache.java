@@ -1,0 +1,209 @@
+package io.flotilla.client;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes and partition leaders that all producers and readers of a client share. Refreshes are
+ * coalesced and run on one event loop; the other methods are thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Results are handled in callbacks.
+final class MetadataCache {
+  private static final int METADATA_VERSION = 12;
+  private static final long MIN_REFRESH_INTERVAL_MILLIS = 25;
+
+  /** After this delay another node is asked as well, because the first one may be frozen. */
+  private static final long HEDGE_DELAY_MILLIS = 200;
+
+  /** Consecutive refreshes rotate over this many nodes, because one may have stale routes. */
+  private static final int ROTATION_NODE_COUNT = 3;
+
+  private final EventLoop eventLoop;
+  private final ConnectionPool connections;
+  private final List<Broker> bootstrapBrokers;
+  private final Map<Integer, Broker> brokersById = new ConcurrentHashMap<>();
+  private final Map<String, List<Partition>> partitionsByTopic = new ConcurrentHashMap<>();
+  private final AtomicBoolean refreshRequested = new AtomicBoolean();
+  private final Set<String> trackedTopics = new LinkedHashSet<>();
+  private volatile List<Broker> listedBrokers = List.of();
+  private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
+  private boolean refreshRunning;
+  private int refreshCount;
+  private int partitionCount;
+
+  /** The node that answered a refresh, and the errors that it reported by topic. */
+  record Response(Broker responder, Map<String, Errors> topicErrors) {}
+
+  MetadataCache(EventLoop eventLoop, List<Broker> bootstrapBrokers, Duration requestTimeout) {
+    this.eventLoop = eventLoop;
+    this.connections = new ConnectionPool(eventLoop, requestTimeout);
+    this.bootstrapBrokers = bootstrapBrokers;
+  }
+
+  int getBrokerCount() {
+    return listedBrokers.size();
+  }
+
+  @Nullable List<Partition> getPartitions(String topic) {
+    return partitionsByTopic.get(topic);
+  }
+
+  Broker registerBroker(int nodeId, String host, int port) {
+    Broker broker = brokersById.computeIfAbsent(nodeId, _ -> new Broker(host, port));
+    broker.setAddress(host, port);
+    return broker;
+  }
+
+  /** Ignores a {@code leaderId} of -1 or of a node whose address is not known yet. */
+  void updateLeader(Partition partition, int leaderId, int leaderEpoch) {
+    Broker leader = brokersById.get(leaderId);
+    if (leader != null) {
+      partition.updateRoute(leader, leaderEpoch);
+    }
+  }
+
+  void requestRefresh() {
+    if (!refreshRequested.get()
+        && refreshRequested.compareAndSet(false, true)
+        && !eventLoop.isShuttingDown()) {
+      eventLoop.execute(this::startRefreshIfRequested);
+    }
+  }
+
+  /** Returns the result of the next request, which includes {@code topics}. Event loop only. */
+  CompletableFuture<Response> refreshTopics(Collection<String> topics) {
+    trackedTopics.addAll(topics);
+    requestRefresh();
+    return nextResponse;
+  }
+
+  private void startRefreshIfRequested() {
+    if (refreshRunning || !refreshRequested.getAndSet(false)) {
+      return;
+    }
+    refreshRunning = true;
+    CompletableFuture<Response> result = nextResponse;
+    nextResponse = new CompletableFuture<>();
+    result.whenComplete(
+        (_, _) ->
+            eventLoop.schedule(
+                this::allowNextRefresh, MIN_REFRESH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+    sendMetadataRequest(result);
+  }
+
+  private void allowNextRefresh() {
+    refreshRunning = false;
+    startRefreshIfRequested();
+  }
+
+  private void sendMetadataRequest(CompletableFuture<Response> result) {
+    var request =
+        new MetadataRequestData()
+            .setAllowAutoTopicCreation(false)
+            .setTopics(
+                trackedTopics.stream()
+                    .map(topic -> new MetadataRequestData.MetadataRequestTopic().setName(topic))
+                    .toList());
+    Broker broker = selectBroker();
+    connections
+        .sendRequest(
+            broker,
+            new MessageRequest<>(
+                request, METADATA_VERSION, MetadataResponseData.class, Duration.ZERO))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                result.complete(new Response(broker, applyResponse(response)));
+              } else {
+                result.completeExceptionally(classifyFailure(failure));
+              }
+            });
+    eventLoop.schedule(
+        () -> {
+          if (!result.isDone()) {
+            broker.recordFailure();
+            sendMetadataRequest(result);
+          }
+        },
+        HEDGE_DELAY_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private Throwable classifyFailure(Throwable failure) {
+    if (listedBrokers.isEmpty()
+        && bootstrapBrokers.stream().allMatch(Broker::hasRefusedConnection)) {
+      return new ClientException(
+          "No bootstrap server of %s accepts connections. Check the addresses and that the cluster is running. %s"
+              .formatted(bootstrapBrokers, failure.getMessage()));
+    }
+    return failure;
+  }
+
+  private Broker selectBroker() {
+    List<Broker> candidates =
+        listedBrokers.stream()
+            .filter(broker -> !broker.isSuspected())
+            .limit(ROTATION_NODE_COUNT)
+            .toList();
+    if (candidates.isEmpty()) {
+      candidates = bootstrapBrokers.stream().filter(broker -> !broker.isSuspected()).toList();
+    }
+    if (candidates.isEmpty()) {
+      candidates = Stream.concat(listedBrokers.stream(), bootstrapBrokers.stream()).toList();
+    }
+    return candidates.get(Math.floorMod(refreshCount++, candidates.size()));
+  }
+
+  private Map<String, Errors> applyResponse(MetadataResponseData response) {
+    List<Broker> brokers = new ArrayList<>();
+    response
+        .brokers()
+        .forEach(
+            broker -> brokers.add(registerBroker(broker.nodeId(), broker.host(), broker.port())));
+    // The order is stable within a client and differs between clients, which spreads their load.
+    brokers.sort(Comparator.comparingInt(broker -> broker.hashCode() * hashCode()));
+    listedBrokers = brokers;
+    Map<String, Errors> topicErrors = new HashMap<>();
+    for (MetadataResponseData.MetadataResponseTopic topic : response.topics()) {
+      if (topic.errorCode() == Errors.NONE.code()) {
+        applyTopic(topic);
+      } else {
+        topicErrors.put(topic.name(), Errors.forCode(topic.errorCode()));
+      }
+    }
+    return topicErrors;
+  }
+
+  private void applyTopic(MetadataResponseData.MetadataResponseTopic topic) {
+    List<Partition> partitions =
+        new ArrayList<>(partitionsByTopic.getOrDefault(topic.name(), List.of()));
+    while (partitions.size() < topic.partitions().size()) {
+      partitions.add(new Partition(topic.name(), partitions.size(), partitionCount++));
+    }
+    for (MetadataResponseData.MetadataResponsePartition partition : topic.partitions()) {
+      updateLeader(
+          partitions.get(partition.partitionIndex()),
+          partition.leaderId(),
+          partition.leaderEpoch());
+    }
+    partitionsByTopic.put(topic.name(), Collections.unmodifiableList(partitions));
+  }
+}

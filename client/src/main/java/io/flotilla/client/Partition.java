@@ -1,0 +1,58 @@
+package io.flotilla.client;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** A partition and its cached leader. A client has one instance per partition. Thread-safe. */
+public final class Partition {
+  record Route(Broker leader, int leaderEpoch) {}
+
+  private final String topic;
+  private final int index;
+
+  /** Unique within the client. */
+  final int id;
+
+  final byte[] encodedTopic;
+  private volatile @Nullable Route route;
+
+  Partition(String topic, int index, int id) {
+    this.topic = topic;
+    this.index = index;
+    this.id = id;
+    this.encodedTopic = topic.getBytes(StandardCharsets.UTF_8);
+  }
+
+  public String getTopic() {
+    return topic;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  @Nullable Route getRoute() {
+    return route;
+  }
+
+  /** Returns whether the leader or its epoch changed since {@code previous} was read. */
+  @SuppressWarnings("ReferenceEquality") // updateRoute replaces the instance only on a change.
+  boolean hasRouteChanged(@Nullable Route previous) {
+    return route != previous;
+  }
+
+  /** Ignores a lower epoch, because a node with stale metadata may answer after a leader hint. */
+  synchronized void updateRoute(Broker leader, int leaderEpoch) {
+    Route current = route;
+    if (current == null
+        || leaderEpoch > current.leaderEpoch
+        || (leaderEpoch == current.leaderEpoch && !leader.equals(current.leader))) {
+      route = new Route(leader, leaderEpoch);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return topic + ":" + index;
+  }
+}

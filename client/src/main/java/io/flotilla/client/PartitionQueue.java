@@ -1,0 +1,241 @@
+package io.flotilla.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's unfinished appends to one partition. Owned by the producer's event loop.
+ *
+ * <p>After a failed attempt, nothing is sent until all attempts in flight have ended. The batches
+ * are then sent again in sequence order, so all attempts in flight use one connection. The producer
+ * epoch is kept per partition, as servers keep it, and rises only when batches are given up.
+ */
+final class PartitionQueue {
+  /** Servers retain five batches per producer, so every retry in this window is deduplicated. */
+  private static final int MAX_WINDOW_BATCHES = 5;
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  private final Producer producer;
+  private final Partition partition;
+  private final ArrayDeque<PendingAppend> waitingAppends = new ArrayDeque<>(1);
+
+  /** Batches with sequence numbers, starting at the oldest one that has no result. */
+  private final ArrayDeque<ProduceBatch> window = new ArrayDeque<>(1);
+
+  private final Backoff backoff = new Backoff();
+  private int producerEpoch;
+  private int nextSequence;
+  private int inFlightCount;
+  private Partition.@Nullable Route attemptRoute;
+
+  /** Set from a failed attempt until the window is sent again. */
+  private @Nullable String failureReason;
+
+  private boolean failurePermanent;
+  private boolean retryScheduled;
+  private boolean removed;
+
+  /** {@code position} has the producer epoch in its upper half and the sequence in its lower. */
+  PartitionQueue(Producer producer, Partition partition, long position) {
+    this.producer = producer;
+    this.partition = partition;
+    this.producerEpoch = (int) (position >>> 32);
+    this.nextSequence = (int) position;
+  }
+
+  /** Returns true if no other append was waiting, in which case the caller must send. */
+  boolean addAppend(PendingAppend append) {
+    waitingAppends.add(append);
+    return waitingAppends.size() == 1;
+  }
+
+  void sendBatches() {
+    if (removed || retryScheduled) {
+      return;
+    }
+    if (producerEpoch > Short.MAX_VALUE) {
+      failAllAppends(
+          "The producer has used all its epochs for %s; create a new one".formatted(partition));
+    } else if (window.isEmpty() && waitingAppends.isEmpty()) {
+      removeIfIdle();
+    } else if (failureReason == null) {
+      fillWindow();
+    } else if (inFlightCount == 0) {
+      recoverFromFailure(failureReason);
+    }
+  }
+
+  void handleResponse(ProduceBatch batch, ProduceResponseData response) {
+    response
+        .nodeEndpoints()
+        .forEach(node -> producer.metadata.registerBroker(node.nodeId(), node.host(), node.port()));
+    ProduceResponseData.PartitionProduceResponse result =
+        response.responses().iterator().next().partitionResponses().getFirst();
+    Errors error = Errors.forCode(result.errorCode());
+    if (error == Errors.NONE) {
+      inFlightCount--;
+      backoff.recordSuccess();
+      batch.acknowledge(result.baseOffset());
+      while (!window.isEmpty() && window.getFirst().isFinished()) {
+        window.removeFirst();
+      }
+      sendBatches();
+      return;
+    }
+    producer.metadata.updateLeader(
+        partition, result.currentLeader().leaderId(), result.currentLeader().leaderEpoch());
+    // Behind a failed batch, any error may be a consequence of the gap in the sequence.
+    failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
+    handleFailure(
+        batch,
+        "Append to %s failed: %s".formatted(partition, error.name()),
+        !isDefiniteRefusal(error));
+  }
+
+  void handleFailure(ProduceBatch batch, String reason, boolean possiblyStored) {
+    inFlightCount--;
+    batch.recordFailedAttempt(possiblyStored);
+    if (failureReason == null) {
+      failureReason = reason;
+    }
+    sendBatches();
+  }
+
+  void failAllAppends(String reason) {
+    failWindow(reason);
+    while (!waitingAppends.isEmpty()) {
+      waitingAppends.remove().complete(new AppendResult.Refused(reason));
+    }
+    removeIfIdle();
+  }
+
+  /** Codes that are not listed, such as a timeout or a storage error, leave the outcome open. */
+  private static boolean isDefiniteRefusal(Errors error) {
+    return switch (error) {
+      case NOT_LEADER_OR_FOLLOWER,
+          LEADER_NOT_AVAILABLE,
+          NOT_ENOUGH_REPLICAS,
+          UNKNOWN_TOPIC_OR_PARTITION,
+          OUT_OF_ORDER_SEQUENCE_NUMBER,
+          INVALID_PRODUCER_EPOCH,
+          UNKNOWN_PRODUCER_ID,
+          MESSAGE_TOO_LARGE,
+          RECORD_LIST_TOO_LARGE,
+          CORRUPT_MESSAGE,
+          INVALID_RECORD,
+          INVALID_TIMESTAMP,
+          TOPIC_AUTHORIZATION_FAILED,
+          CLUSTER_AUTHORIZATION_FAILED ->
+          true;
+      default -> false;
+    };
+  }
+
+  private void recoverFromFailure(String reason) {
+    if (failurePermanent) {
+      failWindow(reason);
+      resumeSending();
+    } else if (partition.hasRouteChanged(attemptRoute)) {
+      resumeSending();
+    } else {
+      producer.metadata.requestRefresh();
+      retryScheduled = true;
+      backoff.scheduleRetry(producer.eventLoop, this::resumeSending);
+    }
+  }
+
+  private void resumeSending() {
+    if (failureReason != null) {
+      failExpiredAppends(failureReason);
+    }
+    retryScheduled = false;
+    failurePermanent = false;
+    failureReason = null;
+    sendBatches();
+  }
+
+  private void failExpiredAppends(String lastFailure) {
+    long nowNanos = System.nanoTime();
+    if (!window.isEmpty() && nowNanos - window.getFirst().getDeadlineNanos() >= 0) {
+      failWindow("Timed out. " + lastFailure);
+    }
+    while (!waitingAppends.isEmpty() && nowNanos - waitingAppends.getFirst().deadlineNanos() >= 0) {
+      waitingAppends.remove().complete(new AppendResult.Refused("Timed out. " + lastFailure));
+    }
+  }
+
+  /** The new epoch closes the gap in the sequence, and fences delayed copies of these batches. */
+  private void failWindow(String reason) {
+    if (window.isEmpty()) {
+      return;
+    }
+    window.forEach(batch -> batch.fail(reason));
+    window.clear();
+    producerEpoch++;
+    nextSequence = 0;
+  }
+
+  private void fillWindow() {
+    if (inFlightCount == 0) {
+      attemptRoute = partition.getRoute();
+    } else if (partition.hasRouteChanged(attemptRoute)) {
+      return;
+    }
+    Connection connection =
+        attemptRoute == null ? null : producer.connections.getConnection(attemptRoute.leader());
+    if (connection == null) {
+      failureReason = "No reachable leader for " + partition;
+      sendBatches();
+      return;
+    }
+    if (inFlightCount == 0) {
+      for (ProduceBatch batch : window) {
+        sendBatch(connection, batch);
+      }
+    }
+    while (window.size() < MAX_WINDOW_BATCHES && !waitingAppends.isEmpty()) {
+      window.add(createBatch());
+      sendBatch(connection, window.getLast());
+    }
+  }
+
+  private void sendBatch(Connection connection, ProduceBatch batch) {
+    if (!batch.isFinished()) {
+      inFlightCount++;
+      batch.recordAttempt();
+      connection.send(batch);
+    }
+  }
+
+  private ProduceBatch createBatch() {
+    List<PendingAppend> appends = new ArrayList<>(1);
+    int recordBytes = 0;
+    do {
+      appends.add(waitingAppends.remove());
+      recordBytes += ProduceEncoder.computeMaxRecordBytes(appends.getLast().value());
+    } while (!waitingAppends.isEmpty()
+        && recordBytes + ProduceEncoder.computeMaxRecordBytes(waitingAppends.getFirst().value())
+            <= MAX_BATCH_BYTES);
+    var contents =
+        new ProduceEncoder.Contents(
+            producer.getProducerId(),
+            (short) producerEpoch,
+            nextSequence,
+            System.currentTimeMillis(),
+            appends);
+    nextSequence = (nextSequence + appends.size()) & Integer.MAX_VALUE;
+    return new ProduceBatch(this, contents, recordBytes);
+  }
+
+  private void removeIfIdle() {
+    if (!removed && window.isEmpty() && waitingAppends.isEmpty()) {
+      removed = true;
+      producer.removeIdleQueue(partition, (long) producerEpoch << 32 | nextSequence);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.flotilla.client;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** A reader's position in one partition. Owned by the reader's event loop. */
+final class ReadCursor {
+  final Partition partition;
+  final long endOffset;
+  final Backoff backoff = new Backoff();
+  long nextOffset;
+
+  /** The route by which the cursor was assigned to its fetch session. */
+  Partition.@Nullable Route route;
+
+  ReadCursor(ReadRange range) {
+    partition = range.partition();
+    nextOffset = range.startOffset();
+    endOffset = range.endOffset();
+  }
+
+  boolean isFinished() {
+    return nextOffset >= endOffset;
+  }
+
+  /**
+   * Delivers the complete batches in {@code records}. Only the records before the fetch offset are
+   * dropped, so a gap or a repetition in a response is visible to the listener.
+   */
+  void deliverRecords(MemoryRecords records, RecordListener listener) {
+    long fetchOffset = nextOffset;
+    for (RecordBatch batch : records.batches()) {
+      batch.ensureValid();
+      if (!batch.isControlBatch()) {
+        for (var record : batch) {
+          if (record.offset() >= fetchOffset && record.offset() < endOffset) {
+            listener.onRecord(
+                partition,
+                record.offset(),
+                record.hasValue() ? record.value() : ByteBuffer.allocate(0));
+          }
+        }
+      }
+      nextOffset = Math.max(nextOffset, batch.nextOffset());
+    }
+  }
+}
