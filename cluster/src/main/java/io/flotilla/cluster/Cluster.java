@@ -178,6 +178,6 @@ public final class Cluster {
 
   private void applyTopology(Topology topology) {
     groupClient.setTopology(topology);
-    routes.setTopology(identity.getClusterId(), topology);
+    routes.setTopology(topology.version() < 0 ? NO_CLUSTER : identity.getClusterId(), topology);
   }
 }

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * is still heard. A request can therefore be executed more than once.
  */
 public final class GroupClient {
-  /** Two members with stale hints can name each other, so only a few are followed without delay. */
-  private static final int MAX_IMMEDIATE_REDIRECT_COUNT = 2;
+  /** Two members with stale hints can name each other, so the rotation resumes after a few. */
+  private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final int INITIAL_BACKOFF_DIVISOR = 32;
 
@@ -122,9 +122,13 @@ public final class GroupClient {
 
     private int chooseTarget() {
       int hintedNodeId = getLeaderHint(groupId);
-      if (hintedNodeId != NO_LEADER && hintedNodeId != failedNodeId && canSendTo(hintedNodeId)) {
+      if (hintedNodeId != NO_LEADER
+          && hintedNodeId != failedNodeId
+          && redirectCount <= MAX_REDIRECT_COUNT
+          && canSendTo(hintedNodeId)) {
         return hintedNodeId;
       }
+      redirectCount = 0;
       List<Integer> members = membersByGroup.getOrDefault(groupId, List.of());
       for (int i = 0; i < members.size(); i++) {
         int nodeId = members.get(rotationIndex++ % members.size());
@@ -159,7 +163,7 @@ public final class GroupClient {
       if (hintedNodeId != NO_LEADER && hintedNodeId != nodeId) {
         setLeaderHint(groupId, hintedNodeId);
         failedNodeId = NO_LEADER;
-        if (canSendTo(hintedNodeId) && redirectCount++ < MAX_IMMEDIATE_REDIRECT_COUNT) {
+        if (canSendTo(hintedNodeId) && redirectCount++ < MAX_REDIRECT_COUNT) {
           restartTimer(0);
           return;
         }

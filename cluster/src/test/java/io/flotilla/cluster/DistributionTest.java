@@ -1,0 +1,152 @@
+package io.flotilla.cluster;
+
+import static io.flotilla.cluster.TestCluster.createRoutes;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DistributionTest {
+  private static final String SEEDS = "io.flotilla.cluster.TestCluster#listSeeds";
+  private static final List<Integer> RELAYS = List.of(1, 2, 3);
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void routesAndTopologyConvergeAfterRandomFaults(long seed) throws IOException {
+    TestCluster test = new TestCluster(seed).foundCluster(7);
+    RandomGenerator random = test.simulation.getRandom();
+    test.network.setConditions(TestCluster.LOSSY);
+    for (int epoch = 1; epoch <= 20; epoch++) {
+      // Node 7 stays up, because its routes would otherwise be published again by its groups.
+      TestNode victim = test.getNode(random.nextInt(1, 7));
+      switch (random.nextInt(4)) {
+        case 0 -> victim.machine.losePower();
+        case 1 -> victim.machine.crashProcess();
+        case 2 -> test.network.isolate(test.getNode(random.nextInt(1, 8)).machine.getAddress());
+        default -> test.network.heal();
+      }
+      test.getNode(7).getRoutes().publishRoutes(createRoutes(300, epoch, 7));
+      test.getNode(7)
+          .cluster
+          .publish(test.createTopology(100 + epoch, List.of(7, random.nextInt(1, 7)), epoch / 3));
+      test.simulation.runFor(random.nextLong(MILLISECONDS.toNanos(500)));
+      if (!victim.isRunning()) {
+        victim.start();
+      }
+    }
+    test.network.heal();
+
+    test.waitForRoutes(createRoutes(300, 20, 7));
+    test.waitForAllNodes(node -> node.cluster.getTopology().version() == 120);
+    assertThat(test.nodes)
+        .allSatisfy(node -> assertThat(node.cluster.getView().getTopics()).hasSize(6));
+  }
+
+  @Test
+  void restartedRelaysGetRoutesFromLeaders() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    List<Route> routes = createRoutes(100, 1, 4);
+    test.getNode(4).getRoutes().publishRoutes(routes);
+    test.waitForRoutes(routes);
+    List<TestNode> restartedNodes = Stream.of(1, 2, 3, 5).map(test::getNode).toList();
+    restartedNodes.forEach(node -> node.machine.crashProcess());
+    for (TestNode node : restartedNodes) {
+      assertThat(node.start().getRoutes().findRoute(0)).isNull();
+    }
+
+    test.waitForRoutes(routes);
+  }
+
+  @Test
+  void replacementRelayGetsRoutesFromLeaders() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    test.network.isolate(TestCluster.getAddress(4));
+    List<Route> routes = createRoutes(100, 1, 4);
+    test.getNode(4).getRoutes().publishRoutes(routes);
+    test.getNode(5).cluster.publish(test.createTopology(5, List.of(5), 0));
+    RELAYS.forEach(nodeId -> test.getNode(nodeId).machine.losePower());
+    test.runForSeconds(2);
+    assertThat(test.getNode(5).getRoutes().findRoute(0)).isNull();
+
+    test.network.heal();
+
+    test.waitForRoutes(routes);
+  }
+
+  @Test
+  void routesSpreadByPollingWithoutRelays() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(20);
+    RELAYS.forEach(nodeId -> test.getNode(nodeId).machine.losePower());
+    for (int leaderNodeId = 4; leaderNodeId <= 6; leaderNodeId++) {
+      List<Route> routes = createRoutes(50, /* leaderEpoch= */ leaderNodeId, leaderNodeId);
+      test.getNode(leaderNodeId).getRoutes().publishRoutes(routes);
+      test.waitForRoutes(routes);
+    }
+    assertThat(test.getNode(20).getRoutes().findRoute(49).leaderNodeId()).isEqualTo(6);
+  }
+
+  @Test
+  void nodeCatchesUpAfterAllRelaysAndItsSeedWereReplaced() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    TestNode node = test.getNode(4);
+    node.machine.losePower();
+    test.startNodes(3, 1).waitForAllNodes(member -> member.cluster.isJoined());
+    test.getNode(1).cluster.publish(test.createTopology(5, List.of(6, 7, 8), 1));
+    test.waitForAllNodes(member -> member.cluster.getTopology().version() == 5);
+    RELAYS.forEach(nodeId -> test.getNode(nodeId).machine.losePower());
+
+    List<Boolean> results = new ArrayList<>();
+    node.start().cluster.waitForTopology(5, SECONDS.toNanos(30), results::add);
+    node.cluster.waitForTopology(6, SECONDS.toNanos(30), results::add);
+    test.runForSeconds(40);
+
+    assertThat(results).containsExactly(true, false);
+  }
+
+  @Test
+  void unchangedTopicsAreNotSentAgain() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    test.getNode(1).cluster.publish(test.createTopology(20_000, RELAYS, 10_000));
+    test.runForSeconds(1);
+    Map<String, Topic> topics = test.getNode(5).cluster.getView().getTopics();
+    long byteCountBefore = test.network.getSentByteCount();
+
+    test.getNode(1).cluster.publish(test.createTopology(20_001, RELAYS, 10_000));
+    test.waitForAllNodes(node -> node.cluster.getTopology().version() == 20_001);
+
+    assertThat(test.network.getSentByteCount() - byteCountBefore).isLessThan(10_000);
+    assertThat(test.getNode(5).cluster.getView().getTopics()).hasSize(10_000).isSameAs(topics);
+    assertThat(test.getNode(5).cluster.getTopology().topics()).hasSize(10_000);
+  }
+
+  @Test
+  void idleTrafficPerNodeDoesNotGrowWithNodesOrPartitions() throws IOException {
+    assertThat(measureIdleBytesPerNode(60, 10_000))
+        .isLessThan(measureIdleBytesPerNode(15, 1) * 11 / 10);
+  }
+
+  private static long measureIdleBytesPerNode(int nodeCount, int partitionCount)
+      throws IOException {
+    TestCluster test = new TestCluster(1);
+    test.tuning = ClusterTuning.createDefault();
+    test.foundCluster(nodeCount)
+        .getNode(4)
+        .getRoutes()
+        .publishRoutes(createRoutes(partitionCount, 1, 4));
+    test.runForSeconds(5);
+    long byteCountBefore = test.network.getSentByteCount();
+    test.runForSeconds(10);
+    return (test.network.getSentByteCount() - byteCountBefore) / nodeCount;
+  }
+}
