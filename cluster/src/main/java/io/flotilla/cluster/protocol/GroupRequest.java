@@ -11,10 +11,17 @@ import java.util.List;
 public sealed interface GroupRequest {
   int groupId();
 
-  record AddLearner(int groupId, long configurationIndex, Member learner) implements GroupRequest {}
+  /** A request about the members of any group. */
+  sealed interface MembershipRequest extends GroupRequest {}
+
+  /** A request about the partitions of a data group. */
+  sealed interface PartitionRequest extends GroupRequest {}
+
+  record AddLearner(int groupId, long configurationIndex, Member learner)
+      implements MembershipRequest {}
 
   record RemoveLearner(int groupId, long configurationIndex, long replicaId)
-      implements GroupRequest {}
+      implements MembershipRequest {}
 
   /**
    * Starts the joint change that promotes a learner and demotes a voter to learner; the group
@@ -23,13 +30,13 @@ public sealed interface GroupRequest {
    */
   record ReplaceVoter(
       int groupId, long configurationIndex, long learnerReplicaId, long outgoingReplicaId)
-      implements GroupRequest {}
+      implements MembershipRequest {}
 
   /** Starts a leadership transfer, which can still fail. */
-  record TransferLeadership(int groupId, long replicaId) implements GroupRequest {}
+  record TransferLeadership(int groupId, long replicaId) implements MembershipRequest {}
 
   /** Creates empty partitions with ownership epoch 1. Answered after the commit. */
-  record CreatePartitions(int groupId, int[] partitionIds) implements GroupRequest {}
+  record CreatePartitions(int groupId, int[] partitionIds) implements PartitionRequest {}
 
   /**
    * Asks the source group to run Prepare, Seal and Activate. Answered with {@link
@@ -37,19 +44,19 @@ public sealed interface GroupRequest {
    * for the partitions that are still pending. The group bounds the size of its own batches.
    */
   record StartMoves(int groupId, int destinationGroupId, List<Move> moves)
-      implements GroupRequest {}
+      implements PartitionRequest {}
 
   /**
    * Commits a cancellation in the source's log, where it wins against the seal or loses. Answered
    * with {@link GroupResponse.Moves}. Send {@link DiscardPrepared} for the cancelled ones.
    */
-  record CancelMoves(int groupId, List<Move> moves) implements GroupRequest {}
+  record CancelMoves(int groupId, List<Move> moves) implements PartitionRequest {}
 
   /** Frees, in the destination, what Prepare stored for moves that the source has cancelled. */
-  record DiscardPrepared(int groupId, List<Move> moves) implements GroupRequest {}
+  record DiscardPrepared(int groupId, List<Move> moves) implements PartitionRequest {}
 
   /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */
-  record DescribePartitions(int groupId) implements GroupRequest {}
+  record DescribePartitions(int groupId) implements PartitionRequest {}
 
   /**
    * One attempt to move a partition.

@@ -1,0 +1,165 @@
+package io.flotilla.node.context;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.GroupClient;
+import io.flotilla.cluster.RouteTable;
+import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.storage.wal.Wal;
+import io.flotilla.transfer.SegmentTransfer;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/** The services of one node, used on the node thread. */
+public final class NodeContext {
+  private static final long DISK_SPACE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** A recent measurement of the data disk. */
+  public record DiskSpace(long freeBytes, long totalBytes) {}
+
+  private final NodeTuning tuning;
+  private final NodeRuntime runtime;
+  private final Messenger messenger;
+  private final Cluster cluster;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private long catchUpBytesPerSecond;
+  private DiskSpace diskSpace = new DiskSpace(0, 0);
+
+  public NodeContext(
+      NodeTuning tuning,
+      NodeRuntime runtime,
+      Messenger messenger,
+      Cluster cluster,
+      SegmentStore store,
+      Wal wal) {
+    this.tuning = tuning;
+    this.runtime = runtime;
+    this.messenger = messenger;
+    this.cluster = cluster;
+    this.store = store;
+    transfer =
+        new SegmentTransfer(
+            runtime,
+            messenger,
+            store,
+            tuning.transfer(),
+            wal::getSyncLatencyNanos,
+            () -> catchUpBytesPerSecond);
+  }
+
+  /** Measures the data disk now, which blocks, and then periodically. */
+  public void monitorDiskSpace() throws IOException {
+    Disk disk = runtime.getDataDisk();
+    IoExecutor.IoTask<DiskSpace> measurement =
+        () -> new DiskSpace(disk.getFreeBytes(), disk.getTotalBytes());
+    diskSpace = measurement.run();
+    scheduleMeasurement(runtime.createIoExecutor("disk-space"), measurement);
+  }
+
+  public NodeTuning getTuning() {
+    return tuning;
+  }
+
+  public NodeRuntime getRuntime() {
+    return runtime;
+  }
+
+  public Scheduler getScheduler() {
+    return runtime.getScheduler();
+  }
+
+  public long getNanoTime() {
+    return runtime.getScheduler().getNanoTime();
+  }
+
+  public Messenger getMessenger() {
+    return messenger;
+  }
+
+  public GroupClient getGroupClient() {
+    return cluster.getGroupClient();
+  }
+
+  public RouteTable getRoutes() {
+    return cluster.getRouteTable();
+  }
+
+  public SegmentStore getStore() {
+    return store;
+  }
+
+  public SegmentTransfer getTransfer() {
+    return transfer;
+  }
+
+  /** Sets the append rate that the running catch-ups, and so the transfers, must outrun. */
+  public void setCatchUpBytesPerSecond(long bytesPerSecond) {
+    catchUpBytesPerSecond = bytesPerSecond;
+  }
+
+  public int getNodeId() {
+    return messenger.getLocalNodeId();
+  }
+
+  public NodeInfo getNodeInfo() {
+    return cluster.getLocalNode();
+  }
+
+  /** Returns the ID that files carry. A node has it before its messenger has joined the cluster. */
+  public long getClusterId() {
+    return cluster.getClusterId();
+  }
+
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
+  }
+
+  public boolean isDiskFull() {
+    return diskSpace.freeBytes < tuning.reservedDiskBytes();
+  }
+
+  public List<Integer> listDataGroupIds() {
+    return cluster.getTopology().groups().stream()
+        .map(Topology.Group::groupId)
+        .filter(groupId -> groupId != Topology.CATALOG_GROUP_ID)
+        .toList();
+  }
+
+  public boolean isGroupDeleted(int groupId) {
+    return groupId < cluster.getTopology().nextGroupId() && !listDataGroupIds().contains(groupId);
+  }
+
+  /** Returns the nodes of a group, with its last known leader at the end. */
+  public List<Integer> listSourceNodes(int groupId) {
+    int leaderNodeId = getGroupClient().getLeaderHint(groupId);
+    return cluster.getTopology().groups().stream()
+        .filter(group -> group.groupId() == groupId)
+        .flatMap(group -> Topologies.listMemberNodeIds(group).stream())
+        .sorted(Comparator.comparing(nodeId -> nodeId == leaderNodeId))
+        .toList();
+  }
+
+  private void scheduleMeasurement(IoExecutor executor, IoExecutor.IoTask<DiskSpace> measurement) {
+    getScheduler()
+        .schedule(
+            DISK_SPACE_INTERVAL_NANOS,
+            () ->
+                executor.submit(
+                    measurement,
+                    measured -> {
+                      diskSpace = measured;
+                      scheduleMeasurement(executor, measurement);
+                    }));
+  }
+}

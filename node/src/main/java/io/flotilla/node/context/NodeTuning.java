@@ -1,0 +1,82 @@
+package io.flotilla.node.context;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.flotilla.cluster.ClusterTuning;
+import io.flotilla.raft.RaftOptions;
+import io.flotilla.storage.segment.SegmentStoreOptions;
+import io.flotilla.storage.wal.WalOptions;
+import io.flotilla.transfer.TransferOptions;
+import java.util.random.RandomGenerator;
+
+/**
+ * The limits and intervals of a node.
+ *
+ * @param holdTimeoutNanos how long a request waits for a new route before it is refused
+ * @param maxEntryBytes the size at which a log entry takes no more appends or producer state
+ * @param maxUncommittedBytes the uncommitted log of a leader at which appends wait
+ * @param logTailBytes memory for applied entries, over all replicas. A follower that is further
+ *     behind copies segments instead.
+ * @param segmentBytes the size at which a segment is closed
+ * @param checkpointWalBytes the WAL growth that starts a checkpoint; it bounds the restart time
+ * @param reservedDiskBytes the free space below which appends are refused
+ */
+public record NodeTuning(
+    RaftOptions raft,
+    WalOptions wal,
+    SegmentStoreOptions store,
+    TransferOptions transfer,
+    ClusterTuning cluster,
+    long tickIntervalNanos,
+    long holdTimeoutNanos,
+    int maxEntryBytes,
+    long maxUncommittedBytes,
+    long logTailBytes,
+    int segmentBytes,
+    int maxMoveBatchPartitions,
+    long checkpointWalBytes,
+    long checkpointIntervalNanos,
+    long reservedDiskBytes) {
+
+  public static NodeTuning createDefault(long maxHeapBytes) {
+    long logBytes = Math.clamp(maxHeapBytes / 8, 16L << 20, 256L << 20);
+    return new NodeTuning(
+        RaftOptions.createDefault(),
+        WalOptions.createDefault(),
+        SegmentStoreOptions.createDefault(maxHeapBytes),
+        TransferOptions.createDefault(),
+        ClusterTuning.createDefault(),
+        /* tickIntervalNanos= */ MILLISECONDS.toNanos(10),
+        /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
+        /* maxEntryBytes= */ 256 << 10,
+        /* maxUncommittedBytes= */ 8 << 20,
+        /* logTailBytes= */ logBytes,
+        /* segmentBytes= */ 64 << 20,
+        /* maxMoveBatchPartitions= */ 64,
+        /* checkpointWalBytes= */ logBytes,
+        /* checkpointIntervalNanos= */ MINUTES.toNanos(2),
+        /* reservedDiskBytes= */ 4 * logBytes);
+  }
+
+  /** Returns limits that a simulation reaches with a few kilobytes of data. */
+  public static NodeTuning createSmall(RandomGenerator random) {
+    return new NodeTuning(
+        RaftOptions.createDefault()
+            .withByteLimits(512 << random.nextInt(5), 8192 << random.nextInt(4)),
+        WalOptions.createSmall(),
+        SegmentStoreOptions.createSmall(random),
+        TransferOptions.createSmall(random),
+        ClusterTuning.createSmall(random),
+        /* tickIntervalNanos= */ MILLISECONDS.toNanos(25),
+        /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
+        /* maxEntryBytes= */ 256 << random.nextInt(5),
+        /* maxUncommittedBytes= */ 16_384 << random.nextInt(3),
+        /* logTailBytes= */ 32_768 << random.nextInt(4),
+        /* segmentBytes= */ 512 << random.nextInt(8),
+        /* maxMoveBatchPartitions= */ random.nextInt(1, 8),
+        /* checkpointWalBytes= */ 32_768 << random.nextInt(4),
+        /* checkpointIntervalNanos= */ MILLISECONDS.toNanos(500 << random.nextInt(5)),
+        /* reservedDiskBytes= */ 1 << 20);
+  }
+}

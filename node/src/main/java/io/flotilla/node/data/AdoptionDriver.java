@@ -1,0 +1,174 @@
+package io.flotilla.node.data;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints.HistoryProgress;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionEpoch;
+import io.flotilla.partition.Release;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Adopts remote history once every voter has it, then has the former holders release their copies.
+ * It lasts for one leadership and resumes from the replicated state alone.
+ */
+final class AdoptionDriver {
+  private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final GroupState state;
+
+  /** The latest report of each voter of {@code reportConfiguration}, by replica ID. */
+  private final Map<Long, HistoryProgress> reports = new TreeMap<>();
+
+  private final Set<Long> queriedReplicaIds = new TreeSet<>();
+  private final Set<Integer> releasingGroupIds = new TreeSet<>();
+  private Configuration reportConfiguration;
+  private long lastAdoptionIndex;
+  private long scannedIndex;
+  private boolean stopped;
+
+  AdoptionDriver(NodeContext context, Replica replica, GroupState state) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    reportConfiguration = replica.getAppliedConfiguration();
+    lastAdoptionIndex = replica.getAppliedIndex();
+  }
+
+  long getLastAdoptionIndex() {
+    return lastAdoptionIndex;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void advanceAdoption() {
+    deliverReleases();
+    if (scannedIndex == replica.getAppliedIndex()) {
+      return;
+    }
+    if (listUnadopted().isEmpty()) {
+      scannedIndex = replica.getAppliedIndex();
+      return;
+    }
+    if (reportConfiguration.index() != replica.getAppliedConfiguration().index()) {
+      reportConfiguration = replica.getAppliedConfiguration();
+      reports.clear();
+    }
+    reportConfiguration.listVoters().forEach(this::queryVoter);
+  }
+
+  /** Returns the bytes of remote history that the slowest voter lacks, as far as is known. */
+  long getUncopiedBytes(OwnedPartition partition) {
+    if (partition.getRemoteHistory().isEmpty()) {
+      return 0;
+    }
+    return reportConfiguration.listVoters().stream()
+        .mapToLong(voter -> getUncopiedBytes(voter, partition))
+        .max()
+        .orElseThrow();
+  }
+
+  /** Returns the nodes of the voters that have not reported all remote history as durable. */
+  List<Integer> listBlockingNodes() {
+    List<OwnedPartition> unadopted = listUnadopted();
+    return reportConfiguration.listVoters().stream()
+        .filter(
+            voter ->
+                unadopted.stream().anyMatch(partition -> getUncopiedBytes(voter, partition) > 0))
+        .map(Member::nodeId)
+        .toList();
+  }
+
+  private long getUncopiedBytes(Member voter, OwnedPartition partition) {
+    HistoryProgress report = reports.get(voter.replicaId());
+    Long reported = report == null ? null : report.uncopiedBytes().get(partition.getOwnership());
+    return reported == null ? partition.getRemoteBytes() : reported;
+  }
+
+  private List<OwnedPartition> listUnadopted() {
+    return state.getPartitions().stream()
+        .filter(partition -> !partition.getRemoteHistory().isEmpty())
+        .toList();
+  }
+
+  private void queryVoter(Member voter) {
+    if (!queriedReplicaIds.add(voter.replicaId())) {
+      return;
+    }
+    long configurationIndex = reportConfiguration.index();
+    context
+        .getMessenger()
+        .call(
+            voter.nodeId(),
+            DataEndpoints.HISTORY_PROGRESS,
+            new DataEndpoints.HistoryQuery(replica.getGroupId(), voter.replicaId()),
+            QUERY_TIMEOUT_NANOS,
+            report -> {
+              queriedReplicaIds.remove(voter.replicaId());
+              if (report != null && !stopped && configurationIndex == reportConfiguration.index()) {
+                reports.put(voter.replicaId(), report);
+                proposeAdoption();
+              }
+            });
+  }
+
+  private void proposeAdoption() {
+    if (lastAdoptionIndex > replica.getAppliedIndex() || !replica.canPropose()) {
+      return;
+    }
+    List<PartitionEpoch> ownerships =
+        listUnadopted().stream()
+            .filter(partition -> getUncopiedBytes(partition) == 0)
+            .map(OwnedPartition::getOwnership)
+            .toList();
+    if (!ownerships.isEmpty()) {
+      lastAdoptionIndex =
+          replica.proposeEntry(
+              new GroupCommand.AdoptRange(reportConfiguration.index(), ownerships).encode());
+    }
+  }
+
+  private void deliverReleases() {
+    Map<Integer, List<Release>> releasesByHolder =
+        state.getLedger().getUndeliveredReleases().stream()
+            .collect(
+                Collectors.groupingBy(Release::holderGroupId, TreeMap::new, Collectors.toList()));
+    releasesByHolder.forEach(
+        (holderGroupId, releases) -> {
+          if (releasingGroupIds.add(holderGroupId)) {
+            sendReleases(holderGroupId, releases);
+          }
+        });
+  }
+
+  private void sendReleases(int holderGroupId, List<Release> releases) {
+    DataEndpoints.deliverCommand(
+        context,
+        holderGroupId,
+        new GroupCommand.ReleaseRange(releases.stream().map(Release::copy).toList()),
+        result -> {
+          if (result == null) {
+            releasingGroupIds.remove(holderGroupId);
+          } else {
+            replica.propose(
+                new GroupCommand.ConfirmRelease(releases).encode(),
+                _ -> releasingGroupIds.remove(holderGroupId));
+          }
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package io.flotilla.node.data;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.OwnedPartition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's appends from arrival to acknowledgment. All that arrive in one burst of the node thread
+ * share a log entry; there is no batching timer.
+ */
+final class AppendQueue {
+  private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** The appends of one log entry. */
+  private static final class Burst {
+    final AppendCommand command = new AppendCommand();
+    final List<LogService.AppendCallback> callbacks = new ArrayList<>();
+    long deadlineNanos;
+    long index;
+    long term;
+  }
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final PartitionRouter router;
+  private final ArrayDeque<Burst> unproposed = new ArrayDeque<>();
+
+  /** In index order. They outlive the leadership, because the next leader usually commits them. */
+  private final ArrayDeque<Burst> proposed = new ArrayDeque<>();
+
+  /** The burst of the entry that is being applied, if it was proposed here. */
+  private @Nullable Burst applying;
+
+  AppendQueue(NodeContext context, Replica replica, PartitionRouter router) {
+    this.context = context;
+    this.replica = replica;
+    this.router = router;
+  }
+
+  void enqueueAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    Burst burst = unproposed.peekLast();
+    if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
+      burst = new Burst();
+      burst.deadlineNanos = context.getNanoTime() + COMMIT_TIMEOUT_NANOS;
+      unproposed.add(burst);
+      replica.requestFlush();
+    }
+    burst.command.addBatch(partitionId, batch);
+    burst.callbacks.add(callback);
+  }
+
+  /** Proposes queued bursts while the log has room. The rest hold their clients' sockets back. */
+  void proposeBursts() {
+    while (!unproposed.isEmpty() && replica.hasRoomForAppends()) {
+      Burst burst = unproposed.removeFirst();
+      if (context.isDiskFull()) {
+        failBurst(burst, LogError.UNAVAILABLE);
+        continue;
+      }
+      long wallClockMillis = context.getScheduler().getWallClockMillis();
+      burst.term = replica.getTerm();
+      burst.index =
+          replica.proposeEntry(
+              burst.command.encode(wallClockMillis, context.getTuning().segmentBytes()));
+      while (!proposed.isEmpty() && proposed.getLast().index >= burst.index) {
+        failBurst(proposed.removeLast(), LogError.OUTCOME_UNKNOWN);
+      }
+      proposed.add(burst);
+    }
+  }
+
+  /** Selects the callbacks for the entry that is about to be applied. */
+  void beginEntry(long index, long term) {
+    applying = null;
+    while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
+      Burst burst = proposed.removeFirst();
+      if (burst.index == index && burst.term == term) {
+        applying = burst;
+      } else {
+        failBurst(burst, LogError.OUTCOME_UNKNOWN);
+      }
+    }
+  }
+
+  void completeAppend(
+      int batchIndex, LogError error, long baseOffset, @Nullable OwnedPartition partition) {
+    if (applying == null) {
+      return;
+    }
+    if (partition == null) {
+      redirectAppend(applying, batchIndex);
+    } else {
+      applying
+          .callbacks
+          .get(batchIndex)
+          .completeAppend(error, baseOffset, partition.getStartOffset(), null);
+    }
+  }
+
+  void handleLeadershipLoss() {
+    long deadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    proposed.forEach(burst -> burst.deadlineNanos = deadlineNanos);
+    while (!unproposed.isEmpty()) {
+      Burst burst = unproposed.removeFirst();
+      for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
+        redirectAppend(burst, batchIndex);
+      }
+    }
+  }
+
+  void expireBursts() {
+    long nowNanos = context.getNanoTime();
+    while (!proposed.isEmpty() && proposed.getFirst().deadlineNanos - nowNanos <= 0) {
+      failBurst(proposed.removeFirst(), LogError.OUTCOME_UNKNOWN);
+    }
+    while (!unproposed.isEmpty() && unproposed.getFirst().deadlineNanos - nowNanos <= 0) {
+      failBurst(unproposed.removeFirst(), LogError.UNAVAILABLE);
+    }
+    if (!unproposed.isEmpty()) {
+      replica.requestFlush();
+    }
+  }
+
+  /** Fails the proposed appends, whose entries this replica will not apply. */
+  void abandonProposals() {
+    beginEntry(Long.MAX_VALUE, 0);
+  }
+
+  private void redirectAppend(Burst burst, int batchIndex) {
+    router.redirectAppend(
+        burst.command.getPartitionId(batchIndex),
+        burst.command.getBatch(batchIndex),
+        burst.callbacks.get(batchIndex));
+  }
+
+  private static void failBurst(Burst burst, LogError error) {
+    burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
+  }
+}

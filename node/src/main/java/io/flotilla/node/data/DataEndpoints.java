@@ -1,0 +1,92 @@
+package io.flotilla.node.data;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.PartitionEpoch;
+import java.util.List;
+import java.util.Map;
+
+/** The endpoints between data groups. */
+final class DataEndpoints {
+  /** Asks a group's leader to commit a command. The response carries a {@link CommandResult}. */
+  static final Endpoint<CommandRequest, GroupResponse> COMMIT =
+      Endpoint.create(
+          "commit-command", Lane.REPLICATION, CommandRequest.class, GroupResponse.class);
+
+  /** Asks a voter how much remote history it lacks. Only the named replica answers. */
+  static final Endpoint<HistoryQuery, HistoryProgress> HISTORY_PROGRESS =
+      Endpoint.create(
+          "history-progress", Lane.REPLICATION, HistoryQuery.class, HistoryProgress.class);
+
+  private static final Codec<CommandResult> RESULT_CODEC = Codec.create(CommandResult.class);
+  private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private DataEndpoints() {}
+
+  record CommandRequest(int groupId, GroupCommand command) {}
+
+  /**
+   * What a committed command has produced.
+   *
+   * @param preparedMoves after Prepare
+   * @param routes after Activate
+   * @param firstProducerId after AllocateProducerIds
+   */
+  record CommandResult(
+      List<GroupCommand.PreparedMove> preparedMoves, List<Route> routes, long firstProducerId) {
+    static final CommandResult EMPTY = new CommandResult(List.of(), List.of(), -1);
+
+    GroupResponse toResponse() {
+      return new GroupResponse.Encoded(RESULT_CODEC.encode(this));
+    }
+  }
+
+  record HistoryQuery(int groupId, long replicaId) {}
+
+  /** The bytes that are not durable yet, for each ownership that has remote history. */
+  record HistoryProgress(Map<PartitionEpoch, Long> uncopiedBytes) {}
+
+  /** Commits {@code command} in a group. {@code callback} gets null if the outcome is unknown. */
+  static void commitCommand(
+      NodeContext context,
+      int groupId,
+      GroupCommand command,
+      Messenger.Callback<CommandResult> callback) {
+    context
+        .getGroupClient()
+        .call(
+            groupId,
+            COMMIT,
+            new CommandRequest(groupId, command),
+            COMMIT_TIMEOUT_NANOS,
+            response ->
+                callback.handleResponse(
+                    response instanceof GroupResponse.Encoded encoded
+                        ? RESULT_CODEC.decode(encoded.bytes())
+                        : null));
+  }
+
+  /**
+   * Like {@link #commitCommand}, for Activate and ReleaseRange. A deleted group counts as having
+   * committed them: it was deleted only when no move to it was open and it held nothing.
+   */
+  static void deliverCommand(
+      NodeContext context,
+      int groupId,
+      GroupCommand command,
+      Messenger.Callback<CommandResult> callback) {
+    if (context.isGroupDeleted(groupId)) {
+      context.getScheduler().execute(() -> callback.handleResponse(CommandResult.EMPTY));
+    } else {
+      commitCommand(context, groupId, command, callback);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.flotilla.node.data;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.HostedGroup;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.GroupListener;
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.SegmentExtent;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A local replica of a data group: its replicated state and the parts that act on it. */
+public final class DataGroup implements HostedGroup, GroupListener {
+  private final NodeContext context;
+  private final Replica replica;
+  private final PartitionRouter router;
+  private final AppendQueue appends;
+  private final HistoryCopier copier;
+  private final LoadMeter loadMeter = new LoadMeter();
+  private final SealCourier courier;
+  private final IntArrayList changedPartitionIds = new IntArrayList();
+  private GroupState state;
+
+  /** The drivers of the current leadership; null on a follower. */
+  private @Nullable LeaderDrivers drivers;
+
+  record LeaderDrivers(HandoffDriver handoff, AdoptionDriver adoption) {}
+
+  public DataGroup(NodeContext context, Replica replica, PartitionRouter router) {
+    this.context = context;
+    this.replica = replica;
+    this.router = router;
+    state = new GroupState(replica.getGroupId(), context.getStore(), new byte[0]);
+    appends = new AppendQueue(context, replica, router);
+    copier = new HistoryCopier(context, replica);
+    courier = new SealCourier(context, replica, this::getState, this::answerMoveRequests);
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public GroupState getState() {
+    return state;
+  }
+
+  AppendQueue getAppends() {
+    return appends;
+  }
+
+  SealCourier getCourier() {
+    return courier;
+  }
+
+  LoadMeter getLoadMeter() {
+    return loadMeter;
+  }
+
+  @Nullable LeaderDrivers getDrivers() {
+    return drivers;
+  }
+
+  /** On the leader: returns the route of an owned partition. */
+  public Route getRoute(int partitionId) {
+    OwnedPartition partition = requireNonNull(state.findPartition(partitionId));
+    return createRoute(partition, replica.getAppliedTerm(), context.getNodeId());
+  }
+
+  @Override
+  public void applyCommand(long index, long term, byte[] command) {
+    appends.beginEntry(index, term);
+    state.applyCommand(command, term, replica.getAppliedConfiguration().index(), this);
+    if (!AppendCommand.isAppendCommand(command)) {
+      copier.reconcileDownloads(state);
+      if (drivers != null) {
+        announceOwnershipChanges();
+        courier.deliverSeals();
+        answerMoveRequests();
+      }
+      changedPartitionIds.clear();
+    }
+  }
+
+  @Override
+  public void handleAppend(
+      int batchIndex, LogError error, long baseOffset, @Nullable OwnedPartition partition) {
+    appends.completeAppend(batchIndex, error, baseOffset, partition);
+    if (drivers != null && partition != null) {
+      router.notifyListeners(partition.getPartitionId());
+    }
+  }
+
+  @Override
+  public void handleOwnershipChange(int partitionId) {
+    changedPartitionIds.add(partitionId);
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    return state.captureSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    appends.abandonProposals();
+    state = new GroupState(replica.getGroupId(), context.getStore(), snapshot);
+    copier.reconcileDownloads(state);
+  }
+
+  @Override
+  public void startLeading() {
+    drivers =
+        new LeaderDrivers(
+            new HandoffDriver(context, replica, state, courier),
+            new AdoptionDriver(context, replica, state));
+    state.getPartitions().forEach(partition -> changedPartitionIds.add(partition.getPartitionId()));
+    announceOwnershipChanges();
+    changedPartitionIds.clear();
+    courier.deliverSeals();
+  }
+
+  @Override
+  public void stopLeading() {
+    requireNonNull(drivers).handoff.stop();
+    drivers.adoption.stop();
+    drivers = null;
+    state.getPartitions().forEach(owned -> router.clearServingGroup(owned.getPartitionId(), this));
+    appends.handleLeadershipLoss();
+  }
+
+  @Override
+  public void close() {
+    appends.abandonProposals();
+    copier.cancelDownloads();
+  }
+
+  @Override
+  public List<SegmentExtent> listStoredSegments() {
+    List<SegmentExtent> segments = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      segments.addAll(partition.getClosedSegments());
+      ActiveSegment active = partition.getActiveSegment();
+      if (active != null) {
+        segments.add(active.capture());
+      }
+    }
+    state.getLedger().getHeldCopies().values().forEach(segments::addAll);
+    return segments;
+  }
+
+  @Override
+  public List<SegmentExtent> listIncomingSegments() {
+    List<SegmentExtent> segments = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
+    }
+    return segments;
+  }
+
+  @Override
+  public void flushProposals() {
+    appends.proposeBursts();
+  }
+
+  @Override
+  public void handleRemoteLeader(long term, int leaderNodeId) {
+    context
+        .getRoutes()
+        .mergeRoutes(
+            state.getPartitions().stream()
+                .map(partition -> createRoute(partition, term, leaderNodeId))
+                .toList());
+  }
+
+  @Override
+  public void runMaintenance() {
+    appends.expireBursts();
+    loadMeter.sampleLoad(state, replica.getAppliedIndex(), context.getNanoTime());
+    courier.deliverSeals();
+    if (drivers != null) {
+      drivers.adoption.advanceAdoption();
+    }
+  }
+
+  @Override
+  public long getLastAdoptionIndex() {
+    return drivers == null ? 0 : drivers.adoption.getLastAdoptionIndex();
+  }
+
+  @Override
+  public Usage getUsage() {
+    long storedBytes = state.getLedger().getHeldBytes();
+    long remoteBytes = 0;
+    for (OwnedPartition partition : state.getPartitions()) {
+      storedBytes += partition.getLocalBytes();
+      remoteBytes += partition.getRemoteBytes();
+    }
+    return new Usage(
+        state.getPartitions().size(),
+        storedBytes,
+        remoteBytes,
+        loadMeter.getTotalAppendsPerSecond(),
+        loadMeter.getTotalBytesPerSecond());
+  }
+
+  private void announceOwnershipChanges() {
+    List<Route> routes = new ArrayList<>();
+    for (int partitionId : changedPartitionIds.toIntArray()) {
+      if (state.findPartition(partitionId) == null) {
+        router.clearServingGroup(partitionId, this);
+      } else {
+        routes.add(getRoute(partitionId));
+        router.setServingGroup(partitionId, this);
+      }
+    }
+    if (!routes.isEmpty()) {
+      context.getRoutes().publishRoutes(routes);
+    }
+  }
+
+  private void answerMoveRequests() {
+    if (drivers != null) {
+      drivers.handoff.answerFinishedRequests();
+    }
+  }
+
+  private Route createRoute(OwnedPartition partition, long term, int leaderNodeId) {
+    return new Route(
+        partition.getPartitionId(),
+        partition.getLeaderEpoch(term),
+        replica.getGroupId(),
+        leaderNodeId);
+  }
+}

@@ -1,0 +1,203 @@
+package io.flotilla.node.data;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints.CommandResult;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionEpoch;
+import io.flotilla.partition.ProducerBase;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Serves the requests that the controller and other groups send to a node's data groups. */
+public final class DataRequestHandler {
+  private final NodeContext context;
+  private final PartitionRouter.ReplicaLookup replicas;
+
+  private DataRequestHandler(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  /** Serves the endpoints between data groups. */
+  public static void serveEndpoints(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
+    DataRequestHandler handler = new DataRequestHandler(context, replicas);
+    Messenger messenger = context.getMessenger();
+    messenger.serve(
+        DataEndpoints.COMMIT,
+        (_, request, responder) -> handler.commitPeerCommand(request, responder));
+    messenger.serve(
+        DataEndpoints.HISTORY_PROGRESS,
+        (_, query, responder) -> handler.reportHistoryProgress(query, responder));
+  }
+
+  /** Handles a request about partitions. {@code group} must be leading. */
+  public static void handlePartitionRequest(
+      DataGroup group, GroupRequest.PartitionRequest request, Consumer<GroupResponse> responder) {
+    DataGroup.LeaderDrivers drivers = requireNonNull(group.getDrivers());
+    switch (request) {
+      case GroupRequest.CreatePartitions create ->
+          commitCommand(
+              group,
+              new GroupCommand.CreatePartitions(create.partitionIds()),
+              GroupResponse.Accepted::new,
+              responder);
+      case GroupRequest.StartMoves start ->
+          drivers
+              .handoff()
+              .startMoves(start.destinationGroupId(), convertMoves(start.moves()), responder);
+      case GroupRequest.CancelMoves cancel -> {
+        List<PartitionEpoch> moves = convertMoves(cancel.moves());
+        commitCommand(
+            group,
+            new GroupCommand.CancelMoves(moves),
+            () -> drivers.handoff().describeMoves(moves),
+            responder);
+      }
+      case GroupRequest.DiscardPrepared discard ->
+          commitCommand(
+              group,
+              new GroupCommand.DiscardPrepared(convertMoves(discard.moves())),
+              GroupResponse.Accepted::new,
+              responder);
+      case GroupRequest.DescribePartitions _ ->
+          group
+              .getReplica()
+              .confirmRead(
+                  confirmed ->
+                      responder.accept(
+                          confirmed
+                              ? describePartitions(group, drivers.adoption())
+                              : group.getReplica().createRedirect()));
+    }
+  }
+
+  private static List<PartitionEpoch> convertMoves(List<GroupRequest.Move> moves) {
+    return moves.stream()
+        .map(move -> new PartitionEpoch(move.partitionId(), move.epoch()))
+        .toList();
+  }
+
+  private static void commitCommand(
+      DataGroup group,
+      GroupCommand command,
+      Supplier<GroupResponse> result,
+      Consumer<GroupResponse> responder) {
+    Replica replica = group.getReplica();
+    replica.propose(
+        command.encode(),
+        applied -> responder.accept(applied ? result.get() : replica.createRedirect()));
+  }
+
+  private static GroupResponse describePartitions(DataGroup group, AdoptionDriver adoption) {
+    GroupState state = group.getState();
+    MoveLedger ledger = state.getLedger();
+    IntSet releasingIds = new IntOpenHashSet();
+    ledger
+        .getUndeliveredReleases()
+        .forEach(release -> releasingIds.add(release.copy().partitionId()));
+    List<GroupResponse.PartitionStatus> statuses = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      LoadMeter.Load load = group.getLoadMeter().getLoad(partition.getPartitionId());
+      long remoteBytes = partition.getRemoteBytes();
+      statuses.add(
+          new GroupResponse.PartitionStatus(
+              partition.getPartitionId(),
+              partition.getOwnership().epoch(),
+              partition.getStartOffset(),
+              partition.getEndOffset(),
+              partition.getLocalBytes() + remoteBytes,
+              remoteBytes,
+              adoption.getUncopiedBytes(partition),
+              remoteBytes == 0 && !releasingIds.contains(partition.getPartitionId()),
+              load.appendsPerSecond(),
+              load.bytesPerSecond()));
+    }
+    return new GroupResponse.Partitions(
+        statuses,
+        ledger.getHeldBytes(),
+        ledger.getHeldCopies().keySet().stream()
+            .mapToInt(PartitionEpoch::partitionId)
+            .distinct()
+            .toArray(),
+        state.isDrained(),
+        adoption.listBlockingNodes());
+  }
+
+  private void commitPeerCommand(
+      DataEndpoints.CommandRequest request, Consumer<GroupResponse> responder) {
+    Replica replica = replicas.findReplica(request.groupId());
+    if (replica != null && replica.getGroup() instanceof DataGroup group) {
+      commitCommand(
+          group,
+          request.command(),
+          () -> getResult(group, request.command()).toResponse(),
+          responder);
+    } else {
+      responder.accept(new GroupResponse.NotLeader(GroupResponse.NO_LEADER));
+    }
+  }
+
+  /** Reads the effect of {@code command} directly after it was applied. */
+  private static CommandResult getResult(DataGroup group, GroupCommand command) {
+    GroupState state = group.getState();
+    if (command instanceof GroupCommand.Prepare prepare) {
+      List<GroupCommand.PreparedMove> prepared = new ArrayList<>();
+      for (ProducerBase requested : prepare.bases()) {
+        ProducerBase stored = state.getLedger().findBase(requested.move().partitionId());
+        if (stored != null && stored.move().equals(requested.move())) {
+          prepared.add(new GroupCommand.PreparedMove(stored.move(), stored.baseOffset()));
+        }
+      }
+      return new CommandResult(prepared, List.of(), -1);
+    }
+    if (command instanceof GroupCommand.Activate activate) {
+      List<Route> routes =
+          activate.handoffs().stream()
+              .filter(handoff -> state.findPartition(handoff.move()) != null)
+              .map(handoff -> group.getRoute(handoff.move().partitionId()))
+              .toList();
+      return new CommandResult(List.of(), routes, -1);
+    }
+    if (command instanceof GroupCommand.AllocateProducerIds) {
+      return new CommandResult(List.of(), List.of(), state.getLatestProducerIdBlock());
+    }
+    return CommandResult.EMPTY;
+  }
+
+  private void reportHistoryProgress(
+      DataEndpoints.HistoryQuery query, Consumer<DataEndpoints.HistoryProgress> responder) {
+    Replica replica = replicas.findReplica(query.groupId());
+    if (replica == null
+        || replica.getMember().replicaId() != query.replicaId()
+        || !(replica.getGroup() instanceof DataGroup group)) {
+      return;
+    }
+    Map<PartitionEpoch, Long> uncopiedBytes = new LinkedHashMap<>();
+    for (OwnedPartition partition : group.getState().getPartitions()) {
+      if (!partition.getRemoteHistory().isEmpty()) {
+        uncopiedBytes.put(
+            partition.getOwnership(),
+            HistoryCopier.getUncopiedBytes(partition, context.getStore()));
+      }
+    }
+    // The entries that refer to the copies must be durable too, or a restart could delete them.
+    replica.awaitDurableLog(
+        () -> responder.accept(new DataEndpoints.HistoryProgress(uncopiedBytes)));
+  }
+}

@@ -1,0 +1,86 @@
+package io.flotilla.node.data;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.OwnedPartition;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Smoothed append rates of a group's partitions, derived from their end offsets and sizes, so the
+ * append path counts nothing. Followers measure too, so the rates survive a failover.
+ */
+final class LoadMeter {
+  private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final double SMOOTHING_NANOS = SECONDS.toNanos(10);
+
+  /** Below this total rate an unchanged group is not sampled any more. */
+  private static final double IDLE_APPENDS_PER_SECOND = 0.001;
+
+  record Load(
+      long endOffset,
+      long sizeBytes,
+      double appendsPerSecond,
+      double bytesPerSecond,
+      long ageNanos) {
+    static final Load NONE = new Load(0, 0, 0, 0, 0);
+  }
+
+  private Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
+  private double totalAppendsPerSecond;
+  private long sampleNanos;
+  private long sampleIndex = -1;
+
+  Load getLoad(int partitionId) {
+    return loads.getOrDefault(partitionId, Load.NONE);
+  }
+
+  double getTotalAppendsPerSecond() {
+    return totalAppendsPerSecond;
+  }
+
+  double getTotalBytesPerSecond() {
+    return loads.values().stream().mapToDouble(Load::bytesPerSecond).sum();
+  }
+
+  void sampleLoad(GroupState state, long appliedIndex, long nowNanos) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    if (sampleIndex >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    sampleNanos = nowNanos;
+    if (appliedIndex == sampleIndex && totalAppendsPerSecond < IDLE_APPENDS_PER_SECOND) {
+      return;
+    }
+    sampleIndex = appliedIndex;
+    totalAppendsPerSecond = 0;
+    Int2ObjectMap<Load> sampled = new Int2ObjectOpenHashMap<>(state.getPartitions().size());
+    for (OwnedPartition partition : state.getPartitions()) {
+      Load load = updateLoad(loads.get(partition.getPartitionId()), partition, elapsedNanos);
+      sampled.put(partition.getPartitionId(), load);
+      totalAppendsPerSecond += load.appendsPerSecond;
+    }
+    loads = sampled;
+  }
+
+  private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
+    long sizeBytes = partition.getLocalBytes() + partition.getRemoteBytes();
+    if (old == null) {
+      return new Load(partition.getEndOffset(), sizeBytes, 0, 0, 0);
+    }
+    // A plain mean while the partition is new here, then an exponential one.
+    long ageNanos = old.ageNanos + elapsedNanos;
+    double weight = Math.min(1, elapsedNanos / Math.min((double) ageNanos, SMOOTHING_NANOS));
+    double seconds = elapsedNanos / 1e9;
+    double appendRate = (partition.getEndOffset() - old.endOffset) / seconds;
+    double byteRate = Math.max(0, sizeBytes - old.sizeBytes) / seconds;
+    return new Load(
+        partition.getEndOffset(),
+        sizeBytes,
+        old.appendsPerSecond + weight * (appendRate - old.appendsPerSecond),
+        old.bytesPerSecond + weight * (byteRate - old.bytesPerSecond),
+        ageNanos);
+  }
+}

@@ -1,0 +1,160 @@
+package io.flotilla.node.data;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a request for a partition is served here, redirected or held.
+ *
+ * <p>A request is held while a new leader is imminent: between a seal and the activation, or during
+ * an election. The client then gets one redirect that works instead of errors and backoffs.
+ */
+public final class PartitionRouter {
+  private final NodeContext context;
+  private final ReplicaLookup replicas;
+
+  /** The partitions that a local leader owns. */
+  private final Int2ObjectMap<DataGroup> servingGroups = new Int2ObjectOpenHashMap<>();
+
+  /** Oldest first. Their total size is bounded by the client protocol's limit on open requests. */
+  private final Int2ObjectMap<ArrayDeque<PendingAppend>> heldAppends =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  private final List<IntConsumer> changeListeners = new ArrayList<>();
+  private Scheduler.@Nullable Timer holdTimer;
+
+  /** Finds the local replica of a group. */
+  public interface ReplicaLookup {
+    @Nullable Replica findReplica(int groupId);
+  }
+
+  public PartitionRouter(NodeContext context, ReplicaLookup replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  /** Registers a listener for partitions that have new records, or a new leader or owner. */
+  public void addChangeListener(IntConsumer listener) {
+    changeListeners.add(listener);
+  }
+
+  public @Nullable DataGroup findServingGroup(int partitionId) {
+    return servingGroups.get(partitionId);
+  }
+
+  /** Returns the route if it names another node. */
+  public @Nullable Route findRemoteRoute(int partitionId) {
+    Route route = context.getRoutes().findRoute(partitionId);
+    return route == null || route.leaderNodeId() == context.getNodeId() ? null : route;
+  }
+
+  /** For a partition that is not served here: returns whether a better route is imminent. */
+  public boolean shouldHold(int partitionId) {
+    Route route = findRemoteRoute(partitionId);
+    if (route == null) {
+      return true;
+    }
+    Replica replica = replicas.findReplica(route.groupId());
+    return replica != null
+        && replica.isVoter()
+        && replica.getLeaderNodeId() != route.leaderNodeId();
+  }
+
+  public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    DataGroup group = servingGroups.get(partitionId);
+    if (group != null && (heldAppends.isEmpty() || !heldAppends.containsKey(partitionId))) {
+      group.getAppends().enqueueAppend(partitionId, batch, callback);
+    } else {
+      holdAppend(partitionId, batch, callback, false);
+    }
+  }
+
+  /** Answers an append that a group has refused, with the new route as soon as it is known. */
+  void redirectAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    holdAppend(partitionId, batch, callback, true);
+  }
+
+  void setServingGroup(int partitionId, DataGroup group) {
+    servingGroups.put(partitionId, group);
+    handleRouteChange(partitionId);
+  }
+
+  void clearServingGroup(int partitionId, DataGroup group) {
+    // A deposed leader can apply a seal after the destination, on the same node, has activated.
+    if (servingGroups.remove(partitionId, group)) {
+      handleRouteChange(partitionId);
+    }
+  }
+
+  public void handleRouteChange(int partitionId) {
+    releaseAppends(partitionId);
+    notifyListeners(partitionId);
+  }
+
+  void notifyListeners(int partitionId) {
+    for (int i = 0; i < changeListeners.size(); i++) {
+      changeListeners.get(i).accept(partitionId);
+    }
+  }
+
+  private void holdAppend(
+      int partitionId, byte[] batch, LogService.AppendCallback callback, boolean refused) {
+    long deadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    heldAppends
+        .computeIfAbsent(partitionId, _ -> new ArrayDeque<>())
+        .add(new PendingAppend(batch, callback, refused, deadlineNanos));
+    releaseAppends(partitionId);
+    startHoldTimer();
+  }
+
+  private void releaseAppends(int partitionId) {
+    ArrayDeque<PendingAppend> queue = heldAppends.get(partitionId);
+    if (queue == null) {
+      return;
+    }
+    DataGroup group = servingGroups.get(partitionId);
+    boolean holding = group == null && shouldHold(partitionId);
+    long nowNanos = context.getNanoTime();
+    while (!queue.isEmpty() && !(holding && queue.getFirst().deadlineNanos() - nowNanos > 0)) {
+      PendingAppend append = queue.removeFirst();
+      if (group != null && !append.refused()) {
+        group.getAppends().enqueueAppend(partitionId, append.batch(), append.callback());
+      } else {
+        Route route = group == null ? findRemoteRoute(partitionId) : group.getRoute(partitionId);
+        append.callback().completeAppend(LogError.NOT_LEADER, -1, -1, route);
+      }
+    }
+    if (queue.isEmpty()) {
+      heldAppends.remove(partitionId, queue);
+    }
+  }
+
+  private void startHoldTimer() {
+    if (holdTimer == null && !heldAppends.isEmpty()) {
+      holdTimer =
+          context
+              .getScheduler()
+              .schedule(context.getTuning().holdTimeoutNanos() / 25, this::releaseAllAppends);
+    }
+  }
+
+  private void releaseAllAppends() {
+    holdTimer = null;
+    for (int partitionId : heldAppends.keySet().toIntArray()) {
+      releaseAppends(partitionId);
+    }
+    startHoldTimer();
+  }
+}

@@ -1,0 +1,71 @@
+package io.flotilla.node.data;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Hands out producer IDs from a block that a data group has committed. The rest of a block is
+ * discarded on restart, because a reissued ID would make a new append look like a duplicate.
+ */
+public final class ProducerIdAllocator {
+  private final NodeContext context;
+  private final ArrayDeque<Consumer<OptionalLong>> callbacks = new ArrayDeque<>();
+  private long nextId;
+  private int remainingCount;
+  private boolean requesting;
+
+  public ProducerIdAllocator(NodeContext context) {
+    this.context = context;
+  }
+
+  public void allocateProducerId(Consumer<OptionalLong> callback) {
+    callbacks.add(callback);
+    serveCallbacks();
+  }
+
+  private void serveCallbacks() {
+    while (!callbacks.isEmpty() && remainingCount > 0) {
+      long producerId = nextId;
+      nextId += GroupState.PRODUCER_ID_STRIDE;
+      remainingCount--;
+      callbacks.removeFirst().accept(OptionalLong.of(producerId));
+    }
+    if (!callbacks.isEmpty() && !requesting) {
+      requestBlock();
+    }
+  }
+
+  private void requestBlock() {
+    List<Integer> groupIds = context.listDataGroupIds();
+    if (groupIds.isEmpty()) {
+      failCallbacks();
+      return;
+    }
+    requesting = true;
+    DataEndpoints.commitCommand(
+        context,
+        groupIds.get(context.getRuntime().getRandom().nextInt(groupIds.size())),
+        new GroupCommand.AllocateProducerIds(context.getScheduler().getWallClockMillis()),
+        result -> {
+          requesting = false;
+          if (result == null) {
+            failCallbacks();
+          } else {
+            nextId = result.firstProducerId();
+            remainingCount = GroupState.PRODUCER_ID_BLOCK_SIZE;
+            serveCallbacks();
+          }
+        });
+  }
+
+  private void failCallbacks() {
+    List<Consumer<OptionalLong>> failed = List.copyOf(callbacks);
+    callbacks.clear();
+    failed.forEach(callback -> callback.accept(OptionalLong.empty()));
+  }
+}

@@ -1,0 +1,113 @@
+package io.flotilla.node.data;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.Handoff;
+import io.flotilla.partition.PartitionEpoch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Delivers committed seals to their destinations. The leader does so at once. A follower does so
+ * when a seal stays undelivered, so the partition resumes even if the source loses its quorum.
+ */
+final class SealCourier {
+  private static final long FOLLOWER_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final class Delivery {
+    final long firstSeenNanos;
+    boolean inProgress;
+    boolean activated;
+
+    Delivery(long firstSeenNanos) {
+      this.firstSeenNanos = firstSeenNanos;
+    }
+  }
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final Supplier<GroupState> state;
+  private final Runnable activationListener;
+  private final Map<PartitionEpoch, Delivery> deliveries = new LinkedHashMap<>();
+  private boolean confirming;
+
+  SealCourier(
+      NodeContext context,
+      Replica replica,
+      Supplier<GroupState> state,
+      Runnable activationListener) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.activationListener = activationListener;
+  }
+
+  /** For a sealed move: returns whether the destination has committed Activate. */
+  boolean isDelivered(PartitionEpoch move) {
+    Delivery delivery = deliveries.get(move);
+    return (delivery != null && delivery.activated)
+        || !state.get().getLedger().getUndeliveredHandoffs().containsKey(move);
+  }
+
+  void deliverSeals() {
+    Map<PartitionEpoch, Handoff> handoffs = state.get().getLedger().getUndeliveredHandoffs();
+    deliveries.keySet().retainAll(handoffs.keySet());
+    long nowNanos = context.getNanoTime();
+    Map<Integer, List<Handoff>> batches = new TreeMap<>();
+    for (Handoff handoff : handoffs.values()) {
+      Delivery delivery = deliveries.computeIfAbsent(handoff.move(), _ -> new Delivery(nowNanos));
+      boolean due =
+          replica.isLeading() || nowNanos - delivery.firstSeenNanos >= FOLLOWER_DELAY_NANOS;
+      if (due && !delivery.inProgress && !delivery.activated) {
+        List<Handoff> batch =
+            batches.computeIfAbsent(handoff.destinationGroupId(), _ -> new ArrayList<>());
+        if (batch.size() < context.getTuning().maxMoveBatchPartitions()) {
+          delivery.inProgress = true;
+          batch.add(handoff);
+        }
+      }
+    }
+    batches.forEach(this::sendBatch);
+    confirmActivations();
+  }
+
+  private void sendBatch(int destinationGroupId, List<Handoff> batch) {
+    List<Delivery> sent =
+        batch.stream().map(handoff -> requireNonNull(deliveries.get(handoff.move()))).toList();
+    DataEndpoints.deliverCommand(
+        context,
+        destinationGroupId,
+        new GroupCommand.Activate(batch),
+        result -> {
+          for (Delivery delivery : sent) {
+            delivery.inProgress = false;
+            delivery.activated = result != null;
+          }
+          if (result != null) {
+            context.getRoutes().mergeRoutes(result.routes());
+            activationListener.run();
+            deliverSeals();
+          }
+        });
+  }
+
+  private void confirmActivations() {
+    if (confirming || deliveries.isEmpty() || !replica.isLeading()) {
+      return;
+    }
+    List<PartitionEpoch> moves = deliveries.keySet().stream().filter(this::isDelivered).toList();
+    if (!moves.isEmpty()) {
+      confirming = true;
+      replica.propose(new GroupCommand.ConfirmActivation(moves).encode(), _ -> confirming = false);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.flotilla.node.read;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader.PartitionData;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one attempt at the response to a poll. Its reads run concurrently. */
+final class PollResponse {
+  private static final byte[] NO_BATCHES = {};
+
+  private final NodeContext context;
+  private final int maxBytes;
+  private final List<Cursor> cursors = new ArrayList<>();
+  private final List<PartitionData> partitions = new ArrayList<>();
+
+  /** The size of the completed reads plus an upper estimate for the pending ones. */
+  private long reservedBytes;
+
+  private int pendingReadCount;
+  private boolean failed;
+  private boolean held;
+  private @Nullable Runnable completionCallback;
+
+  PollResponse(NodeContext context, int maxBytes) {
+    this.context = context;
+    this.maxBytes = maxBytes;
+  }
+
+  boolean hasRoom() {
+    return reservedBytes == 0 || reservedBytes < maxBytes;
+  }
+
+  boolean hasRecords() {
+    return reservedBytes > 0;
+  }
+
+  boolean hasHeldCursor() {
+    return held;
+  }
+
+  boolean isSufficient(int minBytes) {
+    return failed || reservedBytes >= minBytes || !hasRoom();
+  }
+
+  void markHeld() {
+    held = true;
+  }
+
+  void addError(Cursor cursor, LogError error, @Nullable Route route) {
+    addPartition(cursor, new PartitionData(cursor.partitionId, error, -1, -1, NO_BATCHES, route));
+  }
+
+  void addBounds(Cursor cursor, LogError error, OwnedPartition partition) {
+    addPartition(
+        cursor,
+        new PartitionData(
+            cursor.partitionId,
+            error,
+            partition.getStartOffset(),
+            partition.getEndOffset(),
+            NO_BATCHES,
+            null));
+  }
+
+  void addRecords(Cursor cursor, Replica replica, OwnedPartition partition) {
+    int index = partitions.size();
+    addBounds(cursor, LogError.NONE, partition);
+    int limitBytes = (int) Math.max(1, Math.min(cursor.maxBytes, maxBytes - reservedBytes));
+    long estimatedBytes =
+        Math.min(limitBytes, SegmentReads.getSegmentBytes(partition, cursor.offset));
+    reservedBytes += estimatedBytes;
+    pendingReadCount++;
+    SegmentReads.readBatches(
+        context,
+        replica,
+        partition,
+        cursor.offset,
+        limitBytes,
+        result -> {
+          reservedBytes += result.batches().length - estimatedBytes;
+          boolean found = result.status() == ReadResult.Status.DATA;
+          failed |= !found;
+          partitions.set(
+              index,
+              replaceBatches(
+                  partitions.get(index),
+                  found ? LogError.NONE : LogError.UNAVAILABLE,
+                  result.batches()));
+          if (--pendingReadCount == 0 && completionCallback != null) {
+            completionCallback.run();
+          }
+        });
+  }
+
+  void awaitReads(Runnable callback) {
+    if (pendingReadCount == 0) {
+      callback.run();
+    } else {
+      completionCallback = callback;
+    }
+  }
+
+  /** Returns the partitions. Only the first one with records may exceed a byte limit. */
+  List<PartitionData> collectPartitions() {
+    long totalBytes = 0;
+    for (int i = 0; i < partitions.size(); i++) {
+      Cursor cursor = cursors.get(i);
+      cursor.reported = true;
+      int sizeBytes = partitions.get(i).batches().length;
+      if (totalBytes > 0
+          && sizeBytes > 0
+          && (sizeBytes > cursor.maxBytes || totalBytes + sizeBytes > maxBytes)) {
+        partitions.set(i, replaceBatches(partitions.get(i), LogError.NONE, NO_BATCHES));
+      } else {
+        totalBytes += sizeBytes;
+      }
+    }
+    return partitions;
+  }
+
+  private void addPartition(Cursor cursor, PartitionData data) {
+    cursors.add(cursor);
+    partitions.add(data);
+    failed |= data.error() != LogError.NONE;
+  }
+
+  private static PartitionData replaceBatches(PartitionData data, LogError error, byte[] batches) {
+    return new PartitionData(
+        data.partitionId(), error, data.startOffset(), data.endOffset(), batches, null);
+  }
+}

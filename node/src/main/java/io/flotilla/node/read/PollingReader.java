@@ -1,0 +1,258 @@
+package io.flotilla.node.read;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.partition.OwnedPartition;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link LogReader}. A poll first confirms the leadership of the groups that it reads from, then
+ * looks only at the queued cursors: those that moved, or whose partition changed.
+ */
+final class PollingReader implements LogReader {
+  /** How often a waiting poll looks again at held cursors, or at less data than its minimum. */
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final class Poll {
+    final int minBytes;
+    final int maxBytes;
+    final long deadlineNanos;
+    final Consumer<List<PartitionData>> callback;
+
+    /** The outcome of the ReadIndex check of each group, made after the poll began. */
+    final Map<DataGroup, Boolean> confirmations = new LinkedHashMap<>();
+
+    int pendingConfirmationCount;
+
+    /** Whether a change of a partition should resume the poll. */
+    boolean idle;
+
+    Scheduler.@Nullable Timer timer;
+
+    Poll(int minBytes, int maxBytes, long deadlineNanos, Consumer<List<PartitionData>> callback) {
+      this.minBytes = minBytes;
+      this.maxBytes = maxBytes;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+  }
+
+  private final NodeContext context;
+  private final PartitionRouter router;
+  private final ReadService service;
+  private final Int2ObjectMap<Cursor> cursors = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<Cursor> queue = new ArrayDeque<>();
+
+  /** The local leaders of the cursors' partitions. */
+  private final Set<DataGroup> groups = new LinkedHashSet<>();
+
+  private @Nullable Poll currentPoll;
+
+  PollingReader(NodeContext context, PartitionRouter router, ReadService service) {
+    this.context = context;
+    this.router = router;
+    this.service = service;
+  }
+
+  @Override
+  public void setPosition(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {
+    Cursor cursor = cursors.get(partitionId);
+    if (cursor == null) {
+      cursor = new Cursor(this, partitionId);
+      cursors.put(partitionId, cursor);
+      service.registerCursor(cursor);
+    }
+    cursor.offset = offset;
+    cursor.maxBytes = maxBytes;
+    cursor.expectedLeaderEpoch = expectedLeaderEpoch;
+    enqueueCursor(cursor);
+  }
+
+  @Override
+  public void removePartition(int partitionId) {
+    Cursor cursor = cursors.remove(partitionId);
+    if (cursor != null) {
+      cursor.removed = true;
+      service.unregisterCursor(cursor);
+    }
+  }
+
+  @Override
+  public void poll(
+      int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
+    currentPoll = new Poll(minBytes, maxBytes, context.getNanoTime() + maxWaitNanos, callback);
+    advancePoll(currentPoll);
+  }
+
+  @Override
+  public void close() {
+    if (currentPoll != null && currentPoll.timer != null) {
+      currentPoll.timer.cancel();
+    }
+    currentPoll = null;
+    cursors.values().forEach(service::unregisterCursor);
+    cursors.clear();
+  }
+
+  void wakeCursor(Cursor cursor) {
+    enqueueCursor(cursor);
+    Poll poll = currentPoll;
+    if (poll != null && poll.idle) {
+      poll.idle = false;
+      requireNonNull(poll.timer).cancel();
+      // Deferred, so that one response carries the whole burst.
+      context.getScheduler().execute(() -> advancePoll(poll));
+    }
+  }
+
+  private void enqueueCursor(Cursor cursor) {
+    if (!cursor.queued) {
+      cursor.queued = true;
+      queue.add(cursor);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isCurrent(Poll poll) {
+    return currentPoll == poll;
+  }
+
+  private void advancePoll(Poll poll) {
+    if (!isCurrent(poll) || startConfirmations(poll)) {
+      return;
+    }
+    PollResponse response = new PollResponse(context, poll.maxBytes);
+    List<Cursor> served = new ArrayList<>();
+    for (int count = queue.size(); count > 0; count--) {
+      Cursor cursor = queue.removeFirst();
+      if (cursor.removed) {
+        continue;
+      }
+      switch (examineCursor(cursor, poll, response)) {
+        case CURRENT -> cursor.queued = false;
+        case WAITING -> queue.add(cursor);
+        // Behind the others, so that a full response starves no partition.
+        case SERVED -> served.add(cursor);
+      }
+    }
+    queue.addAll(served);
+    response.awaitReads(() -> finishPoll(poll, response));
+  }
+
+  /** Returns whether ReadIndex checks were started; the last one to end resumes the poll. */
+  private boolean startConfirmations(Poll poll) {
+    for (Cursor cursor : queue) {
+      DataGroup group = router.findServingGroup(cursor.partitionId);
+      if (group != null) {
+        groups.add(group);
+      }
+    }
+    groups.removeIf(group -> !group.getReplica().isLeading());
+    List<DataGroup> unconfirmed =
+        groups.stream().filter(group -> !poll.confirmations.containsKey(group)).toList();
+    poll.pendingConfirmationCount = unconfirmed.size();
+    for (DataGroup group : unconfirmed) {
+      group
+          .getReplica()
+          .confirmRead(
+              confirmed -> {
+                poll.confirmations.put(group, confirmed);
+                if (--poll.pendingConfirmationCount == 0) {
+                  advancePoll(poll);
+                }
+              });
+    }
+    return !unconfirmed.isEmpty();
+  }
+
+  private enum CursorState {
+    CURRENT,
+    WAITING,
+    SERVED
+  }
+
+  private CursorState examineCursor(Cursor cursor, Poll poll, PollResponse response) {
+    DataGroup group = router.findServingGroup(cursor.partitionId);
+    if (group == null || !poll.confirmations.getOrDefault(group, false)) {
+      return examineUnservedCursor(cursor, response);
+    }
+    cursor.held = false;
+    OwnedPartition partition = requireNonNull(group.getState().findPartition(cursor.partitionId));
+    Route route = group.getRoute(cursor.partitionId);
+    LogError error = ReadService.checkLeaderEpoch(route, cursor.expectedLeaderEpoch);
+    if (error != LogError.NONE) {
+      response.addError(cursor, error, route);
+      return CursorState.SERVED;
+    }
+    if (cursor.offset < partition.getStartOffset() || cursor.offset > partition.getEndOffset()) {
+      response.addBounds(cursor, LogError.OFFSET_OUT_OF_RANGE, partition);
+      return CursorState.SERVED;
+    }
+    if (cursor.offset < partition.getEndOffset() && response.hasRoom()) {
+      response.addRecords(cursor, group.getReplica(), partition);
+      return CursorState.SERVED;
+    }
+    if (!cursor.reported) {
+      response.addBounds(cursor, LogError.NONE, partition);
+      return CursorState.WAITING;
+    }
+    return cursor.offset < partition.getEndOffset() ? CursorState.WAITING : CursorState.CURRENT;
+  }
+
+  private CursorState examineUnservedCursor(Cursor cursor, PollResponse response) {
+    long nowNanos = context.getNanoTime();
+    if (!cursor.held) {
+      cursor.held = true;
+      cursor.holdStartNanos = nowNanos;
+    }
+    if (cursor.reported
+        && router.shouldHold(cursor.partitionId)
+        && nowNanos - cursor.holdStartNanos < context.getTuning().holdTimeoutNanos()) {
+      response.markHeld();
+      return CursorState.WAITING;
+    }
+    response.addError(cursor, LogError.NOT_LEADER, router.findRemoteRoute(cursor.partitionId));
+    return CursorState.SERVED;
+  }
+
+  private void finishPoll(Poll poll, PollResponse response) {
+    if (!isCurrent(poll)) {
+      return;
+    }
+    long remainingNanos = poll.deadlineNanos - context.getNanoTime();
+    if (remainingNanos <= 0 || response.isSufficient(poll.minBytes)) {
+      currentPoll = null;
+      poll.callback.accept(response.collectPartitions());
+      return;
+    }
+    poll.idle = !response.hasRecords();
+    boolean recheck = response.hasRecords() || response.hasHeldCursor();
+    poll.timer =
+        context
+            .getScheduler()
+            .schedule(
+                recheck ? Math.min(RECHECK_NANOS, remainingNanos) : remainingNanos,
+                () -> {
+                  poll.idle = false;
+                  advancePoll(poll);
+                });
+  }
+}

@@ -1,0 +1,123 @@
+package io.flotilla.node.read;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.partition.OwnedPartition;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Linearizable offset lookups, and the cursors of all open readers. */
+public final class ReadService {
+  private final NodeContext context;
+  private final PartitionRouter router;
+  private final Int2ObjectMap<List<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
+
+  private ReadService(NodeContext context, PartitionRouter router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  public static ReadService create(NodeContext context, PartitionRouter router) {
+    ReadService service = new ReadService(context, router);
+    router.addChangeListener(service::wakeCursors);
+    return service;
+  }
+
+  public LogReader openReader() {
+    return new PollingReader(context, router, this);
+  }
+
+  /** See {@link LogService#getOffsets}. */
+  public void getOffsets(
+      int partitionId, int expectedLeaderEpoch, Consumer<LogService.Offsets> callback) {
+    long holdDeadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    lookUpOffsets(partitionId, expectedLeaderEpoch, holdDeadlineNanos, callback);
+  }
+
+  static LogError checkLeaderEpoch(Route route, int expectedLeaderEpoch) {
+    if (expectedLeaderEpoch == LogService.ANY_LEADER_EPOCH
+        || expectedLeaderEpoch == route.leaderEpoch()) {
+      return LogError.NONE;
+    }
+    return expectedLeaderEpoch < route.leaderEpoch()
+        ? LogError.FENCED_LEADER_EPOCH
+        : LogError.UNKNOWN_LEADER_EPOCH;
+  }
+
+  void registerCursor(Cursor cursor) {
+    cursorsByPartition.computeIfAbsent(cursor.partitionId, _ -> new ArrayList<>(2)).add(cursor);
+  }
+
+  void unregisterCursor(Cursor cursor) {
+    List<Cursor> cursors = cursorsByPartition.get(cursor.partitionId);
+    cursors.remove(cursor);
+    if (cursors.isEmpty()) {
+      cursorsByPartition.remove(cursor.partitionId);
+    }
+  }
+
+  private void wakeCursors(int partitionId) {
+    List<Cursor> cursors = cursorsByPartition.get(partitionId);
+    for (int i = 0; cursors != null && i < cursors.size(); i++) {
+      cursors.get(i).reader.wakeCursor(cursors.get(i));
+    }
+  }
+
+  private void lookUpOffsets(
+      int partitionId,
+      int expectedLeaderEpoch,
+      long holdDeadlineNanos,
+      Consumer<LogService.Offsets> callback) {
+    Runnable holdOrRedirect =
+        () -> {
+          boolean routePending =
+              router.findServingGroup(partitionId) != null || router.shouldHold(partitionId);
+          if (routePending && holdDeadlineNanos - context.getNanoTime() > 0) {
+            context
+                .getScheduler()
+                .schedule(
+                    context.getTuning().holdTimeoutNanos() / 25,
+                    () ->
+                        lookUpOffsets(
+                            partitionId, expectedLeaderEpoch, holdDeadlineNanos, callback));
+          } else {
+            callback.accept(
+                new LogService.Offsets(
+                    LogError.NOT_LEADER, -1, -1, router.findRemoteRoute(partitionId)));
+          }
+        };
+    DataGroup group = router.findServingGroup(partitionId);
+    if (group == null) {
+      holdOrRedirect.run();
+      return;
+    }
+    group
+        .getReplica()
+        .confirmRead(
+            confirmed -> {
+              // Ownership counts as of the read index: the partition may have been sealed
+              // meanwhile.
+              OwnedPartition partition =
+                  confirmed ? group.getState().findPartition(partitionId) : null;
+              if (partition == null) {
+                holdOrRedirect.run();
+                return;
+              }
+              Route route = group.getRoute(partitionId);
+              LogError error = checkLeaderEpoch(route, expectedLeaderEpoch);
+              callback.accept(
+                  error == LogError.NONE
+                      ? new LogService.Offsets(
+                          error, partition.getStartOffset(), partition.getEndOffset(), route)
+                      : new LogService.Offsets(error, -1, -1, route));
+            });
+  }
+}

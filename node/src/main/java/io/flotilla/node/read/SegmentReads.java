@@ -1,0 +1,93 @@
+package io.flotilla.node.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.HistoryRange;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.ReadResult;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an offset of a partition from the local store or, failing that, from other nodes. */
+final class SegmentReads {
+  private SegmentReads() {}
+
+  /** A closed segment and the group that must have it, if that is not the owner. */
+  private record Location(SegmentInfo segment, @Nullable Integer holderGroupId) {}
+
+  /** Returns the size of the segment that contains {@code offset}. */
+  static long getSegmentBytes(OwnedPartition partition, long offset) {
+    ActiveSegment active = findActiveSegment(partition, offset);
+    return active == null
+        ? locateSegment(partition, offset).segment.sizeBytes()
+        : active.getSizeBytes();
+  }
+
+  /** {@code offset} must lie between the start offset and the end offset of {@code partition}. */
+  static void readBatches(
+      NodeContext context,
+      Replica replica,
+      OwnedPartition partition,
+      long offset,
+      int maxBytes,
+      Consumer<ReadResult> callback) {
+    ActiveSegment active = findActiveSegment(partition, offset);
+    Location location = active == null ? locateSegment(partition, offset) : null;
+    Consumer<ReadResult> localCallback =
+        result -> {
+          if (result.status() == ReadResult.Status.DATA
+              || result.status() == ReadResult.Status.OVERLOADED) {
+            callback.accept(result);
+            return;
+          }
+          List<Integer> sources = new ArrayList<>();
+          if (location != null && location.holderGroupId != null) {
+            sources.addAll(context.listSourceNodes(location.holderGroupId));
+          }
+          sources.addAll(replica.listPeerNodes());
+          SegmentExtent extent =
+              location == null ? requireNonNull(active).capture() : location.segment;
+          context.getTransfer().readRemoteBatches(extent, offset, maxBytes, sources, callback);
+        };
+    if (location == null) {
+      context.getStore().readBatches(requireNonNull(active), offset, maxBytes, localCallback);
+    } else {
+      context.getStore().readBatches(location.segment, offset, maxBytes, localCallback);
+    }
+  }
+
+  private static @Nullable ActiveSegment findActiveSegment(OwnedPartition partition, long offset) {
+    ActiveSegment active = partition.getActiveSegment();
+    return active != null && offset >= active.getId().baseOffset() ? active : null;
+  }
+
+  private static Location locateSegment(OwnedPartition partition, long offset) {
+    for (HistoryRange range : partition.getRemoteHistory()) {
+      if (offset < range.segments().getLast().endOffset()) {
+        return new Location(searchSegments(range.segments(), offset), range.holderGroupId());
+      }
+    }
+    return new Location(searchSegments(partition.getClosedSegments(), offset), null);
+  }
+
+  private static SegmentInfo searchSegments(List<SegmentInfo> segments, long offset) {
+    int low = 0;
+    int high = segments.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (segments.get(middle).endOffset() <= offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return segments.get(low);
+  }
+}

@@ -1,0 +1,5 @@
+/** Linearizable reads and long polls. */
+@NullMarked
+package io.flotilla.node.read;
+
+import org.jspecify.annotations.NullMarked;

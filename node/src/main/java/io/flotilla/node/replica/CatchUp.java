@@ -1,0 +1,206 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.EntryId;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.transfer.Download;
+import io.flotilla.transfer.Priority;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a learner, or a voter that is behind the leader's log, to a recent state. It copies the
+ * leader's segments in rounds until little remains, and only then takes a snapshot, so that the log
+ * after the snapshot is still there when it is installed. A failed attempt keeps what it copied.
+ */
+final class CatchUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+  private static final Endpoint<CaptureRequest, CaptureOffer> CAPTURE =
+      Endpoint.create(
+          "capture-snapshot", Lane.REPLICATION, CaptureRequest.class, CaptureOffer.class);
+  private static final Codec<Capture> CAPTURE_CODEC = Codec.create(Capture.class);
+  private static final long CAPTURE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A download stalls for good if the group deletes a segment that the capture names. */
+  private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private record CaptureRequest(int groupId, boolean withSnapshot) {}
+
+  private record CaptureOffer(long blobId, int sizeBytes, long liveBytesPerSecond) {}
+
+  private record Capture(
+      EntryId lastEntry,
+      Configuration configuration,
+      List<SegmentExtent> segments,
+      byte @Nullable [] snapshot) {}
+
+  private final NodeContext context;
+  private final ReplicaHost host;
+  private final Replica replica;
+  private final Runnable endCallback;
+  private @Nullable Download download;
+  private long previousMissingBytes = Long.MAX_VALUE;
+  private boolean finalRound;
+  private long liveBytesPerSecond;
+  private long lastRemainingBytes;
+  private long lastProgressNanos;
+  private boolean ended;
+
+  CatchUp(NodeContext context, ReplicaHost host, Replica replica, Runnable endCallback) {
+    this.context = context;
+    this.host = host;
+    this.replica = replica;
+    this.endCallback = endCallback;
+  }
+
+  static void serveCaptures(NodeContext context, ReplicaHost host) {
+    IoExecutor encoder = context.getRuntime().createIoExecutor("snapshot");
+    context
+        .getMessenger()
+        .serve(
+            CAPTURE,
+            (_, request, responder) -> {
+              Replica source = host.findReplica(request.groupId);
+              if (source != null && source.getAppliedIndex() > 0) {
+                long rate = (long) source.getGroup().getUsage().bytesPerSecond();
+                encoder.submit(
+                    captureState(source, request.withSnapshot),
+                    blob ->
+                        responder.accept(
+                            new CaptureOffer(
+                                context.getTransfer().offerBlob(blob), blob.length, rate)));
+              }
+            });
+  }
+
+  private static IoExecutor.IoTask<byte[]> captureState(Replica source, boolean withSnapshot) {
+    EntryId lastEntry = source.getAppliedEntry();
+    Configuration configuration = source.getAppliedConfiguration();
+    List<SegmentExtent> segments = source.getGroup().listStoredSegments();
+    Supplier<byte[]> snapshot = withSnapshot ? source.getGroup().captureSnapshot() : null;
+    return () ->
+        CAPTURE_CODEC.encode(
+            new Capture(
+                lastEntry, configuration, segments, snapshot == null ? null : snapshot.get()));
+  }
+
+  long getRemainingBytes() {
+    return download == null ? 0 : download.getRemainingBytes();
+  }
+
+  long getLiveBytesPerSecond() {
+    return liveBytesPerSecond;
+  }
+
+  void startRound(int leaderNodeId) {
+    download = null;
+    context
+        .getMessenger()
+        .call(
+            leaderNodeId,
+            CAPTURE,
+            new CaptureRequest(replica.getGroupId(), finalRound),
+            CAPTURE_TIMEOUT_NANOS,
+            offer -> {
+              if (offer == null || ended) {
+                end();
+                return;
+              }
+              liveBytesPerSecond = offer.liveBytesPerSecond;
+              setDownload(
+                  context
+                      .getTransfer()
+                      .fetchBlob(
+                          leaderNodeId,
+                          offer.blobId,
+                          offer.sizeBytes,
+                          blob -> copySegments(leaderNodeId, blob)));
+            });
+  }
+
+  void checkProgress() {
+    long remainingBytes = getRemainingBytes();
+    if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
+      lastRemainingBytes = remainingBytes;
+      lastProgressNanos = context.getNanoTime();
+    } else if (context.getNanoTime() - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
+      LOGGER.warn(
+          "Catch-up stalled: groupId={} remainingBytes={}", replica.getGroupId(), remainingBytes);
+      end();
+    }
+  }
+
+  void cancel() {
+    ended = true;
+    if (download != null) {
+      download.cancel();
+    }
+  }
+
+  private void setDownload(Download started) {
+    download = started;
+    lastProgressNanos = context.getNanoTime();
+  }
+
+  private void copySegments(int leaderNodeId, byte @Nullable [] blob) {
+    if (blob == null) {
+      end();
+      return;
+    }
+    Capture capture = CAPTURE_CODEC.decode(blob);
+    long missingBytes = 0;
+    for (SegmentExtent segment : capture.segments) {
+      missingBytes += Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()));
+    }
+    LOGGER.info(
+        "Catching up: member={} groupId={} missingBytes={} finalRound={}",
+        replica.getMember(),
+        replica.getGroupId(),
+        missingBytes,
+        finalRound);
+    finalRound =
+        missingBytes < context.getTuning().logTailBytes() / 4
+            || missingBytes >= previousMissingBytes;
+    previousMissingBytes = missingBytes;
+    setDownload(
+        context
+            .getTransfer()
+            .fetch(
+                capture.segments,
+                replica::listPeerNodes,
+                replica.isVoter() ? Priority.REPAIR : Priority.LEARNER,
+                () -> finishRound(leaderNodeId, capture)));
+  }
+
+  private void finishRound(int leaderNodeId, Capture capture) {
+    if (capture.snapshot == null) {
+      int currentLeader = replica.getLeaderNodeId();
+      startRound(currentLeader == GroupResponse.NO_LEADER ? leaderNodeId : currentLeader);
+    } else if (replica.installSnapshot(
+        capture.lastEntry, capture.configuration, capture.snapshot)) {
+      LOGGER.info(
+          "Installed a snapshot: member={} lastEntry={}", replica.getMember(), capture.lastEntry);
+      host.publishFrozenState(replica, this::end);
+    } else {
+      end();
+    }
+  }
+
+  private void end() {
+    if (!ended) {
+      cancel();
+      endCallback.run();
+    }
+  }
+}

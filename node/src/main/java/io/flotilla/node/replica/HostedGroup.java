@@ -1,0 +1,49 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.cluster.protocol.StateMachine;
+import io.flotilla.storage.segment.SegmentExtent;
+import java.util.List;
+
+/**
+ * A {@link StateMachine} that can also refer to segments. The defaults are those of the catalog.
+ */
+public interface HostedGroup extends StateMachine {
+  /** Figures for the leader's report. */
+  record Usage(
+      int partitionCount,
+      long storedBytes,
+      long remoteBytes,
+      double appendsPerSecond,
+      double bytesPerSecond) {}
+
+  /** Returns the segments that every voter must have. */
+  default List<SegmentExtent> listStoredSegments() {
+    return List.of();
+  }
+
+  /** Returns the segments of remote history, which are being copied here. */
+  default List<SegmentExtent> listIncomingSegments() {
+    return List.of();
+  }
+
+  /** Proposes what has accumulated. Called once per burst, before Raft emits its output. */
+  default void flushProposals() {}
+
+  /** The replica has applied an entry of {@code term}, in which another node leads. */
+  default void handleRemoteLeader(long term, int leaderNodeId) {}
+
+  /** Called about every 100 ms, for timeouts and retries. */
+  default void runMaintenance() {}
+
+  /**
+   * On the leader: returns the index that a learner must have applied before it can vouch for all
+   * stored segments. It is above the applied index while an AdoptRange is unapplied.
+   */
+  default long getLastAdoptionIndex() {
+    return 0;
+  }
+
+  default Usage getUsage() {
+    return new Usage(0, 0, 0, 0, 0);
+  }
+}

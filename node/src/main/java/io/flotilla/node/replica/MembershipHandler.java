@@ -1,0 +1,165 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.MembershipResult;
+import io.flotilla.raft.RaftReplica;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the controller's membership and leadership requests on a group's leader. */
+public final class MembershipHandler {
+  /** Answered by a learner after it has synced the closed segments that its state refers to. */
+  private static final Endpoint<ReadinessQuery, Readiness> READINESS =
+      Endpoint.create("learner-readiness", Lane.REPLICATION, ReadinessQuery.class, Readiness.class);
+
+  private static final long READINESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  private record ReadinessQuery(int groupId, long replicaId) {}
+
+  private record Readiness(long appliedIndex, long missingBytes) {}
+
+  private final NodeContext context;
+
+  public MembershipHandler(NodeContext context, ReplicaHost host) {
+    this.context = context;
+    context
+        .getMessenger()
+        .serve(
+            READINESS,
+            (_, query, responder) -> {
+              Replica replica = host.findReplica(query.groupId);
+              if (replica != null && replica.getMember().replicaId() == query.replicaId) {
+                reportReadiness(
+                    context.getStore(),
+                    replica,
+                    host.getRemainingCopyBytes(query.groupId),
+                    responder);
+              }
+            });
+  }
+
+  /** Moves the leadership of {@code replica} to the most current other voter, if there is one. */
+  public static void resignLeadership(Replica replica) {
+    replica.getRaft().transferLeadership(null);
+    replica.requestFlush();
+  }
+
+  /** {@code replica} must be leading. */
+  public void handleRequest(
+      Replica replica, GroupRequest.MembershipRequest request, Consumer<GroupResponse> responder) {
+    RaftReplica raft = replica.getRaft();
+    switch (request) {
+      case GroupRequest.AddLearner add ->
+          responder.accept(
+              convertResult(replica, raft.addLearner(add.configurationIndex(), add.learner())));
+      case GroupRequest.RemoveLearner remove -> {
+        Member learner = raft.getConfiguration().findMember(remove.replicaId());
+        responder.accept(
+            convertResult(
+                replica,
+                learner == null
+                    ? MembershipResult.NOT_A_LEARNER
+                    : raft.removeLearner(remove.configurationIndex(), learner)));
+      }
+      case GroupRequest.ReplaceVoter replace -> replaceVoter(replica, replace, responder);
+      case GroupRequest.TransferLeadership transfer -> {
+        Member target = replica.getAppliedConfiguration().findMember(transfer.replicaId());
+        responder.accept(
+            target != null && raft.transferLeadership(target)
+                ? new GroupResponse.Accepted()
+                : new GroupResponse.Refused(
+                    "Not a current voter: replicaId=" + transfer.replicaId()));
+      }
+    }
+    replica.requestFlush();
+  }
+
+  private static void reportReadiness(
+      SegmentStore store, Replica replica, long remainingCopyBytes, Consumer<Readiness> responder) {
+    long missingBytes = remainingCopyBytes;
+    List<SegmentId> unsyncedIds = new ArrayList<>();
+    for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
+      missingBytes += Math.max(0, segment.sizeBytes() - store.getLength(segment.id()));
+      // The bytes of an open segment are synced or can be replayed from the WAL.
+      if (segment instanceof SegmentInfo
+          && store.getDurableLength(segment.id()) < segment.sizeBytes()) {
+        unsyncedIds.add(segment.id());
+      }
+    }
+    Readiness readiness = new Readiness(replica.getAppliedIndex(), missingBytes);
+    store.syncUrgently(
+        unsyncedIds, () -> replica.awaitDurableLog(() -> responder.accept(readiness)));
+  }
+
+  private void replaceVoter(
+      Replica replica, GroupRequest.ReplaceVoter request, Consumer<GroupResponse> responder) {
+    Member learner = replica.getAppliedConfiguration().findMember(request.learnerReplicaId());
+    if (learner == null) {
+      responder.accept(convertResult(replica, MembershipResult.NOT_A_LEARNER));
+      return;
+    }
+    context
+        .getMessenger()
+        .call(
+            learner.nodeId(),
+            READINESS,
+            new ReadinessQuery(request.groupId(), learner.replicaId()),
+            READINESS_TIMEOUT_NANOS,
+            readiness -> responder.accept(promoteLearner(replica, request, learner, readiness)));
+  }
+
+  private static GroupResponse promoteLearner(
+      Replica replica,
+      GroupRequest.ReplaceVoter request,
+      Member learner,
+      @Nullable Readiness readiness) {
+    if (!replica.isLeading()) {
+      return replica.createRedirect();
+    }
+    if (readiness == null) {
+      return new GroupResponse.Refused(
+          "the learner on node %d does not answer".formatted(learner.nodeId()));
+    }
+    if (readiness.missingBytes > 0) {
+      return new GroupResponse.Refused(
+          "the learner on node %d has %d bytes left to copy"
+              .formatted(learner.nodeId(), readiness.missingBytes));
+    }
+    boolean complete =
+        readiness.appliedIndex > 0
+            && readiness.appliedIndex >= replica.getGroup().getLastAdoptionIndex();
+    Member voter = replica.getAppliedConfiguration().findMember(request.outgoingReplicaId());
+    MembershipResult result =
+        voter == null
+            ? MembershipResult.NOT_A_VOTER
+            : replica.replaceVoter(request.configurationIndex(), voter, learner, complete);
+    if (result == MembershipResult.LEADER_WOULD_BE_DEMOTED) {
+      resignLeadership(replica);
+    }
+    replica.requestFlush();
+    return convertResult(replica, result);
+  }
+
+  private static GroupResponse convertResult(Replica replica, MembershipResult result) {
+    return switch (result) {
+      case ACCEPTED -> new GroupResponse.Accepted();
+      case NOT_LEADER -> replica.createRedirect();
+      default ->
+          new GroupResponse.Refused(result.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    };
+  }
+}

@@ -1,0 +1,156 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.raft.RaftStateBuilder;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.storage.wal.Wal;
+import io.flotilla.storage.wal.WalIdentity;
+import io.flotilla.storage.wal.WalOptions;
+import io.flotilla.storage.wal.WalRecovery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable state of a node's replicas: each manifest, with the later WAL records applied.
+ *
+ * <p>A node that has lost any synced write cannot tell which votes and acknowledgments it gave. It
+ * takes a new directory ID, which voids all its memberships, and keeps its segments for reuse.
+ */
+public final class RecoveredStorage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredStorage.class);
+
+  final ManifestFiles manifestFiles;
+  final Wal wal;
+  final List<Manifest> manifests;
+  final Map<Integer, Long> tombstones;
+  final boolean markerMatched;
+  final boolean lostWrites;
+
+  private RecoveredStorage(
+      ManifestFiles manifestFiles,
+      WalRecovery.Opened opened,
+      List<Manifest> manifests,
+      Map<Integer, Long> tombstones,
+      boolean lostWrites) {
+    this.manifestFiles = manifestFiles;
+    this.wal = opened.wal();
+    this.markerMatched = opened.markerMatches();
+    this.manifests = manifests;
+    this.tombstones = tombstones;
+    this.lostWrites = lostWrites;
+  }
+
+  /** Blocks. */
+  public static RecoveredStorage recover(
+      NodeRuntime runtime, WalOptions options, Cluster cluster, SegmentStore store)
+      throws IOException {
+    ManifestFiles files = new ManifestFiles(runtime.getDataDisk());
+    ManifestFiles.Contents contents = files.readContents(cluster.getClusterId());
+    String damage = findDamage(contents, cluster.getLocalNode().directoryId(), store);
+    if (damage == null) {
+      Map<Long, ManifestReplay> replays = new LinkedHashMap<>();
+      contents
+          .manifests()
+          .forEach(
+              manifest -> replays.put(manifest.member().replicaId(), new ManifestReplay(manifest)));
+      switch (Wal.open(
+          runtime,
+          options,
+          getWalIdentity(cluster),
+          (sequence, bytes) -> replayRecord(replays, sequence, bytes))) {
+        case WalRecovery.Opened opened -> {
+          List<Manifest> manifests = new ArrayList<>();
+          for (ManifestReplay replay : replays.values()) {
+            manifests.add(replay.buildManifest(opened.wal().getNextSequence()));
+          }
+          return new RecoveredStorage(files, opened, manifests, contents.tombstones(), false);
+        }
+        case WalRecovery.LostSyncedWrites lost -> damage = lost.reason();
+      }
+    }
+    if (cluster.getClusterId() != Messenger.NO_CLUSTER) {
+      LOGGER.warn("The node has lost synced writes, and its replicas will be rebuilt: {}", damage);
+    }
+    // The new ID comes first: after a crash between these steps, the old WAL does not match it.
+    cluster.renewDirectoryId();
+    files.setAsideManifests();
+    Wal.create(runtime, getWalIdentity(cluster));
+    WalRecovery created = Wal.open(runtime, options, getWalIdentity(cluster), (_, _) -> {});
+    if (!(created instanceof WalRecovery.Opened opened)) {
+      throw new IOException("The data directory does not retain a new WAL: " + created);
+    }
+    return new RecoveredStorage(
+        files, opened, new ArrayList<>(), Map.of(), !store.listSegments().isEmpty());
+  }
+
+  public Wal getWal() {
+    return wal;
+  }
+
+  private static WalIdentity getWalIdentity(Cluster cluster) {
+    NodeInfo node = cluster.getLocalNode();
+    return new WalIdentity(cluster.getClusterId(), node.nodeId(), node.directoryId());
+  }
+
+  private static @Nullable String findDamage(
+      ManifestFiles.Contents contents, long directoryId, SegmentStore store) {
+    if (!contents.damage().isEmpty()) {
+      return String.join("; ", contents.damage());
+    }
+    for (Manifest manifest : contents.manifests()) {
+      if (manifest.member().directoryId() != directoryId) {
+        return "Manifest of another data directory: member=%s directoryId=%d"
+            .formatted(manifest.member(), directoryId);
+      }
+      for (Map.Entry<SegmentId, Long> segment : manifest.openSegmentBytes().entrySet()) {
+        if (store.getLength(segment.getKey()) < segment.getValue()) {
+          return "Truncated segment: segmentId=%s lengthBytes=%d expectedBytes=%d"
+              .formatted(segment.getKey(), store.getLength(segment.getKey()), segment.getValue());
+        }
+      }
+    }
+    return null;
+  }
+
+  private static void replayRecord(Map<Long, ManifestReplay> replays, long sequence, byte[] bytes) {
+    WalRecord record = WalRecord.CODEC.decode(bytes);
+    ManifestReplay replay = replays.get(record.replicaId());
+    if (replay != null && sequence >= replay.manifest.walSequence()) {
+      switch (record) {
+        case WalRecord.Vote vote -> replay.builder.setHardState(vote.hardState());
+        case WalRecord.LogEntry entry -> replay.builder.addEntry(entry.entry());
+      }
+    }
+  }
+
+  private record ManifestReplay(Manifest manifest, RaftStateBuilder builder) {
+    ManifestReplay(Manifest manifest) {
+      this(manifest, new RaftStateBuilder(manifest.raftState()));
+    }
+
+    Manifest buildManifest(long nextWalSequence) throws IOException {
+      if (manifest.walSequence() > nextWalSequence) {
+        throw new IOException(
+            "The WAL is older than the manifest of group %d: walSequence=%d expected=%d. Empty the data directory to have the node rebuilt."
+                .formatted(manifest.groupId(), nextWalSequence, manifest.walSequence()));
+      }
+      return new Manifest(
+          manifest.groupId(),
+          manifest.member(),
+          builder.buildState(),
+          manifest.walSequence(),
+          manifest.openSegmentBytes(),
+          manifest.snapshot());
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package io.flotilla.node.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.EntryId;
+import io.flotilla.raft.HardState;
+import io.flotilla.raft.Lifecycle;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.MembershipResult;
+import io.flotilla.raft.Payload;
+import io.flotilla.raft.RaftMessage;
+import io.flotilla.raft.RaftOutput;
+import io.flotilla.raft.RaftReplica;
+import io.flotilla.raft.RaftState;
+import io.flotilla.raft.RaftStatus;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A local member of a group: connects its Raft state to the WAL, the network and its state machine.
+ */
+public final class Replica implements ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  private record Proposal(long index, Consumer<Boolean> callback) {}
+
+  private final NodeContext context;
+  private final ReplicaHost host;
+  private final int groupId;
+  private final Member member;
+  private final RaftReplica raft;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private @Nullable HostedGroup group;
+  private EntryId appliedEntry;
+  private Configuration appliedConfiguration;
+  private long term;
+  private @Nullable Member leader;
+  private long announcedTerm;
+  private boolean leading;
+
+  /** While its manifest is being replaced, a replica takes no input and emits no output. */
+  private boolean frozen;
+
+  /** Set only during {@link #replaceVoter}. */
+  private @Nullable Member learnerWithCompleteHistory;
+
+  Replica(NodeContext context, ReplicaHost host, Manifest manifest, boolean markerMatched) {
+    this.context = context;
+    this.host = host;
+    groupId = manifest.groupId();
+    member = manifest.member();
+    RaftState state = manifest.raftState();
+    appliedEntry = new EntryId(state.snapshotTerm(), state.snapshotIndex());
+    appliedConfiguration = state.configuration();
+    term = state.hardState().term();
+    raft =
+        new RaftReplica(
+            context.getTuning().raft(),
+            member,
+            state,
+            markerMatched,
+            context.getRuntime().getRandom(),
+            new Output(),
+            context.getNanoTime());
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  public HostedGroup getGroup() {
+    return requireNonNull(group);
+  }
+
+  public long getAppliedIndex() {
+    return appliedEntry.index();
+  }
+
+  public long getAppliedTerm() {
+    return appliedEntry.term();
+  }
+
+  public Configuration getAppliedConfiguration() {
+    return appliedConfiguration;
+  }
+
+  public boolean isVoter() {
+    return appliedConfiguration.isVoter(member);
+  }
+
+  public RaftStatus getStatus() {
+    return raft.getStatus();
+  }
+
+  @Override
+  public boolean isLeading() {
+    return leading;
+  }
+
+  @Override
+  public int getLeaderNodeId() {
+    return leader == null ? GroupResponse.NO_LEADER : leader.nodeId();
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  public GroupResponse createRedirect() {
+    return new GroupResponse.NotLeader(getLeaderNodeId());
+  }
+
+  /** Returns the other nodes that should have the group's segments, followers first. */
+  public List<Integer> listPeerNodes() {
+    return Stream.concat(
+            appliedConfiguration.listVoters().stream().map(Member::nodeId),
+            context.listSourceNodes(groupId).stream())
+        .distinct()
+        .filter(nodeId -> nodeId != member.nodeId())
+        .sorted(Comparator.comparing(nodeId -> nodeId == getLeaderNodeId()))
+        .toList();
+  }
+
+  public boolean canPropose() {
+    return leading && raft.getTerm() == term && raft.isAcceptingProposals();
+  }
+
+  /**
+   * Appends are subject to backpressure. Other commands are not, so a move never waits for them.
+   */
+  public boolean hasRoomForAppends() {
+    return canPropose()
+        && raft.getUncommittedBytes() < context.getTuning().maxUncommittedBytes()
+        && !host.isOverloaded();
+  }
+
+  /** Returns the index of the new entry. Requires {@link #canPropose}. */
+  public long proposeEntry(byte[] command) {
+    requestFlush();
+    return raft.propose(command);
+  }
+
+  @Override
+  public void propose(byte[] command, Consumer<Boolean> callback) {
+    if (canPropose()) {
+      proposals.add(new Proposal(proposeEntry(command), callback));
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  @Override
+  public void confirmRead(Consumer<Boolean> callback) {
+    if (!leading) {
+      callback.accept(false);
+      return;
+    }
+    long readTerm = term;
+    raft.requestRead(confirmed -> callback.accept(confirmed && leading && term == readTerm));
+    requestFlush();
+  }
+
+  /**
+   * Runs {@code callback} when the entries that this replica has applied are in the durable WAL.
+   */
+  public void awaitDurableLog(Runnable callback) {
+    host.getLog().awaitDurable(callback);
+  }
+
+  /** Schedules Raft's output for the end of the current burst. */
+  public void requestFlush() {
+    host.requestFlush(this);
+  }
+
+  /** Returns whether the replica has heard from enough voters and has applied its whole log. */
+  boolean isCurrent() {
+    RaftStatus status = raft.getStatus();
+    return status.lifecycle() == Lifecycle.ACTIVE
+        && announcedTerm == status.term()
+        && status.appliedIndex() == status.lastIndex();
+  }
+
+  RaftReplica getRaft() {
+    return raft;
+  }
+
+  EntryId getAppliedEntry() {
+    return appliedEntry;
+  }
+
+  void setGroup(HostedGroup group) {
+    this.group = group;
+  }
+
+  boolean isFrozen() {
+    return frozen;
+  }
+
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+  }
+
+  void flush() {
+    if (!frozen) {
+      getGroup().flushProposals();
+      raft.flush(context.getNanoTime());
+    }
+  }
+
+  /** Returns whether Raft accepted the snapshot, which then is the applied state. */
+  boolean installSnapshot(EntryId lastEntry, Configuration configuration, byte[] snapshot) {
+    if (!raft.installSnapshot(lastEntry.index(), lastEntry.term(), configuration)) {
+      return false;
+    }
+    stopLeading();
+    appliedEntry = lastEntry;
+    appliedConfiguration = configuration;
+    getGroup().restoreSnapshot(snapshot);
+    return true;
+  }
+
+  MembershipResult replaceVoter(
+      long configurationIndex, Member voter, Member learner, boolean historyComplete) {
+    learnerWithCompleteHistory = historyComplete ? learner : null;
+    MembershipResult result = raft.replaceVoter(configurationIndex, voter, learner);
+    learnerWithCompleteHistory = null;
+    return result;
+  }
+
+  void close() {
+    frozen = true;
+    stopLeading();
+    getGroup().close();
+  }
+
+  private void stopLeading() {
+    if (leading) {
+      leading = false;
+      while (!proposals.isEmpty()) {
+        proposals.removeFirst().callback.accept(false);
+      }
+      getGroup().stopLeading();
+      host.notifyChange();
+    }
+  }
+
+  /** Once per term, when the applied state includes all entries of earlier terms. */
+  private void announceLeader() {
+    if (leader == null || appliedEntry.term() != term || announcedTerm == term) {
+      return;
+    }
+    announcedTerm = term;
+    if (leader.equals(member)) {
+      LOGGER.info("Leading: nodeId={} groupId={} term={}", member.nodeId(), groupId, term);
+      leading = true;
+      getGroup().startLeading();
+      host.notifyChange();
+    } else {
+      context.getGroupClient().setLeaderHint(groupId, leader.nodeId());
+      getGroup().handleRemoteLeader(term, leader.nodeId());
+    }
+  }
+
+  private final class Output implements RaftOutput {
+    @Override
+    public void writeLog(long sequence, @Nullable HardState hardState, List<Entry> entries) {
+      SharedLog log = host.getLog();
+      if (hardState != null) {
+        log.appendRecord(new WalRecord.Vote(member.replicaId(), hardState));
+      }
+      for (Entry entry : entries) {
+        log.appendRecord(new WalRecord.LogEntry(member.replicaId(), entry));
+      }
+      log.awaitDurable(
+          () -> {
+            raft.handleWriteDurable(sequence);
+            requestFlush();
+          });
+    }
+
+    @Override
+    public void sendMessage(Member recipient, RaftMessage message) {
+      host.getNetwork()
+          .queueEnvelope(
+              recipient.nodeId(),
+              new RaftNetwork.Envelope(groupId, member, recipient.replicaId(), message));
+    }
+
+    @Override
+    public void applyEntry(Entry entry) {
+      appliedEntry = new EntryId(entry.term(), entry.index());
+      switch (entry.payload()) {
+        case Payload.NoOp _ -> {}
+        case Payload.Command command ->
+            getGroup().applyCommand(entry.index(), entry.term(), command.data());
+        case Payload.ConfigurationChange change -> {
+          appliedConfiguration = change.configuration();
+          LOGGER.info(
+              "Configuration: nodeId={} groupId={} {}",
+              member.nodeId(),
+              groupId,
+              appliedConfiguration);
+          host.notifyChange();
+        }
+      }
+      if (!proposals.isEmpty() && proposals.getFirst().index == entry.index()) {
+        proposals.removeFirst().callback.accept(true);
+      }
+      announceLeader();
+    }
+
+    @Override
+    public void handleLeaderChange(long newTerm, @Nullable Member newLeader) {
+      term = newTerm;
+      leader = newLeader;
+      stopLeading();
+      announceLeader();
+    }
+
+    @Override
+    public void handleSnapshotNeeded(Member currentLeader, long minIndex) {
+      host.startCatchUp(Replica.this, currentLeader.nodeId());
+    }
+
+    @Override
+    public void handleStop(Lifecycle lifecycle) {
+      LOGGER.info("Replica stopped: groupId={} member={} lifecycle={}", groupId, member, lifecycle);
+      context
+          .getScheduler()
+          .execute(() -> host.deleteReplica(groupId, member.replicaId(), () -> {}));
+    }
+
+    @Override
+    public boolean canApplyEntry() {
+      return groupId == Topology.CATALOG_GROUP_ID || !context.getStore().isOverloaded();
+    }
+
+    @Override
+    public boolean canAppendConfiguration() {
+      return leading && getGroup().getLastAdoptionIndex() <= appliedEntry.index();
+    }
+
+    @Override
+    public boolean hasCompleteHistory(Member learner) {
+      return learner.equals(learnerWithCompleteHistory);
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.RaftMessage;
+import io.flotilla.raft.RaftReplica;
+import io.flotilla.raft.RaftState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of a node. Creates and deletes them, delivers their input, and emits the output of a
+ * whole burst together: one WAL write, and one frame per peer and lane.
+ */
+public final class ReplicaHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NodeContext context;
+  private final SharedLog log;
+  private final RaftNetwork network;
+  private final Checkpointer checkpointer;
+  private final Map<Integer, Long> tombstones;
+  private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<Integer, CatchUp> catchUps = new TreeMap<>();
+  private final SequencedSet<Replica> unflushedReplicas = new LinkedHashSet<>();
+  private Function<Replica, HostedGroup> groupFactory;
+  private Runnable changeListener = () -> {};
+  private boolean flushScheduled;
+  private boolean markerMatched;
+
+  public ReplicaHost(NodeContext context, RecoveredStorage storage) {
+    this.context = context;
+    log = SharedLog.create(storage.wal);
+    network = new RaftNetwork(context.getMessenger(), this::deliverEnvelope);
+    checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.lostWrites);
+    tombstones = new TreeMap<>(storage.tombstones);
+    markerMatched = storage.markerMatched;
+    groupFactory =
+        _ -> {
+          throw new InvariantViolationError("A replica was created before start");
+        };
+  }
+
+  /**
+   * Starts the recovered replicas and the timers.
+   *
+   * @param changeListener runs when a leadership, a configuration or the set of replicas changes
+   */
+  public void start(
+      RecoveredStorage storage,
+      Function<Replica, HostedGroup> groupFactory,
+      Runnable changeListener) {
+    this.groupFactory = groupFactory;
+    this.changeListener = changeListener;
+    storage.manifests.forEach(manifest -> addReplica(manifest, storage.markerMatched));
+    context.getMessenger().addDeadPeerListener(this::handleDeadPeer);
+    CatchUp.serveCaptures(context, this);
+    Scheduler scheduler = context.getScheduler();
+    scheduler.scheduleRepeatedly(context.getTuning().tickIntervalNanos(), this::tickReplicas);
+    scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  public @Nullable Replica findReplica(int groupId) {
+    return replicas.get(groupId);
+  }
+
+  public List<Replica> listReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  /** Returns the bytes that the replica of {@code groupId} has yet to copy in order to catch up. */
+  public long getRemainingCopyBytes(int groupId) {
+    CatchUp catchUp = catchUps.get(groupId);
+    return catchUp == null ? 0 : catchUp.getRemainingBytes();
+  }
+
+  /** See {@link ControlEndpoints.CreateReplica}. */
+  public void createReplica(
+      ControlEndpoints.CreateReplica request, Consumer<GroupResponse> responder) {
+    Member member = request.member();
+    Replica existing = replicas.get(request.groupId());
+    if (member.directoryId() != context.getNodeInfo().directoryId()
+        || member.replicaId() <= tombstones.getOrDefault(request.groupId(), 0L)) {
+      responder.accept(
+          new GroupResponse.Refused(
+              "Replica is deleted or names another data directory: " + member));
+    } else if (existing != null) {
+      responder.accept(
+          existing.getMember().equals(member) && !existing.isFrozen()
+              ? new GroupResponse.Accepted()
+              : new GroupResponse.Refused("The node is busy with replica " + existing.getMember()));
+    } else {
+      LOGGER.info("Creating a replica: groupId={} member={}", request.groupId(), member);
+      RaftState state =
+          request.initialVoters().isEmpty()
+              ? RaftState.createEmpty()
+              : RaftState.createInitial(request.initialVoters());
+      log.getWal().setClusterId(context.getClusterId());
+      long walSequence = log.getWal().getNextSequence();
+      Replica replica =
+          addReplica(
+              new Manifest(request.groupId(), member, state, walSequence, Map.of(), new byte[0]),
+              true);
+      publishFrozenState(replica, () -> responder.accept(new GroupResponse.Accepted()));
+    }
+  }
+
+  /** See {@link ControlEndpoints.DeleteReplica}. */
+  public void deleteReplica(int groupId, long replicaId, Runnable callback) {
+    tombstones.merge(groupId, replicaId, Math::max);
+    Replica replica = replicas.get(groupId);
+    Replica deleted =
+        replica != null && replica.getMember().replicaId() <= replicaId ? replica : null;
+    if (deleted != null) {
+      LOGGER.info("Deleting a replica: groupId={} member={}", groupId, deleted.getMember());
+      replicas.remove(groupId);
+      CatchUp catchUp = catchUps.remove(groupId);
+      if (catchUp != null) {
+        catchUp.cancel();
+      }
+      deleted.close();
+      notifyChange();
+    }
+    checkpointer.publishDeletion(new TreeMap<>(tombstones), deleted, callback);
+  }
+
+  SharedLog getLog() {
+    return log;
+  }
+
+  RaftNetwork getNetwork() {
+    return network;
+  }
+
+  void notifyChange() {
+    changeListener.run();
+  }
+
+  /** Returns whether the disk is behind, so that no more appends should enter this node. */
+  boolean isOverloaded() {
+    return context.getStore().isOverloaded()
+        || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes()
+        || checkpointer.isOverdue();
+  }
+
+  void requestFlush(Replica replica) {
+    unflushedReplicas.add(replica);
+    if (!flushScheduled) {
+      flushScheduled = true;
+      context.getScheduler().execute(this::flushReplicas);
+    }
+  }
+
+  void startCatchUp(Replica replica, int leaderNodeId) {
+    int groupId = replica.getGroupId();
+    if (!catchUps.containsKey(groupId)) {
+      CatchUp catchUp = new CatchUp(context, this, replica, () -> catchUps.remove(groupId));
+      catchUps.put(groupId, catchUp);
+      catchUp.startRound(leaderNodeId);
+    }
+  }
+
+  /** Keeps {@code replica} frozen until a manifest with its present state is durable. */
+  void publishFrozenState(Replica replica, Runnable callback) {
+    replica.setFrozen(true);
+    checkpointer.checkpointUrgently(
+        replica,
+        () -> {
+          replica.setFrozen(false);
+          requestFlush(replica);
+          notifyChange();
+          callback.run();
+        });
+  }
+
+  private Replica addReplica(Manifest manifest, boolean markerMatched) {
+    Replica replica = new Replica(context, this, manifest, markerMatched);
+    replicas.put(manifest.groupId(), replica);
+    replica.setGroup(groupFactory.apply(replica));
+    if (manifest.snapshot().length > 0) {
+      replica.getGroup().restoreSnapshot(manifest.snapshot());
+    }
+    checkpointer.trackReplica(replica, manifest);
+    return replica;
+  }
+
+  private void deliverEnvelope(RaftNetwork.Envelope envelope) {
+    Replica replica = replicas.get(envelope.groupId());
+    if (replica == null
+        || replica.isFrozen()
+        || replica.getMember().replicaId() != envelope.recipientReplicaId()) {
+      return;
+    }
+    // An overloaded follower drops entries. The leader sends them again and commits without it.
+    if (envelope.message() instanceof RaftMessage.AppendRequest
+        && envelope.groupId() != Topology.CATALOG_GROUP_ID
+        && isOverloaded()) {
+      return;
+    }
+    replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());
+    requestFlush(replica);
+  }
+
+  private void handleDeadPeer(int nodeId) {
+    driveReplicas(raft -> raft.handlePeerDeath(nodeId));
+  }
+
+  private void tickReplicas() {
+    long nowNanos = context.getNanoTime();
+    driveReplicas(raft -> raft.tick(nowNanos));
+  }
+
+  private void driveReplicas(Consumer<RaftReplica> input) {
+    for (Replica replica : replicas.values()) {
+      if (!replica.isFrozen()) {
+        input.accept(replica.getRaft());
+        requestFlush(replica);
+      }
+    }
+  }
+
+  private void flushReplicas() {
+
+    while (!unflushedReplicas.isEmpty()) {
+      unflushedReplicas.removeFirst().flush();
+    }
+    flushScheduled = false;
+    log.getWal().flush();
+    network.sendFrames();
+  }
+
+  private void runMaintenance() {
+    for (Replica replica : listReplicas()) {
+      if (!replica.isFrozen()) {
+        replica.getGroup().runMaintenance();
+        replica.getRaft().trimLog(context.getTuning().logTailBytes() / replicas.size());
+      }
+    }
+    List.copyOf(catchUps.values()).forEach(CatchUp::checkProgress);
+    context.setCatchUpBytesPerSecond(
+        catchUps.values().stream().mapToLong(CatchUp::getLiveBytesPerSecond).sum());
+    checkpointer.runMaintenance(!catchUps.isEmpty());
+    if (!markerMatched && replicas.values().stream().allMatch(Replica::isCurrent)) {
+      markerMatched = true;
+      log.getWal().confirmMarker();
+    }
+  }
+}

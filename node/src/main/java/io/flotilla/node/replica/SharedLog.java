@@ -1,0 +1,50 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.storage.wal.Wal;
+import java.util.ArrayDeque;
+
+/** The node's WAL as its replicas use it: typed records, and callbacks on their durability. */
+final class SharedLog {
+  private record Waiter(long nextSequence, Runnable callback) {}
+
+  private final Wal wal;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long appendedBytes;
+
+  private SharedLog(Wal wal) {
+    this.wal = wal;
+  }
+
+  static SharedLog create(Wal wal) {
+    SharedLog log = new SharedLog(wal);
+    wal.setDurableListener(_ -> log.runWaiters());
+    return log;
+  }
+
+  Wal getWal() {
+    return wal;
+  }
+
+  /** Returns the bytes appended since the node started. */
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  void appendRecord(WalRecord record) {
+    byte[] bytes = WalRecord.CODEC.encode(record);
+    appendedBytes += bytes.length;
+    wal.append(bytes);
+  }
+
+  /** Runs {@code callback}, possibly at once, when all records appended so far are durable. */
+  void awaitDurable(Runnable callback) {
+    waiters.add(new Waiter(wal.getNextSequence(), callback));
+    runWaiters();
+  }
+
+  private void runWaiters() {
+    while (!waiters.isEmpty() && waiters.getFirst().nextSequence <= wal.getDurableSequence() + 1) {
+      waiters.removeFirst().callback.run();
+    }
+  }
+}
