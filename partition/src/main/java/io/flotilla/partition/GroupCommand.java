@@ -55,6 +55,12 @@ public sealed interface GroupCommand {
   /** In the adopting group: the holders have committed ReleaseRange. */
   record ConfirmRelease(List<Release> releases) implements GroupCommand {}
 
+  /** In the owner: advances start offsets as retention allows. */
+  record ExpireSegments(List<Expiry> expiries) implements GroupCommand {}
+
+  /** Drops the segments that end at or below {@code startOffset}, and can close the open one. */
+  record Expiry(PartitionEpoch ownership, long startOffset, boolean closeActiveSegment) {}
+
   /** A move whose destination has committed a base taken at {@code baseOffset}. */
   record PreparedMove(PartitionEpoch move, long baseOffset) {}
 }

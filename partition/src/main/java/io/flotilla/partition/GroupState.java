@@ -149,6 +149,7 @@ public final class GroupState {
           adopt.ownerships().forEach(this::adoptHistory);
         }
       }
+      case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
       case GroupCommand.ReleaseRange release -> release.copies().forEach(ledger.heldCopies::remove);
       case GroupCommand.ConfirmRelease confirm ->
           confirm.releases().forEach(ledger.undeliveredReleases::remove);
@@ -243,6 +244,13 @@ public final class GroupState {
           "Seal without Prepare: groupId=%d move=%s".formatted(groupId, handoff.move()));
     }
     addPartition(OwnedPartition.activate(handoff, base, term, clockMillis), listener);
+  }
+
+  private void expireSegments(GroupCommand.Expiry expiry) {
+    OwnedPartition partition = findPartition(expiry.ownership());
+    if (partition != null) {
+      ledger.undeliveredReleases.addAll(partition.expireSegments(expiry, store));
+    }
   }
 
   private void adoptHistory(PartitionEpoch ownership) {

@@ -30,19 +30,21 @@ public final class OwnedPartition {
       List<HistoryRange> remoteHistory,
       List<SegmentInfo> closedSegments,
       ActiveSegment.@Nullable State activeSegment,
+      long activeFirstTimestamp,
       ProducerRows producers) {}
 
   private final PartitionEpoch ownership;
   private final long leaderEpochBase;
   private final long clockBaseMillis;
   private final ProducerTable producers;
-  private final long startOffset;
+  private long startOffset;
   private long endOffset;
 
   // In offset order: remote history, closed segments, the active segment. The lists are immutable.
   private List<HistoryRange> remoteHistory;
   private List<SegmentInfo> closedSegments;
   private @Nullable ActiveSegment activeSegment;
+  private long activeFirstTimestamp;
 
   OwnedPartition(State state) {
     ownership = state.ownership;
@@ -53,12 +55,13 @@ public final class OwnedPartition {
     remoteHistory = state.remoteHistory;
     closedSegments = state.closedSegments;
     activeSegment = state.activeSegment == null ? null : new ActiveSegment(state.activeSegment);
+    activeFirstTimestamp = state.activeFirstTimestamp;
     producers = new ProducerTable(state.producers);
   }
 
   static OwnedPartition createEmpty(PartitionEpoch ownership, long term) {
     return new OwnedPartition(
-        new State(ownership, -term, 0, 0, 0, List.of(), List.of(), null, ProducerRows.EMPTY));
+        new State(ownership, -term, 0, 0, 0, List.of(), List.of(), null, -1, ProducerRows.EMPTY));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -78,6 +81,7 @@ public final class OwnedPartition {
                 handoff.history(),
                 List.of(),
                 null,
+                -1,
                 base.producers()));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
@@ -114,6 +118,11 @@ public final class OwnedPartition {
 
   public @Nullable ActiveSegment getActiveSegment() {
     return activeSegment;
+  }
+
+  /** Returns the timestamp of the first batch of the active segment, if there is one. */
+  long getActiveFirstTimestamp() {
+    return activeFirstTimestamp;
   }
 
   public long getLocalBytes() {
@@ -181,6 +190,7 @@ public final class OwnedPartition {
     RecordBatches.setOffsetAndEpoch(batch, 0, baseOffset, getLeaderEpoch(context.term()));
     if (activeSegment == null) {
       activeSegment = new ActiveSegment(new SegmentId(getPartitionId(), baseOffset));
+      activeFirstTimestamp = RecordBatches.getMaxTimestamp(batch, 0);
     }
     activeSegment.append(batch, 0, context.store());
     endOffset += recordCount;
@@ -221,9 +231,7 @@ public final class OwnedPartition {
     List<Release> releases = new ArrayList<>();
     for (HistoryRange range : remoteHistory) {
       segments.addAll(range.segments());
-      releases.add(
-          new Release(
-              range.holderGroupId(), new PartitionEpoch(getPartitionId(), range.holderEpoch())));
+      releases.add(createRelease(range));
     }
     segments.addAll(closedSegments);
     closedSegments = List.copyOf(segments);
@@ -231,9 +239,31 @@ public final class OwnedPartition {
     return releases;
   }
 
+  /** Returns the copies of other groups that have expired entirely. */
+  List<Release> expireSegments(GroupCommand.Expiry expiry, SegmentStore store) {
+    if (expiry.closeActiveSegment()) {
+      closeActiveSegment(store);
+    }
+    startOffset = Math.max(startOffset, expiry.startOffset());
+    closedSegments = dropExpired(closedSegments);
+    List<HistoryRange> ranges = new ArrayList<>();
+    List<Release> releases = new ArrayList<>();
+    for (HistoryRange range : remoteHistory) {
+      List<SegmentInfo> segments = dropExpired(range.segments());
+      if (segments.isEmpty()) {
+        releases.add(createRelease(range));
+      } else {
+        ranges.add(new HistoryRange(range.holderGroupId(), range.holderEpoch(), segments));
+      }
+    }
+    remoteHistory = List.copyOf(ranges);
+    return releases;
+  }
+
   /** Fixes the current state. The supplier can run on any thread. */
   Supplier<State> captureState() {
     Supplier<ProducerRows> rows = producers.captureRows();
+    long firstTimestamp = activeFirstTimestamp;
     long start = startOffset;
     long end = endOffset;
     List<HistoryRange> remote = remoteHistory;
@@ -249,7 +279,17 @@ public final class OwnedPartition {
             remote,
             closed,
             active,
+            firstTimestamp,
             rows.get());
+  }
+
+  private List<SegmentInfo> dropExpired(List<SegmentInfo> segments) {
+    return segments.stream().filter(segment -> segment.endOffset() > startOffset).toList();
+  }
+
+  private Release createRelease(HistoryRange range) {
+    return new Release(
+        range.holderGroupId(), new PartitionEpoch(getPartitionId(), range.holderEpoch()));
   }
 
   private void closeActiveSegment(SegmentStore store) {

@@ -125,6 +125,12 @@ public final class NodeContext {
     return diskSpace;
   }
 
+  /** Returns whether even half of the reserve is used, so that no entries should be accepted. */
+  public boolean isReserveExhausted() {
+    return diskSpace.freeBytes < tuning.reservedDiskBytes() / 2;
+  }
+
+  /** Returns whether only the reserve is left, which is not for appends or copies. */
   public boolean isDiskFull() {
     return diskSpace.freeBytes < tuning.reservedDiskBytes();
   }

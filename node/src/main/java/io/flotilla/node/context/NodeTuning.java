@@ -1,7 +1,9 @@
 package io.flotilla.node.context;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.ClusterTuning;
 import io.flotilla.raft.RaftOptions;
@@ -20,7 +22,8 @@ import java.util.random.RandomGenerator;
  *     behind copies segments instead.
  * @param segmentBytes the size at which a segment is closed
  * @param checkpointWalBytes the WAL growth that starts a checkpoint; it bounds the restart time
- * @param reservedDiskBytes the free space below which appends are refused
+ * @param reservedDiskBytes the free space that is kept for elections, seals and deletions
+ * @param scrubIntervalNanos the pause between two passes of the scrubber
  */
 public record NodeTuning(
     RaftOptions raft,
@@ -37,7 +40,10 @@ public record NodeTuning(
     int maxMoveBatchPartitions,
     long checkpointWalBytes,
     long checkpointIntervalNanos,
-    long reservedDiskBytes) {
+    long reservedDiskBytes,
+    long retentionIntervalNanos,
+    long scrubIntervalNanos,
+    long scrubBytesPerSecond) {
 
   public static NodeTuning createDefault(long maxHeapBytes) {
     long logBytes = Math.clamp(maxHeapBytes / 8, 16L << 20, 256L << 20);
@@ -56,7 +62,10 @@ public record NodeTuning(
         /* maxMoveBatchPartitions= */ 64,
         /* checkpointWalBytes= */ logBytes,
         /* checkpointIntervalNanos= */ MINUTES.toNanos(2),
-        /* reservedDiskBytes= */ 4 * logBytes);
+        /* reservedDiskBytes= */ 4 * logBytes,
+        /* retentionIntervalNanos= */ SECONDS.toNanos(5),
+        /* scrubIntervalNanos= */ HOURS.toNanos(6),
+        /* scrubBytesPerSecond= */ 4 << 20);
   }
 
   /** Returns limits that a simulation reaches with a few kilobytes of data. */
@@ -77,6 +86,9 @@ public record NodeTuning(
         /* maxMoveBatchPartitions= */ random.nextInt(1, 8),
         /* checkpointWalBytes= */ 32_768 << random.nextInt(4),
         /* checkpointIntervalNanos= */ MILLISECONDS.toNanos(500 << random.nextInt(5)),
-        /* reservedDiskBytes= */ 1 << 20);
+        /* reservedDiskBytes= */ 1 << 20,
+        /* retentionIntervalNanos= */ MILLISECONDS.toNanos(500),
+        /* scrubIntervalNanos= */ SECONDS.toNanos(3),
+        /* scrubBytesPerSecond= */ 1 << 20);
   }
 }

@@ -62,7 +62,7 @@ final class AppendQueue {
   void proposeBursts() {
     while (!unproposed.isEmpty() && replica.hasRoomForAppends()) {
       Burst burst = unproposed.removeFirst();
-      if (context.isDiskFull()) {
+      if (!replica.hasDiskSpace()) {
         failBurst(burst, LogError.UNAVAILABLE);
         continue;
       }

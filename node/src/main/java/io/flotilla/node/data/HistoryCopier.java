@@ -32,6 +32,8 @@ final class HistoryCopier {
   private final Replica replica;
   private final Map<PartitionEpoch, Copy> copies = new LinkedHashMap<>();
 
+  private boolean suspended;
+
   HistoryCopier(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -50,7 +52,8 @@ final class HistoryCopier {
 
   /** Starts and cancels downloads to match {@code state}. */
   void reconcileDownloads(GroupState state) {
-    Map<PartitionEpoch, Need> needs = findNeeds(state);
+    suspended = context.isDiskFull();
+    Map<PartitionEpoch, Need> needs = suspended ? Map.of() : findNeeds(state);
     copies
         .entrySet()
         .removeIf(
@@ -64,6 +67,13 @@ final class HistoryCopier {
             });
     needs.forEach(
         (ownership, need) -> copies.computeIfAbsent(ownership, _ -> startCopy(ownership, need)));
+  }
+
+  /** Suspends the downloads while the disk is full. */
+  void checkDiskSpace(GroupState state) {
+    if (suspended != context.isDiskFull()) {
+      reconcileDownloads(state);
+    }
   }
 
   void cancelDownloads() {

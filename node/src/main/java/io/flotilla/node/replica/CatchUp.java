@@ -131,7 +131,9 @@ final class CatchUp {
 
   void checkProgress() {
     long remainingBytes = getRemainingBytes();
-    if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
+    if (remainingBytes > 0 && context.isDiskFull()) {
+      end();
+    } else if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
       lastRemainingBytes = remainingBytes;
       lastProgressNanos = context.getNanoTime();
     } else if (context.getNanoTime() - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {

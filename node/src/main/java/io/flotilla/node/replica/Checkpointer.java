@@ -36,6 +36,8 @@ final class Checkpointer {
   /** The WAL may grow to this many checkpoint intervals before appends wait. */
   private static final int MAX_WAL_INTERVALS = 4;
 
+  private static final int FULL_DISK_SPEEDUP = 30;
+
   /** A manifest that is durable or on its way, and what it keeps alive. */
   private record Capture(long number, long walSequence, List<SegmentId> segmentIds) {}
 
@@ -140,8 +142,11 @@ final class Checkpointer {
     long newBytes = log.getAppendedBytes() - roundStartBytes;
     long elapsedNanos = context.getNanoTime() - roundStartNanos;
     if (pendingCheckpointCount == 0) {
-      if (newBytes >= roundThresholdBytes
-          || (newBytes > 0 && elapsedNanos >= context.getTuning().checkpointIntervalNanos())) {
+      // On a full disk, deletions must take effect soon.
+      long intervalNanos =
+          context.getTuning().checkpointIntervalNanos()
+              / (context.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
+      if (newBytes >= roundThresholdBytes || (newBytes > 0 && elapsedNanos >= intervalNanos)) {
         startRound();
       }
     } else if (newBytes >= context.getTuning().checkpointWalBytes() && !roundEscalated) {

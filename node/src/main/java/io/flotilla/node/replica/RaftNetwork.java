@@ -3,10 +3,13 @@ package io.flotilla.node.replica;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,17 +28,27 @@ final class RaftNetwork {
 
   record Envelope(int groupId, Member sender, long recipientReplicaId, RaftMessage message) {}
 
-  private record Frame(List<Envelope> envelopes) {}
+  private record Frame(boolean senderDiskFull, List<Envelope> envelopes) {}
 
+  private final NodeContext context;
   private final Messenger messenger;
+  private final Consumer<Envelope> receiver;
+  private final IntSet fullNodeIds = new IntOpenHashSet();
   private final Int2ObjectMap<List<Envelope>> controlByNode = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<List<Envelope>> replicationByNode =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  RaftNetwork(Messenger messenger, Consumer<Envelope> receiver) {
-    this.messenger = messenger;
-    messenger.serve(CONTROL, (_, frame, _) -> frame.envelopes.forEach(receiver));
-    messenger.serve(REPLICATION, (_, frame, _) -> frame.envelopes.forEach(receiver));
+  RaftNetwork(NodeContext context, Consumer<Envelope> receiver) {
+    this.context = context;
+    this.receiver = receiver;
+    messenger = context.getMessenger();
+    messenger.serve(CONTROL, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
+    messenger.serve(REPLICATION, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
+  }
+
+  /** Returns whether the disk of {@code nodeId} was full when its last frame was sent. */
+  boolean isDiskFull(int nodeId) {
+    return nodeId == context.getNodeId() ? context.isDiskFull() : fullNodeIds.contains(nodeId);
   }
 
   void queueEnvelope(int nodeId, Envelope envelope) {
@@ -45,7 +58,8 @@ final class RaftNetwork {
             .computeIfAbsent(nodeId, _ -> new ArrayList<>());
     envelopes.add(envelope);
     if (!control && envelopes.size() == MAX_REPLICATION_ENVELOPES) {
-      messenger.send(nodeId, REPLICATION, new Frame(replicationByNode.remove(nodeId)));
+      messenger.send(
+          nodeId, REPLICATION, new Frame(context.isDiskFull(), replicationByNode.remove(nodeId)));
     }
   }
 
@@ -54,10 +68,20 @@ final class RaftNetwork {
     sendFrames(replicationByNode, REPLICATION);
   }
 
+  private void receiveFrame(int nodeId, Frame frame) {
+    if (frame.senderDiskFull) {
+      fullNodeIds.add(nodeId);
+    } else {
+      fullNodeIds.remove(nodeId);
+    }
+    frame.envelopes.forEach(receiver);
+  }
+
   private void sendFrames(
       Int2ObjectMap<List<Envelope>> envelopesByNode, Endpoint<Frame, ?> endpoint) {
     for (Int2ObjectMap.Entry<List<Envelope>> entry : envelopesByNode.int2ObjectEntrySet()) {
-      messenger.send(entry.getIntKey(), endpoint, new Frame(entry.getValue()));
+      messenger.send(
+          entry.getIntKey(), endpoint, new Frame(context.isDiskFull(), entry.getValue()));
     }
     envelopesByNode.clear();
   }

@@ -151,6 +151,12 @@ public final class Replica implements ReplicatedLog {
         && !host.isOverloaded();
   }
 
+  /** Returns whether this node and a quorum have disk space beyond their reserves. */
+  public boolean hasDiskSpace() {
+    return !context.isDiskFull()
+        && appliedConfiguration.hasQuorum(voter -> !host.getNetwork().isDiskFull(voter.nodeId()));
+  }
+
   /** Returns the index of the new entry. Requires {@link #canPropose}. */
   public long proposeEntry(byte[] command) {
     requestFlush();
@@ -215,6 +221,15 @@ public final class Replica implements ReplicatedLog {
 
   void setFrozen(boolean frozen) {
     this.frozen = frozen;
+  }
+
+  /** A leader with a full disk hands over to a voter that has space. */
+  void resignIfDiskFull() {
+    if (leading && context.isDiskFull()) {
+      appliedConfiguration.voters().stream()
+          .filter(voter -> !host.getNetwork().isDiskFull(voter.nodeId()))
+          .forEach(raft::transferLeadership);
+    }
   }
 
   void flush() {

@@ -49,7 +49,7 @@ public final class ReplicaHost {
   public ReplicaHost(NodeContext context, RecoveredStorage storage) {
     this.context = context;
     log = SharedLog.create(storage.wal);
-    network = new RaftNetwork(context.getMessenger(), this::deliverEnvelope);
+    network = new RaftNetwork(context, this::deliverEnvelope);
     checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.lostWrites);
     tombstones = new TreeMap<>(storage.tombstones);
     markerMatched = storage.markerMatched;
@@ -73,6 +73,7 @@ public final class ReplicaHost {
     storage.manifests.forEach(manifest -> addReplica(manifest, storage.markerMatched));
     context.getMessenger().addDeadPeerListener(this::handleDeadPeer);
     CatchUp.serveCaptures(context, this);
+    new Scrubber(context, this).start();
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleRepeatedly(context.getTuning().tickIntervalNanos(), this::tickReplicas);
     scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -171,7 +172,7 @@ public final class ReplicaHost {
 
   void startCatchUp(Replica replica, int leaderNodeId) {
     int groupId = replica.getGroupId();
-    if (!catchUps.containsKey(groupId)) {
+    if (!catchUps.containsKey(groupId) && !context.isDiskFull()) {
       CatchUp catchUp = new CatchUp(context, this, replica, () -> catchUps.remove(groupId));
       catchUps.put(groupId, catchUp);
       catchUp.startRound(leaderNodeId);
@@ -212,7 +213,7 @@ public final class ReplicaHost {
     // An overloaded follower drops entries. The leader sends them again and commits without it.
     if (envelope.message() instanceof RaftMessage.AppendRequest
         && envelope.groupId() != Topology.CATALOG_GROUP_ID
-        && isOverloaded()) {
+        && (isOverloaded() || context.isReserveExhausted())) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());
@@ -251,6 +252,7 @@ public final class ReplicaHost {
     for (Replica replica : listReplicas()) {
       if (!replica.isFrozen()) {
         replica.getGroup().runMaintenance();
+        replica.resignIfDiskFull();
         replica.getRaft().trimLog(context.getTuning().logTailBytes() / replicas.size());
       }
     }

@@ -1,0 +1,50 @@
+package io.flotilla.partition;
+
+import io.flotilla.common.log.Retention;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, on the leader, what a partition's retention limits let it delete. */
+public final class RetentionPolicy {
+  private RetentionPolicy() {}
+
+  /** Returns null if nothing has expired. */
+  public static GroupCommand.@Nullable Expiry findExpiry(
+      OwnedPartition partition, Retention retention, long wallClockMillis) {
+    List<SegmentInfo> segments = new ArrayList<>();
+    partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
+    segments.addAll(partition.getClosedSegments());
+    long remainingBytes = partition.getLocalBytes() + partition.getRemoteBytes();
+    long startOffset = partition.getStartOffset();
+    for (SegmentInfo segment : segments) {
+      remainingBytes -= segment.sizeBytes();
+      boolean overSize =
+          retention.maxBytes() != Retention.UNLIMITED && remainingBytes >= retention.maxBytes();
+      if (!overSize && !isExpired(segment.maxTimestamp(), retention, wallClockMillis)) {
+        break;
+      }
+      startOffset = segment.endOffset();
+    }
+    // An open segment is closed once it holds expired records, so that a slow partition expires
+    // too.
+    ActiveSegment active = partition.getActiveSegment();
+    boolean closeSegment =
+        active != null
+            && (isExpired(partition.getActiveFirstTimestamp(), retention, wallClockMillis)
+                || (retention.maxBytes() != Retention.UNLIMITED
+                    && active.getSizeBytes() >= retention.maxBytes()));
+    return closeSegment || startOffset > partition.getStartOffset()
+        ? new GroupCommand.Expiry(partition.getOwnership(), startOffset, closeSegment)
+        : null;
+  }
+
+  /** A negative timestamp means that the producer has set none, and never expires. */
+  private static boolean isExpired(long timestamp, Retention retention, long wallClockMillis) {
+    return retention.maxAgeMillis() != Retention.UNLIMITED
+        && timestamp >= 0
+        && wallClockMillis - timestamp > retention.maxAgeMillis();
+  }
+}
