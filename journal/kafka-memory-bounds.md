@@ -1,0 +1,29 @@
+# Bounding the memory of client connections
+
+## Problem
+Thousands of clients share a node. One that stops reading, or stops in the middle of a request, must
+neither exhaust the memory nor stop the others.
+
+## Options, rejected by reasoning and not built
+- **One budget that pauses every socket.** A few clients that never read would stop all appends.
+- **Reserving a frame when its length arrives.** Four bytes from a few connections take everything.
+- **Charging bytes as they arrive.** Half-received frames can fill the budget and none can finish.
+- **Reserving a Fetch's `max_bytes`.** Clients ask for 50 MB and mostly wait for one record.
+- **A server-wide cache of fetch sessions with eviction,** as in Kafka. The protocol lets a server
+  forget a session at any time, so tying it to its connection needs no eviction and no locks.
+
+## Choice
+There are three budgets per event loop: pending appends, incomplete requests and unwritten
+responses. Only the first, which empties in bounded time, pauses everyone. A frame reserves its full
+size once 32 KiB of it has arrived. When one of the other two is exhausted, the connections that
+have held it for 2 s are closed. A Fetch may return four times the previous response, at least
+128 KiB, and reserves only the part above that.
+
+The bound is not tight. Each connection can also hold about 100 KiB of input, and fetches that were
+admitted together can each return 128 KiB or one batch. Clients that keep stalling after 32 KiB can
+delay large requests, but not small ones.
+
+## What the tests found
+Sockets stay half-open so that the last requests of an `acks=0` producer are stored. That also kept
+a consumer's socket and reader for up to 30 s after it had disconnected in a long poll. The end of
+the input now closes a connection at once if it is in a long poll.
