@@ -1,0 +1,188 @@
+package io.flotilla.cli.admin;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.AdminResponse.Failure;
+import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Deadline;
+import io.flotilla.cli.console.Progress;
+import io.flotilla.server.admin.AdminCall;
+import io.flotilla.server.admin.AdminJson;
+import io.flotilla.server.transport.HostAndPort;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A client of the admin API that fails over between addresses. Every request is idempotent, so it
+ * can be sent again to any node. Not thread-safe.
+ */
+public final class AdminConnection {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 400;
+
+  /** The address that answered last is first. */
+  private final List<HostAndPort> addresses;
+
+  public AdminConnection(Collection<HostAndPort> addresses) {
+    this.addresses = new ArrayList<>(addresses);
+  }
+
+  /** Adds the admin ports of all nodes, so that a long wait outlives the nodes that were named. */
+  public void discoverAddresses(AdminResponse.Status status) {
+    for (AdminResponse.NodeStatus node : status.nodes()) {
+      HostAndPort.parseAddress(node.adminAddress())
+          .filter(address -> !addresses.contains(address))
+          .ifPresent(addresses::add);
+    }
+  }
+
+  /**
+   * Retries while the catalog is unavailable, but fails at once if no address is reachable.
+   *
+   * @throws CommandException if the response is a failure
+   */
+  public <T extends AdminResponse> T execute(AdminRequest request, Class<T> responseType)
+      throws InterruptedException {
+    try (var progress = new Progress()) {
+      return retryRequest(request, responseType, REQUEST_TIMEOUT, false, progress);
+    }
+  }
+
+  /** Also retries, until {@code timeout}, while no node is reachable or has joined the cluster. */
+  public <T extends AdminResponse> T executeUntilTimeout(
+      AdminRequest request, Class<T> responseType, Duration timeout, Progress progress)
+      throws InterruptedException {
+    return retryRequest(request, responseType, timeout, true, progress);
+  }
+
+  private <T extends AdminResponse> T retryRequest(
+      AdminRequest request,
+      Class<T> responseType,
+      Duration timeout,
+      boolean waitForNodes,
+      Progress progress)
+      throws InterruptedException {
+    Deadline deadline = Deadline.createAfter(timeout);
+    while (true) {
+      String problem;
+      boolean retriable;
+      try {
+        AdminResponse response = tryAllAddresses(request, responseType, deadline);
+        if (!(response instanceof Failure failure)) {
+          return responseType.cast(response);
+        }
+        problem = failure.message();
+        retriable =
+            failure.kind() == FailureKind.UNAVAILABLE
+                || (waitForNodes && failure.kind() == FailureKind.NOT_INITIALIZED);
+      } catch (IOException e) {
+        problem =
+            "no node answers (%s). Start the cluster, or name its admin ports with --admin."
+                .formatted(e.getMessage());
+        retriable = waitForNodes;
+      }
+      if (!retriable || deadline.isExpired()) {
+        throw new CommandException(problem);
+      }
+      progress.showStatus("Waiting: " + problem);
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Returns the first conclusive response, or else the most informative failure. */
+  private AdminResponse tryAllAddresses(
+      AdminRequest request, Class<? extends AdminResponse> responseType, Deadline deadline)
+      throws IOException, InterruptedException {
+    Set<HostAndPort> triedAddresses = new HashSet<>();
+    Failure bestFailure = null;
+    IOException lastError = new IOException("no address");
+    do {
+      List<HostAndPort> candidates =
+          addresses.stream().filter(address -> !triedAddresses.contains(address)).toList();
+      HostAndPort address;
+      try {
+        address = AddressSelector.selectAddress(candidates);
+      } catch (IOException e) {
+        lastError = e;
+        break;
+      }
+      triedAddresses.add(address);
+      try {
+        AdminResponse response =
+            decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
+        if (!(response instanceof Failure failure) || isConclusive(request, failure)) {
+          addresses.remove(address);
+          addresses.addFirst(address);
+          return response;
+        }
+        if (bestFailure == null || failure.kind() == FailureKind.UNAVAILABLE) {
+          bestFailure = failure;
+        }
+      } catch (IOException e) {
+        lastError = new IOException(address + ": " + e.getMessage(), e);
+      }
+    } while (triedAddresses.size() < addresses.size() && !deadline.isExpired());
+    if (bestFailure == null) {
+      throw lastError;
+    }
+    return bestFailure;
+  }
+
+  /** Init stays with one node for as long as it answers, because that node coordinates it. */
+  private static boolean isConclusive(AdminRequest request, Failure failure) {
+    return request instanceof AdminRequest.Init
+        || (failure.kind() != FailureKind.UNAVAILABLE
+            && failure.kind() != FailureKind.NOT_INITIALIZED);
+  }
+
+  /** Waits for as long as {@code address} answers probes sooner than the other addresses. */
+  private AdminHttp.Reply waitForReply(HostAndPort address, AdminCall call)
+      throws IOException, InterruptedException {
+    var reply = new FutureTask<>(() -> AdminHttp.sendCall(address, call, REPLY_TIMEOUT));
+    Thread.ofPlatform().daemon().start(reply);
+    List<HostAndPort> probeOrder = new ArrayList<>(addresses);
+    probeOrder.remove(address);
+    probeOrder.addFirst(address);
+    while (true) {
+      try {
+        return reply.get(LIVENESS_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (ExecutionException e) {
+        throw new IOException(e.getMessage(), e);
+      } catch (TimeoutException e) {
+        if (!AddressSelector.selectAddress(probeOrder).equals(address) && !reply.isDone()) {
+          throw new IOException("stopped answering", e);
+        }
+      }
+    }
+  }
+
+  private static AdminResponse decodeReply(
+      AdminHttp.Reply reply, Class<? extends AdminResponse> responseType) throws IOException {
+    if (reply.statusCode() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
+      return new Failure(FailureKind.INVALID_REQUEST, "the request is too large; split it");
+    }
+    try {
+      return reply.statusCode() == HttpURLConnection.HTTP_OK
+          ? AdminJson.MAPPER.readValue(reply.body(), responseType)
+          : AdminJson.MAPPER.readValue(reply.body(), Failure.class);
+    } catch (JacksonException e) {
+      throw new IOException(
+          "HTTP status %d with a body that is not from the admin API".formatted(reply.statusCode()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.flotilla.cli.admin;
+
+import io.flotilla.server.admin.AdminCall;
+import io.flotilla.server.transport.HostAndPort;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+
+/**
+ * One blocking HTTP exchange. It uses {@link HttpURLConnection}, which starts faster than {@code
+ * HttpClient} because it does not initialize TLS.
+ */
+public final class AdminHttp {
+  /** An HTTP response. */
+  record Reply(int statusCode, byte[] body) {}
+
+  private AdminHttp() {}
+
+  /** Throws unless a GET of {@code path} returns status 200 within {@code timeout}. */
+  public static void checkHealth(HostAndPort address, String path, Duration timeout)
+      throws IOException {
+    int statusCode = sendCall(address, AdminCall.createGet(path), timeout).statusCode();
+    if (statusCode != HttpURLConnection.HTTP_OK) {
+      throw new IOException("HTTP status %d for %s".formatted(statusCode, path));
+    }
+  }
+
+  static Reply sendCall(HostAndPort address, AdminCall call, Duration timeout) throws IOException {
+    var connection =
+        (HttpURLConnection)
+            URI.create("http://" + address + call.path()).toURL().openConnection(Proxy.NO_PROXY);
+    try {
+      connection.setConnectTimeout((int) timeout.toMillis());
+      connection.setReadTimeout((int) timeout.toMillis());
+      connection.setInstanceFollowRedirects(false);
+      connection.setRequestMethod(call.method());
+      if (call.method().equals("POST")) {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setDoOutput(true);
+        try (OutputStream output = connection.getOutputStream()) {
+          output.write(call.body());
+        }
+      }
+      int statusCode = connection.getResponseCode();
+      try (InputStream input =
+          statusCode < HttpURLConnection.HTTP_BAD_REQUEST
+              ? connection.getInputStream()
+              : connection.getErrorStream()) {
+        return new Reply(statusCode, input == null ? new byte[0] : input.readAllBytes());
+      }
+    } finally {
+      connection.disconnect();
+    }
+  }
+}

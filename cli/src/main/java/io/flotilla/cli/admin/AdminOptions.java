@@ -1,0 +1,33 @@
+package io.flotilla.cli.admin;
+
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.server.transport.HostAndPort;
+import java.util.Arrays;
+import picocli.CommandLine.Option;
+
+/** The address of the cluster's admin API. */
+final class AdminOptions {
+  @Option(
+      names = "--admin",
+      paramLabel = "HOST:PORT[,...]",
+      defaultValue = "${env:FLOTILLA_ADMIN:-127.0.0.1:9640}",
+      description = "Admin ports of any nodes (default: FLOTILLA_ADMIN, or 127.0.0.1:9640).")
+  private String addresses = "";
+
+  AdminConnection createConnection() {
+    return new AdminConnection(
+        Arrays.stream(addresses.split(",", -1))
+            .map(address -> parseAddress(address.strip()))
+            .distinct()
+            .toList());
+  }
+
+  private static HostAndPort parseAddress(String address) {
+    return HostAndPort.parseAddress(address)
+        .orElseThrow(
+            () ->
+                CommandException.createUsageError(
+                    "--admin (or FLOTILLA_ADMIN) must list addresses of the form HOST:PORT, but contains '%s'"
+                        .formatted(address)));
+  }
+}

@@ -1,0 +1,198 @@
+package io.flotilla.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.cli.admin.AdminHttp;
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Deadline;
+import io.flotilla.server.ServerOptions;
+import io.flotilla.server.admin.AdminCall;
+import io.flotilla.server.transport.HostAndPort;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The files, ports and process of one node of the local cluster in {@code clusterDirectory}. */
+public record LocalNode(Path clusterDirectory, int basePort, int id) {
+  private static final String HOST = ServerOptions.DEFAULT_LISTEN_HOST;
+  private static final String JAVA_OPTIONS_VARIABLE = "FLOTILLA_JAVA_OPTIONS";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int LOG_TAIL_BYTES = 4096;
+  private static final int LOG_TAIL_LINE_COUNT = 5;
+
+  /** Returns the directory that holds the data directory and the state directory. */
+  public Path getDirectory() {
+    return clusterDirectory.resolve("node-" + id);
+  }
+
+  public Path getDataDirectory() {
+    return getDirectory().resolve("data");
+  }
+
+  public Path getLogFile() {
+    return clusterDirectory.resolve("logs").resolve("node-" + id + ".log");
+  }
+
+  public HostAndPort getKafkaAddress() {
+    return getAddress(0);
+  }
+
+  public HostAndPort getAdminAddress() {
+    return getAddress(LocalSettings.ADMIN_PORT_OFFSET);
+  }
+
+  /** Returns the process if it runs. */
+  public Optional<ProcessHandle> findProcess() throws IOException {
+    return readIdentity()
+        .filter(identity -> identity.readState() == ProcessIdentity.State.RUNNING)
+        .flatMap(identity -> ProcessHandle.of(identity.pid()));
+  }
+
+  public boolean isRunning() throws IOException {
+    return findProcess().isPresent();
+  }
+
+  /** Returns the first of this node's ports that another process uses. */
+  public Optional<HostAndPort> findPortInUse() {
+    for (HostAndPort address : List.of(getKafkaAddress(), getPeerAddress(), getAdminAddress())) {
+      try (var socket = new ServerSocket()) {
+        socket.setReuseAddress(true);
+        socket.bind(new InetSocketAddress(address.host(), address.port()));
+      } catch (IOException _) {
+        return Optional.of(address);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Starts the process in its own session, so that it outlives the command and its terminal. */
+  void startProcess(LocalSettings settings, List<LocalNode> seeds) throws IOException {
+    Files.createDirectories(getDirectory());
+    Files.createDirectories(clusterDirectory.resolve("logs"));
+    var builder =
+        new ProcessBuilder(createCommand(seeds))
+            .directory(clusterDirectory.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .redirectErrorStream(true);
+    builder.environment().put("FLOTILLA_BUILD", System.getProperty("flotilla.build", ""));
+    builder
+        .environment()
+        .merge(
+            JAVA_OPTIONS_VARIABLE,
+            "-Xmx%dm -XX:ActiveProcessorCount=%d"
+                .formatted(settings.nodeHeapMegabytes(), settings.nodeProcessorCount()),
+            (userOptions, sizeOptions) -> sizeOptions + " " + userOptions);
+    // setsid and the launcher both call exec, so the JVM keeps this PID.
+    ProcessIdentity identity =
+        ProcessIdentity.findProcess(builder.start().pid())
+            .orElseThrow(() -> createStartupError("exited during start-up"));
+    LocalFiles.writeJson(getPidFile(), identity);
+  }
+
+  void waitUntilListening(Deadline deadline) throws IOException, InterruptedException {
+    while (!isListening()) {
+      checkRunning();
+      if (deadline.isExpired()) {
+        throw createStartupError("does not listen yet");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  void checkRunning() throws IOException {
+    if (!isRunning()) {
+      throw createStartupError("exited during start-up");
+    }
+  }
+
+  /** Returns false if the process still exists at {@code deadline}. */
+  boolean waitUntilExited(Deadline deadline) throws IOException, InterruptedException {
+    ProcessIdentity identity = readIdentity().orElse(null);
+    while (identity != null && identity.readState() != ProcessIdentity.State.EXITED) {
+      if (deadline.isExpired()) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  private List<String> createCommand(List<LocalNode> seeds) {
+    String launcher = System.getProperty("flotilla.launcher");
+    if (launcher == null) {
+      throw new CommandException("local clusters must be started through bin/flotilla");
+    }
+    String joinAddresses =
+        seeds.stream()
+            .map(seed -> seed.getPeerAddress().toString())
+            .collect(Collectors.joining(","));
+    List<String> command = new ArrayList<>(List.of("setsid", launcher, "server"));
+    command.addAll(List.of("--node-id", Integer.toString(id), "--host", "node-" + id));
+    command.addAll(List.of("--data-directory", getDataDirectory().toString()));
+    command.addAll(List.of("--state-directory", getDirectory().resolve("state").toString()));
+    command.addAll(List.of("--kafka-port", Integer.toString(getKafkaAddress().port())));
+    command.addAll(List.of("--peer-port", Integer.toString(getPeerAddress().port())));
+    command.addAll(List.of("--admin-port", Integer.toString(getAdminAddress().port())));
+    command.addAll(List.of("--join", joinAddresses));
+    return command;
+  }
+
+  private boolean isListening() {
+    try (var socket = new Socket()) {
+      AdminHttp.checkHealth(getAdminAddress(), AdminCall.LIVENESS_PATH, Duration.ofSeconds(5));
+      socket.connect(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), getKafkaAddress().port()));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private CommandException createStartupError(String problem) {
+    return new CommandException(
+        "node %d %s. The end of %s:%n%s".formatted(id, problem, getLogFile(), readLogTail()));
+  }
+
+  private String readLogTail() {
+    try (var file = new RandomAccessFile(getLogFile().toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
+      file.seek(file.length() - tail.length);
+      file.readFully(tail);
+      List<String> lines =
+          new String(tail, UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  private Optional<ProcessIdentity> readIdentity() throws IOException {
+    return LocalFiles.readJson(getPidFile(), ProcessIdentity.class);
+  }
+
+  /** Outside the node's directory, so that deleting that directory cannot orphan a process. */
+  private Path getPidFile() {
+    return clusterDirectory.resolve("node-" + id + ".pid");
+  }
+
+  private HostAndPort getPeerAddress() {
+    return getAddress(LocalSettings.PEER_PORT_OFFSET);
+  }
+
+  private HostAndPort getAddress(int portOffset) {
+    return new HostAndPort(HOST, basePort + portOffset + id - 1);
+  }
+}

@@ -1,0 +1,120 @@
+package io.flotilla.cli.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.server.ServerOptions;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** The settings of a node, from the command line and from a configuration file. */
+final class ServerFlags {
+  @Option(names = "--node-id", paramLabel = "ID", description = "Unique in the cluster. Required.")
+  private @Nullable Integer nodeId;
+
+  @Option(names = "--data-directory", paramLabel = "DIR", description = "Holds the logs. Required.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIR",
+      description = "Detects a rolled-back data disk (default: the data directory + \".state\").")
+  private @Nullable Path stateDirectory;
+
+  @Option(names = "--listen-host", paramLabel = "HOST", description = "Default: ${DEFAULT-VALUE}.")
+  private String listenHost = ServerOptions.DEFAULT_LISTEN_HOST;
+
+  @Option(
+      names = "--advertised-host",
+      paramLabel = "HOST",
+      description = "Where clients and nodes reach this node (default: the listen host).")
+  private @Nullable String advertisedHost;
+
+  @Option(names = "--kafka-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
+  private int kafkaPort = ServerOptions.DEFAULT_KAFKA_PORT;
+
+  @Option(names = "--peer-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
+  private int peerPort = ServerOptions.DEFAULT_PEER_PORT;
+
+  @Option(names = "--admin-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
+  private int adminPort = ServerOptions.DEFAULT_ADMIN_PORT;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Peer ports of a few nodes. Needed until this node has joined once.")
+  private String joinAddresses = "";
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "No group has two members on one host (default: the advertised host).")
+  private @Nullable String host;
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "Members are spread over zones.")
+  private String zone = "";
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback without encryption and authentication.")
+  private boolean insecure;
+
+  /** Applies the keys of a properties file, except the flags that {@code isOverridden} accepts. */
+  void applyConfigFile(Path file, Predicate<String> isOverridden) throws IOException {
+    var properties = new Properties();
+    String text = new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\\uFEFF", "");
+    try {
+      properties.load(new StringReader(text));
+      for (String key : properties.stringPropertyNames()) {
+        var parser = new CommandLine(this);
+        String flag = "--" + key.toLowerCase(Locale.ROOT);
+        if (parser.getCommandSpec().findOption(flag) == null) {
+          throw CommandException.createUsageError(
+              "--config %s has the unknown key '%s'. The keys are the flags of 'flotilla server' without the leading dashes."
+                  .formatted(file, key));
+        }
+        if (!isOverridden.test(flag)) {
+          parser.parseArgs(flag + "=" + properties.getProperty(key).strip());
+        }
+      }
+    } catch (ParameterException | IllegalArgumentException e) {
+      throw CommandException.createUsageError("--config %s: %s".formatted(file, e.getMessage()));
+    }
+  }
+
+  ServerOptions createOptions() {
+    if (nodeId == null || dataDirectory == null) {
+      throw CommandException.createUsageError(
+          "%s is required, on the command line or in the file of --config"
+              .formatted(nodeId == null ? "--node-id" : "--data-directory"));
+    }
+    try {
+      return ServerOptions.createBuilder(nodeId, dataDirectory)
+          .setStateDirectory(stateDirectory)
+          .setListenHost(listenHost)
+          .setAdvertisedHost(advertisedHost)
+          .setPorts(kafkaPort, peerPort, adminPort)
+          .setJoinAddresses(
+              Arrays.stream(joinAddresses.split(",", -1))
+                  .map(String::strip)
+                  .filter(address -> !address.isEmpty())
+                  .toList())
+          .setHost(host)
+          .setZone(zone)
+          .setInsecure(insecure)
+          .build();
+    } catch (IllegalArgumentException e) {
+      throw CommandException.createUsageError(String.valueOf(e.getMessage()));
+    }
+  }
+}

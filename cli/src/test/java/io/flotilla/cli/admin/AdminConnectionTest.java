@@ -1,0 +1,146 @@
+package io.flotilla.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.AdminResponse.Failure;
+import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.flotilla.catalog.admin.AdminResponse.Submitted;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.server.admin.AdminServer;
+import io.flotilla.server.transport.HostAndPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AdminConnectionTest {
+  private static final Submitted SUBMITTED = new Submitted(7);
+
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final List<AdminRequest> receivedRequests = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void skipsDeadAndFrozenAddresses() throws Exception {
+    assertThat(
+            submitOperation(createDeadAddress(), createFrozenAddress(), startNode(() -> SUBMITTED)))
+        .isEqualTo(7);
+    assertThat(receivedRequests).hasSize(1);
+  }
+
+  @Test
+  void resendsSameRequestIdWhenNodeFreezesDuringRequest() throws Exception {
+    var resumption = new Semaphore(0);
+    HostAndPort freezingAddress =
+        startNode(
+            () -> {
+              resumption.acquireUninterruptibly();
+              return SUBMITTED;
+            });
+    HostAndPort healthyAddress = startNode(() -> SUBMITTED);
+    resources.add(resumption::release);
+    AdminHttp.checkHealth(freezingAddress, "/health/live", Duration.ofSeconds(30));
+
+    assertThat(submitOperation(freezingAddress, healthyAddress)).isEqualTo(7);
+    assertThat(receivedRequests).containsOnly(receivedRequests.getFirst());
+  }
+
+  @Test
+  void retriesWhileCatalogIsUnavailable() throws Exception {
+    HostAndPort address =
+        startNode(
+            () ->
+                receivedRequests.size() < 3
+                    ? new Failure(FailureKind.UNAVAILABLE, "no leader")
+                    : SUBMITTED);
+
+    assertThat(submitOperation(address)).isEqualTo(7);
+    assertThat(receivedRequests).hasSize(3).containsOnly(receivedRequests.getFirst());
+  }
+
+  @Test
+  void skipsNodeThatHasNotJoined() throws Exception {
+    HostAndPort emptyNode = startNode(() -> new Failure(FailureKind.NOT_INITIALIZED, "run init"));
+
+    assertThat(submitOperation(emptyNode, startNode(() -> SUBMITTED))).isEqualTo(7);
+    assertThatThrownBy(() -> submitOperation(emptyNode)).hasMessage("run init");
+  }
+
+  @Test
+  void doesNotRetryRefusal() throws Exception {
+    Supplier<AdminResponse> refusal = () -> new Failure(FailureKind.REFUSED, "too few hosts");
+    HostAndPort[] addresses = {startNode(refusal), startNode(refusal)};
+
+    assertThatThrownBy(() -> submitOperation(addresses)).hasMessage("too few hosts");
+    assertThat(receivedRequests).hasSize(1);
+  }
+
+  @Test
+  void namesAddressAndRemedyWhenNoNodeAnswers() throws Exception {
+    HostAndPort address = createDeadAddress();
+
+    assertThatThrownBy(() -> submitOperation(address))
+        .hasMessageContainingAll(address.toString(), "--admin");
+  }
+
+  private static long submitOperation(HostAndPort... addresses) throws InterruptedException {
+    return Operations.submitOperation(
+        new AdminConnection(List.of(addresses)), new OperationSpec.Rebalance());
+  }
+
+  private HostAndPort startNode(Supplier<AdminResponse> responses) throws IOException {
+    var backend =
+        new AdminServer.Backend() {
+          @Override
+          public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+            receivedRequests.add(request);
+            callback.accept(responses.get());
+          }
+
+          @Override
+          public boolean isReady() {
+            return true;
+          }
+        };
+    var server =
+        AdminServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), backend);
+    resources.add(server);
+    return new HostAndPort("127.0.0.1", server.getPort());
+  }
+
+  /** The port is bound, so that no other process takes it, but it refuses connections. */
+  private HostAndPort createDeadAddress() throws IOException {
+    var socket = new Socket();
+    resources.add(socket);
+    socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return new HostAndPort("127.0.0.1", socket.getLocalPort());
+  }
+
+  /** The kernel accepts connections and nothing reads them, as with a stopped process. */
+  private HostAndPort createFrozenAddress() throws IOException {
+    var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    resources.add(socket);
+    return new HostAndPort("127.0.0.1", socket.getLocalPort());
+  }
+}

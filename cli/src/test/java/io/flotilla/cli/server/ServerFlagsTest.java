@@ -1,0 +1,64 @@
+package io.flotilla.cli.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flotilla.server.ServerOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class ServerFlagsTest {
+  @TempDir Path directory;
+
+  @Test
+  void commandLineOverridesConfigFile() throws IOException {
+    ServerOptions options =
+        parseOptions(
+            "node-id=1\ndata-directory=/data\nzone=a\nlisten-host=10.0.0.1\ninsecure=true",
+            "--node-id=2",
+            "--kafka-port=7000");
+
+    assertThat(options.nodeId()).isEqualTo(2);
+    assertThat(options.kafkaPort()).isEqualTo(7000);
+    assertThat(options.zone()).isEqualTo("a");
+    assertThat(options.host()).isEqualTo("10.0.0.1");
+    assertThat(options.insecure()).isTrue();
+  }
+
+  @Test
+  void acceptsByteOrderMarkAndCrlfAndUpperCase() throws IOException {
+    assertThat(
+            parseOptions(
+                "\uFEFFNode-Id = 1 \r\n\r\n# seeds\r\njoin: a:1, b:2\r\ndata-directory=/data\r\n"))
+        .isEqualTo(parseOptions("", "--node-id=1", "--data-directory=/data", "--join=a:1,b:2"));
+  }
+
+  @Test
+  void rejectsUnknownKeyByName() {
+    assertThatThrownBy(() -> parseOptions("node-id=1\nkafka_port=1"))
+        .hasMessageContaining("unknown key 'kafka_port'");
+  }
+
+  @Test
+  void rejectsInvalidValueWithFlagAndValue() {
+    assertThatThrownBy(() -> parseOptions("kafka-port=high"))
+        .hasMessageContainingAll("--kafka-port", "high");
+  }
+
+  @Test
+  void namesMissingFlag() {
+    assertThatThrownBy(() -> parseOptions("node-id=1")).hasMessageContaining("--data-directory");
+  }
+
+  private ServerOptions parseOptions(String configText, String... arguments) throws IOException {
+    var flags = new ServerFlags();
+    CommandLine.ParseResult parseResult = new CommandLine(flags).parseArgs(arguments);
+    Path file = Files.writeString(directory.resolve("node.properties"), configText);
+    flags.applyConfigFile(file, parseResult::hasMatchedOption);
+    return flags.createOptions();
+  }
+}
