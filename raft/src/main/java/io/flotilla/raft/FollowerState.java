@@ -52,10 +52,10 @@ final class FollowerState implements RoleState {
     electionDeadlineNanos = context.drawElectionDeadline();
   }
 
-  /** Stops waiting for a leader on {@code nodeId}. The other voters campaign in ID order. */
-  void handlePeerDeath(int nodeId) {
+  /** Returns whether the leader was on {@code nodeId}. If so, the voters campaign in ID order. */
+  boolean handlePeerDeath(int nodeId) {
     if (leader == null || leader.nodeId() != nodeId) {
-      return;
+      return false;
     }
     leader = null;
     long rank =
@@ -64,6 +64,7 @@ final class FollowerState implements RoleState {
                 voter -> voter.nodeId() != nodeId && voter.replicaId() < context.self().replicaId())
             .count();
     electionDeadlineNanos = context.getNowNanos() + rank * context.options().electionStaggerNanos();
+    return true;
   }
 
   /** A replica that is not {@code active} answers, but acknowledges no entry and no read round. */

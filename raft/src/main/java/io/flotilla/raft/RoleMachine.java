@@ -33,6 +33,11 @@ final class RoleMachine {
   private RoleState state;
   private @Nullable Lifecycle finalLifecycle;
 
+  /** Messages that a dead leader sent are still in transit, and must not postpone the election. */
+  private long deadLeaderTerm;
+
+  private long ignoreLeaderUntilNanos;
+
   RoleMachine(ReplicaContext context, boolean markerMatched) {
     this.context = context;
     this.guard = new StartupGuard(context, markerMatched);
@@ -79,8 +84,10 @@ final class RoleMachine {
   void handlePeerDeath(int nodeId) {
     if (state instanceof LeaderState leader) {
       leader.handlePeerDeath(nodeId);
-    } else if (state instanceof FollowerState follower) {
-      follower.handlePeerDeath(nodeId);
+    } else if (state instanceof FollowerState follower && follower.handlePeerDeath(nodeId)) {
+      deadLeaderTerm = context.getTerm();
+      ignoreLeaderUntilNanos =
+          context.getNowNanos() + 2 * context.options().heartbeatIntervalNanos();
       checkTimeouts();
     }
   }
@@ -254,6 +261,9 @@ final class RoleMachine {
   private boolean acceptLeader(Member sender, long term) {
     if (term < context.getTerm()) {
       context.outbox().addMessage(sender, new StaleTermNotice(context.getTerm()));
+      return false;
+    }
+    if (term == deadLeaderTerm && context.getNowNanos() < ignoreLeaderUntilNanos) {
       return false;
     }
     observeTerm(term);

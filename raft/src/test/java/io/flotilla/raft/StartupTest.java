@@ -1,0 +1,100 @@
+package io.flotilla.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.raft.RaftMessage.AppendRequest;
+import io.flotilla.raft.RaftMessage.Heartbeat;
+import io.flotilla.raft.RaftMessage.StateResponse;
+import io.flotilla.raft.RaftMessage.VoteRequest;
+import io.flotilla.raft.RaftMessage.VoteResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StartupTest extends ScenarioBase {
+  @Test
+  void majorityServesAfterPowerFailureWithoutThirdVoter() {
+    group.commitCommand(leader);
+    group.hosts.forEach(TestHost::crash);
+    follower.start();
+    otherFollower.start();
+    assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
+  }
+
+  @Test
+  void replicaWithoutMatchingMarkerWaitsForOtherHolderOfEntry() {
+    long index = loseEntryOnFollower();
+    leader.crash();
+    network.heal();
+    group.runFor(3 * TestGroup.SETTLE_MILLIS);
+    assertThat(group.findLeader()).isNull();
+    assertThat(follower.getStatus().lifecycle()).isEqualTo(Lifecycle.STARTING);
+    leader.start();
+    group.runUntil(() -> otherFollower.replica.getAppliedIndex() > index);
+  }
+
+  @ParameterizedTest(name = "markerMatched={0}")
+  @ValueSource(booleans = {true, false})
+  void replicaCastsNoVoteForLogBehindCommittedEntryThatItHeardOf(boolean markerMatched) {
+    loseEntryOnFollower();
+    follower.markerMatched = markerMatched;
+    follower.restart();
+    network.heal();
+    network.dropRules.add(
+        packet -> packet.sender().equals(leader) && !(packet.message() instanceof StateResponse));
+    group.runUntil(() -> follower.getStatus().lifecycle() == Lifecycle.ACTIVE);
+    leader.crash();
+    group.runFor(3 * TestGroup.SETTLE_MILLIS);
+    assertThat(group.findLeader()).isNull();
+  }
+
+  @Test
+  void uncommittedTailOfFailedLeaderDoesNotBlockElection() {
+    network.dropRules.add(packet -> packet.message() instanceof AppendRequest);
+    leader.propose();
+    follower.restart();
+    group.runFor(10);
+    leader.crash();
+    network.heal();
+    assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
+  }
+
+  @Test
+  void replicaCastsNoVoteInHighestTermThatItHeardOf() {
+    network.dropRules.add(packet -> packet.message() instanceof Heartbeat);
+    group.runFor(5);
+    follower.restartFromBackup(RaftState.createInitial(leader.replica.getConfiguration().voters()));
+    group.runFor(10);
+    var responses =
+        network.capturePackets(true, packet -> packet.message() instanceof VoteResponse);
+    var request =
+        new VoteRequest(
+            initialTerm, RaftMessage.VoteKind.TRANSFER, new EntryId(initialTerm, 100), 1);
+    follower.replica.handleMessage(otherFollower.member, request, group.getNowNanos());
+    group.runFor(10);
+    assertThat(responses.getFirst().message())
+        .isEqualTo(new VoteResponse(initialTerm, request.kind(), false));
+  }
+
+  @Test
+  void regressedVoterIsReportedOnBothSidesAndCountsTowardNoQuorum() {
+    loseEntryOnFollower();
+    network.heal();
+    group.runUntil(() -> leader.getMemberStatus(follower).regressed());
+    assertThat(follower.reportedStop).isEqualTo(Lifecycle.REGRESSED);
+    otherFollower.crash();
+    long index = leader.propose();
+    group.runUntil(() -> !leader.isLeader());
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  /** Commits an entry on the leader and {@code follower} only, and rolls back the latter's disk. */
+  private long loseEntryOnFollower() {
+    RaftState backup = follower.disk.getDurableState();
+    network.isolateHosts(otherFollower);
+    long index = group.commitCommand(leader);
+    follower.markerMatched = false;
+    follower.restartFromBackup(backup);
+    return index;
+  }
+}
