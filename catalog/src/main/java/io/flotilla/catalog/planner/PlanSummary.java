@@ -1,0 +1,52 @@
+package io.flotilla.catalog.planner;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Describes a plan for a dry run. */
+public final class PlanSummary {
+  /** An assumption for the estimate. The real rate adapts to the spare capacity. */
+  private static final long COPY_BYTES_PER_MILLI = 100_000;
+
+  private static final long FIXED_MILLIS = 2000;
+
+  private PlanSummary() {}
+
+  public static AdminResponse.Plan summarizePlan(CatalogState state, Plan plan) {
+    List<String> steps = new ArrayList<>();
+    for (Plan.NewGroup group : plan.newGroups()) {
+      steps.add(
+          "Create group %d on nodes %s"
+              .formatted(group.groupId(), Names.formatList(group.nodeIds())));
+    }
+    SortedMap<Integer, Integer> counts = new TreeMap<>();
+    plan.partitionMoves().forEach(move -> counts.merge(move.destinationGroupId(), 1, Integer::sum));
+    counts.forEach(
+        (groupId, count) -> steps.add("Move %d partitions to group %d".formatted(count, groupId)));
+    for (Plan.ReplicaMove move : plan.replicaMoves()) {
+      steps.add(
+          "Move the replica of %s from node %d to node %d"
+              .formatted(
+                  Names.formatGroup(move.groupId()),
+                  move.outgoing().nodeId(),
+                  move.targetNodeId()));
+    }
+    plan.droppedGroupIds().forEach(groupId -> steps.add("Delete group " + groupId));
+    plan.retiredNodeIds().forEach(nodeId -> steps.add("Retire node " + nodeId));
+    long busiestNodeBytes =
+        PlanChecks.computeIncomingBytes(state, plan).values().stream().reduce(0L, Math::max);
+    long estimatedMillis =
+        steps.isEmpty() ? 0 : FIXED_MILLIS + busiestNodeBytes / COPY_BYTES_PER_MILLI;
+    return new AdminResponse.Plan(
+        plan.partitionMoves().size(),
+        plan.replicaMoves().size(),
+        plan.getBytesTotal(),
+        estimatedMillis,
+        steps);
+  }
+}

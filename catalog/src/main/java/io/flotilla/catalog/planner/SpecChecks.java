@@ -1,0 +1,103 @@
+package io.flotilla.catalog.planner;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.common.log.Topic;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The checks of an operation that do not depend on the outcome of earlier operations. */
+public final class SpecChecks {
+  public static final int MAX_GROUP_COUNT = 10_000;
+
+  private static final Pattern PARTITION = Pattern.compile("([^:]+)(?::([0-9]{1,9}))?");
+
+  private SpecChecks() {}
+
+  public static void checkSpec(CatalogState state, OperationSpec spec) throws RefusalException {
+    for (int nodeId : listNamedNodes(spec)) {
+      if (state.getFleet().findNode(nodeId) == null) {
+        throw new RefusalException(
+            AdminResponse.FailureKind.NOT_FOUND,
+            "Node %d has not joined the cluster; 'flotilla status' lists the nodes"
+                .formatted(nodeId));
+      }
+    }
+    switch (spec) {
+      case OperationSpec.Resize resize -> checkGroupCount(resize.groups());
+      case OperationSpec.Rebalance _ -> {}
+      case OperationSpec.Move move -> {
+        checkArgument(
+            !move.partitions().isEmpty(), "partitions is empty: name at least one partition");
+        resolvePartitions(state, move);
+      }
+      case OperationSpec.ReplaceNode replace ->
+          checkArgument(
+              replace.node() != replace.withNode(),
+              "A node cannot replace itself: node=%d with=%d"
+                  .formatted(replace.node(), replace.withNode()));
+      case OperationSpec.RetireNodes retire ->
+          checkArgument(!retire.nodes().isEmpty(), "nodes is empty: name at least one node");
+    }
+  }
+
+  public static void checkGroupCount(int groupCount) throws RefusalException {
+    checkArgument(
+        groupCount >= 1 && groupCount <= MAX_GROUP_COUNT,
+        "groups must be between 1 and %d: groups=%d".formatted(MAX_GROUP_COUNT, groupCount));
+  }
+
+  public static List<Integer> listNamedNodes(OperationSpec spec) {
+    return switch (spec) {
+      case OperationSpec.Resize resize -> resize.retireNodes();
+      case OperationSpec.Rebalance _, OperationSpec.Move _ -> List.of();
+      case OperationSpec.ReplaceNode replace -> List.of(replace.node(), replace.withNode());
+      case OperationSpec.RetireNodes retire -> retire.nodes();
+    };
+  }
+
+  /** Returns the IDs of the named partitions, each once. */
+  static SortedSet<Integer> resolvePartitions(CatalogState state, OperationSpec.Move move)
+      throws RefusalException {
+    SortedSet<Integer> partitionIds = new TreeSet<>();
+    for (String name : move.partitions()) {
+      partitionIds.add(resolvePartition(state, name));
+    }
+    return partitionIds;
+  }
+
+  private static int resolvePartition(CatalogState state, String name) throws RefusalException {
+    Matcher matcher = PARTITION.matcher(name);
+    checkArgument(matcher.matches(), "Invalid partition '" + name + "': write TOPIC:INDEX");
+    int[] partitionIds = getTopic(state, matcher.group(1)).partitionIds();
+    String indexText = matcher.group(2);
+    int index = indexText == null ? 0 : Integer.parseInt(indexText);
+    if (indexText == null ? partitionIds.length > 1 : index >= partitionIds.length) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST,
+          "Invalid partition '%s': write %s:INDEX with an index from 0 to %d"
+              .formatted(name, matcher.group(1), partitionIds.length - 1));
+    }
+    return partitionIds[index];
+  }
+
+  public static Topic getTopic(CatalogState state, String name) throws RefusalException {
+    Topic topic = state.findTopic(name);
+    if (topic == null) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.NOT_FOUND,
+          "Topic '%s' does not exist; 'flotilla topic list' lists the topics".formatted(name));
+    }
+    return topic;
+  }
+
+  private static void checkArgument(boolean valid, String message) throws RefusalException {
+    if (!valid) {
+      throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, message);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.raft.Configuration;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * An entry of the catalog's log. Its proposer may have seen an older state, so each is validated
+ * when it is applied, and changes nothing if its precondition no longer holds.
+ */
+public sealed interface CatalogCommand {
+  Codec<CatalogCommand> CODEC = Codec.create(CatalogCommand.class);
+
+  /** The first command. {@code groupNodeIds} has the nodes of data groups 1, 2, and so on. */
+  record Found(Founding founding, List<List<Integer>> groupNodeIds) implements CatalogCommand {}
+
+  /** Adds a node or updates its description. */
+  record RegisterNode(NodeInfo node) implements CatalogCommand {}
+
+  /** Records a configuration that the group has committed. */
+  record RecordConfiguration(int groupId, Configuration configuration) implements CatalogCommand {}
+
+  record BeginReplacement(int groupId, long outgoingReplicaId, int targetNodeId, long operationId)
+      implements CatalogCommand {}
+
+  record AbandonReplacement(int groupId, long incomingReplicaId) implements CatalogCommand {}
+
+  /**
+   * Substitutes a group with a new ID for one that never had a leader. With the same ID, the first
+   * replicas could return and form a second group.
+   */
+  record RecreateGroup(int groupId, List<Integer> nodeIds) implements CatalogCommand {}
+
+  /** Deletes a dropped group that was seen to be drained. */
+  record DeleteGroup(int groupId) implements CatalogCommand {}
+
+  /** With {@code atomic}, creates nothing unless every topic is new and within the limits. */
+  record CreateTopics(List<TopicDefinition> topics, boolean atomic) implements CatalogCommand {}
+
+  /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
+  record TopicDefinition(String name, UUID topicId, int partitionCount) {}
+
+  /** Records that the owner has committed the creation of these partitions. */
+  record ConfirmPartitions(int groupId, int[] partitionIds) implements CatalogCommand {}
+
+  /** Opens the operation's planned moves of these partitions, each with its next epoch. */
+  record BeginMoves(long operationId, int[] partitionIds) implements CatalogCommand {}
+
+  /** Records the outcomes that the source groups have committed. */
+  record EndMoves(List<GroupRequest.Move> activated, List<GroupRequest.Move> cancelled)
+      implements CatalogCommand {}
+
+  /** Records that the destination has discarded what it prepared for cancelled moves. */
+  record ForgetMoves(List<GroupRequest.Move> moves) implements CatalogCommand {}
+
+  record SubmitOperation(String requestId, OperationSpec spec, long atMillis)
+      implements CatalogCommand {}
+
+  record StartOperation(long operationId, Plan plan) implements CatalogCommand {}
+
+  record SetPaused(long operationId, boolean paused) implements CatalogCommand {}
+
+  record RecordHandoff(long operationId, long atMillis) implements CatalogCommand {}
+
+  record FinishOperation(long operationId, CatalogOperation.Outcome outcome)
+      implements CatalogCommand {}
+}

@@ -1,0 +1,83 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft group as the catalog knows it. The group's own log is authoritative.
+ *
+ * @param configuration the latest recorded one: committed in the group, and never joint
+ */
+public record CatalogGroup(
+    int groupId,
+    List<Member> initialVoters,
+    Configuration configuration,
+    List<Replacement> replacements) {
+  private static final long UNRECORDED_INDEX = -1;
+
+  static CatalogGroup create(int groupId, List<Member> voters) {
+    return new CatalogGroup(
+        groupId,
+        voters,
+        new Configuration(UNRECORDED_INDEX, voters, List.of(), List.of()),
+        List.of());
+  }
+
+  /** Returns whether the group has had a leader. Before that it gets no partitions. */
+  public boolean isCreated() {
+    return configuration.index() != UNRECORDED_INDEX;
+  }
+
+  /** Returns the members of the configuration and the incoming members, each once. */
+  public List<Member> listMembers() {
+    return Stream.concat(
+            configuration.listMembers().stream(), replacements.stream().map(Replacement::incoming))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the voters that remain when all replacements have finished. */
+  public List<Member> listFutureVoters() {
+    List<Member> voters = new ArrayList<>(configuration.voters());
+    for (Replacement replacement : replacements) {
+      voters.set(voters.indexOf(replacement.outgoing()), replacement.incoming());
+    }
+    return voters;
+  }
+
+  public @Nullable Replacement findReplacement(long outgoingReplicaId) {
+    for (Replacement replacement : replacements) {
+      if (replacement.outgoing().replicaId() == outgoingReplicaId) {
+        return replacement;
+      }
+    }
+    return null;
+  }
+
+  CatalogGroup withConfiguration(Configuration recorded) {
+    return new CatalogGroup(groupId, initialVoters, recorded, replacements)
+        .withoutReplacements(
+            r -> !recorded.isVoter(r.outgoing()) || recorded.isVoter(r.incoming()));
+  }
+
+  CatalogGroup withReplacement(Replacement added) {
+    return new CatalogGroup(
+        groupId,
+        initialVoters,
+        configuration,
+        Stream.concat(replacements.stream(), Stream.of(added)).toList());
+  }
+
+  CatalogGroup withoutReplacements(Predicate<Replacement> removed) {
+    return new CatalogGroup(
+        groupId,
+        initialVoters,
+        configuration,
+        replacements.stream().filter(removed.negate()).toList());
+  }
+}

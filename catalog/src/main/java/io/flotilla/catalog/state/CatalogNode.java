@@ -1,0 +1,10 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.cluster.protocol.NodeInfo;
+
+/** A registered node. A retired one gets no replicas until it returns with a new directory. */
+public record CatalogNode(NodeInfo info, boolean retired) {
+  public int getNodeId() {
+    return info.nodeId();
+  }
+}

@@ -1,0 +1,226 @@
+package io.flotilla.catalog.state;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Topic;
+import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's replicated state. Only {@link #applyCommand} changes it. */
+public final class CatalogState {
+  private record Snapshot(
+      Fleet.Snapshot fleet,
+      PartitionTable.Snapshot partitions,
+      OperationTable.Snapshot operations,
+      List<Topic> topics,
+      long appliedIndex,
+      long topologyVersion,
+      long topicsVersion) {}
+
+  private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
+
+  private final Fleet fleet;
+  private final PartitionTable partitions;
+  private final OperationTable operations;
+  private final SortedMap<String, Topic> topics = new TreeMap<>();
+  private final FleetCommands fleetCommands;
+  private final OperationCommands operationCommands;
+  private long appliedIndex;
+  private long topologyVersion;
+  private long topicsVersion;
+
+  private CatalogState(Snapshot snapshot) {
+    fleet = new Fleet(snapshot.fleet());
+    partitions = new PartitionTable(snapshot.partitions());
+    operations = new OperationTable(snapshot.operations());
+    fleetCommands = new FleetCommands(fleet, partitions, operations);
+    operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
+    snapshot.topics().forEach(topic -> topics.put(topic.name(), topic));
+    appliedIndex = snapshot.appliedIndex();
+    topologyVersion = snapshot.topologyVersion();
+    topicsVersion = snapshot.topicsVersion();
+  }
+
+  public static CatalogState createEmpty() {
+    return new CatalogState(
+        new Snapshot(
+            Fleet.Snapshot.EMPTY,
+            PartitionTable.Snapshot.EMPTY,
+            OperationTable.Snapshot.EMPTY,
+            List.of(),
+            0,
+            0,
+            0));
+  }
+
+  public static CatalogState decodeSnapshot(byte[] bytes) {
+    return new CatalogState(SNAPSHOT_CODEC.decode(bytes));
+  }
+
+  /** Fixes the current state. Any thread can call the supplier. */
+  public Supplier<byte[]> captureSnapshot() {
+    Snapshot snapshot =
+        new Snapshot(
+            fleet.captureSnapshot(),
+            partitions.captureSnapshot(),
+            operations.captureSnapshot(),
+            listTopics(),
+            appliedIndex,
+            topologyVersion,
+            topicsVersion);
+    return () -> SNAPSHOT_CODEC.encode(snapshot);
+  }
+
+  public boolean isFounded() {
+    return fleet.findGroup(CATALOG_GROUP_ID) != null;
+  }
+
+  public Fleet getFleet() {
+    return fleet;
+  }
+
+  public PartitionTable getPartitions() {
+    return partitions;
+  }
+
+  public OperationTable getOperations() {
+    return operations;
+  }
+
+  /** Returns the topics ordered by name. */
+  public List<Topic> listTopics() {
+    return List.copyOf(topics.values());
+  }
+
+  public @Nullable Topic findTopic(String name) {
+    return topics.get(name);
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  public long getTopicsVersion() {
+    return topicsVersion;
+  }
+
+  /** Returns whether the node may get a new replica. */
+  public boolean acceptsReplicas(int nodeId) {
+    return fleetCommands.acceptsReplicas(nodeId);
+  }
+
+  /** Returns the data groups that may get new partitions. */
+  public List<Integer> listOpenGroupIds() {
+    return fleet.listDataGroups().stream()
+        .filter(group -> group.isCreated() && !operations.isDraining(group.groupId()))
+        .map(CatalogGroup::groupId)
+        .toList();
+  }
+
+  public Topology createTopology() {
+    List<CatalogNode> nodes = fleet.listNodes();
+    return new Topology(
+        topologyVersion,
+        nodes.stream().map(CatalogNode::info).toList(),
+        nodes.stream().filter(CatalogNode::retired).map(CatalogNode::getNodeId).toList(),
+        fleet.listGroups().stream()
+            .map(
+                group ->
+                    new Topology.Group(
+                        group.groupId(),
+                        listNodeIds(group.configuration().voters()),
+                        listNodeIds(group.configuration().learners())))
+            .toList(),
+        fleet.getNextGroupId(),
+        topicsVersion,
+        listTopics());
+  }
+
+  public static List<Integer> listNodeIds(List<Member> members) {
+    return members.stream().map(Member::nodeId).sorted().toList();
+  }
+
+  public void applyCommand(long index, CatalogCommand command) {
+    appliedIndex = index;
+    if (isFounded() == command instanceof CatalogCommand.Found) {
+      return;
+    }
+    switch (command) {
+      case CatalogCommand.Found c -> fleetCommands.foundCluster(c);
+      case CatalogCommand.RegisterNode c -> fleetCommands.registerNode(c.node());
+      case CatalogCommand.RecordConfiguration c -> fleetCommands.recordConfiguration(c);
+      case CatalogCommand.BeginReplacement c -> fleetCommands.beginReplacement(c);
+      case CatalogCommand.AbandonReplacement c -> fleetCommands.abandonReplacement(c);
+      case CatalogCommand.RecreateGroup c -> fleetCommands.recreateGroup(c);
+      case CatalogCommand.DeleteGroup c -> fleetCommands.deleteGroup(c.groupId());
+      case CatalogCommand.CreateTopics c -> createTopics(c);
+      case CatalogCommand.ConfirmPartitions c ->
+          partitions.confirmPartitions(c.groupId(), c.partitionIds());
+      case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
+      case CatalogCommand.EndMoves c -> partitions.endMoves(c);
+      case CatalogCommand.ForgetMoves c -> partitions.forgetMoves(c.moves());
+      case CatalogCommand.SubmitOperation c -> operations.submitOperation(c);
+      case CatalogCommand.StartOperation c -> operationCommands.startOperation(c);
+      case CatalogCommand.SetPaused c -> operationCommands.setPaused(c);
+      case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
+      case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
+    }
+    if (affectsTopology(command)) {
+      topologyVersion = index;
+    }
+  }
+
+  private static boolean affectsTopology(CatalogCommand command) {
+    return command instanceof CatalogCommand.Found
+        || command instanceof CatalogCommand.RegisterNode
+        || command instanceof CatalogCommand.RecordConfiguration
+        || command instanceof CatalogCommand.RecreateGroup
+        || command instanceof CatalogCommand.DeleteGroup
+        || command instanceof CatalogCommand.CreateTopics
+        || command instanceof CatalogCommand.StartOperation
+        || command instanceof CatalogCommand.FinishOperation;
+  }
+
+  private void createTopics(CatalogCommand.CreateTopics command) {
+    List<Integer> groupIds = listOpenGroupIds();
+    long totalCount =
+        command.topics().stream().mapToLong(CatalogCommand.TopicDefinition::partitionCount).sum();
+    boolean allValid =
+        command.topics().stream().allMatch(this::canCreate)
+            && TopicRules.findCountError(totalCount, partitions.getPartitionCount()) == null;
+    if (groupIds.isEmpty() || (command.atomic() && !allValid)) {
+      return;
+    }
+    for (CatalogCommand.TopicDefinition definition : command.topics()) {
+      if (canCreate(definition)) {
+        int[] partitionIds = new int[definition.partitionCount()];
+        for (int i = 0; i < partitionIds.length; i++) {
+          // Round-robin across topics too: neighbouring partitions tend to be equally busy.
+          partitionIds[i] =
+              partitions.addPartition(
+                  groupIds.get(partitions.getPartitionCount() % groupIds.size()));
+        }
+        topics.put(
+            definition.name(), new Topic(definition.name(), definition.topicId(), partitionIds));
+        topicsVersion = appliedIndex;
+      }
+    }
+  }
+
+  private boolean canCreate(CatalogCommand.TopicDefinition definition) {
+    return !topics.containsKey(definition.name())
+        && TopicRules.findNameError(definition.name()) == null
+        && TopicRules.findCountError(definition.partitionCount(), partitions.getPartitionCount())
+            == null;
+  }
+}

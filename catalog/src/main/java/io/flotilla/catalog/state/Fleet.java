@@ -1,0 +1,134 @@
+package io.flotilla.catalog.state;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes and groups of the catalog. */
+public final class Fleet {
+  record Snapshot(
+      List<CatalogNode> nodes, List<CatalogGroup> groups, int nextGroupId, long nextReplicaId) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), CATALOG_GROUP_ID + 1, 1);
+  }
+
+  private final SortedMap<Integer, CatalogNode> nodes = new TreeMap<>();
+  private final SortedMap<Integer, CatalogGroup> groups = new TreeMap<>();
+  private int nextGroupId;
+  private long nextReplicaId;
+
+  Fleet(Snapshot snapshot) {
+    snapshot.nodes().forEach(this::putNode);
+    snapshot.groups().forEach(this::putGroup);
+    nextGroupId = snapshot.nextGroupId();
+    nextReplicaId = snapshot.nextReplicaId();
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(listNodes(), listGroups(), nextGroupId, nextReplicaId);
+  }
+
+  public List<CatalogNode> listNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  /** Returns all groups in ID order, the catalog first. */
+  public List<CatalogGroup> listGroups() {
+    return List.copyOf(groups.values());
+  }
+
+  public List<CatalogGroup> listDataGroups() {
+    return List.copyOf(groups.tailMap(CATALOG_GROUP_ID + 1).values());
+  }
+
+  public @Nullable CatalogNode findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public CatalogNode getNode(int nodeId) {
+    return requireNonNull(nodes.get(nodeId), () -> "Unknown node: nodeId=" + nodeId);
+  }
+
+  public @Nullable CatalogGroup findGroup(int groupId) {
+    return groups.get(groupId);
+  }
+
+  public CatalogGroup getGroup(int groupId) {
+    return requireNonNull(groups.get(groupId), () -> "Unknown group: groupId=" + groupId);
+  }
+
+  public int getNextGroupId() {
+    return nextGroupId;
+  }
+
+  public int getReplicationFactor() {
+    return listDataGroups().getFirst().initialVoters().size();
+  }
+
+  /** Returns whether the node of {@code member} has lost the directory that held the replica. */
+  public boolean hasLostDirectory(Member member) {
+    return getNode(member.nodeId()).info().directoryId() != member.directoryId();
+  }
+
+  /**
+   * Returns whether committed state proves that a replica will never be needed again. IDs that this
+   * state has not issued prove nothing, so the answer is also safe on a deposed leader.
+   */
+  public boolean isRemoved(int groupId, long replicaId) {
+    CatalogGroup group = groups.get(groupId);
+    if (group == null) {
+      return groupId < nextGroupId && !groups.isEmpty();
+    }
+    return replicaId < nextReplicaId
+        && group.listMembers().stream().noneMatch(member -> member.replicaId() == replicaId);
+  }
+
+  /** Returns whether any group has a member, present or incoming, on one of {@code nodeIds}. */
+  public boolean hasMemberOn(List<Integer> nodeIds) {
+    return groups.values().stream()
+        .flatMap(group -> group.listMembers().stream())
+        .anyMatch(member -> nodeIds.contains(member.nodeId()));
+  }
+
+  /**
+   * Returns the hosts that the successor of {@code outgoing} must avoid. Abandoned learners count,
+   * because a delayed request can still promote them.
+   */
+  public List<String> listOccupiedHosts(CatalogGroup group, Member outgoing) {
+    return group.listMembers().stream()
+        .filter(member -> member.nodeId() != outgoing.nodeId())
+        .map(member -> getNode(member.nodeId()).info().host())
+        .toList();
+  }
+
+  void putNode(CatalogNode node) {
+    nodes.put(node.getNodeId(), node);
+  }
+
+  void putGroup(CatalogGroup group) {
+    groups.put(group.groupId(), group);
+  }
+
+  void removeGroup(int groupId) {
+    groups.remove(groupId);
+  }
+
+  void addCatalogGroup(List<Member> voters) {
+    putGroup(CatalogGroup.create(CATALOG_GROUP_ID, voters));
+    voters.forEach(voter -> nextReplicaId = Math.max(nextReplicaId, voter.replicaId() + 1));
+  }
+
+  /** Adds a data group and returns its ID. */
+  int addGroup(List<Integer> nodeIds) {
+    putGroup(CatalogGroup.create(nextGroupId, nodeIds.stream().map(this::createMember).toList()));
+    return nextGroupId++;
+  }
+
+  Member createMember(int nodeId) {
+    return new Member(nextReplicaId++, nodeId, getNode(nodeId).info().directoryId());
+  }
+}

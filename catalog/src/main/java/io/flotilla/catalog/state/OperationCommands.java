@@ -1,0 +1,141 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.catalog.admin.OperationState;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Validates and applies the commands that advance an operation. */
+final class OperationCommands {
+  private final Fleet fleet;
+  private final PartitionTable partitions;
+  private final OperationTable operations;
+  private final FleetCommands fleetCommands;
+
+  OperationCommands(
+      Fleet fleet,
+      PartitionTable partitions,
+      OperationTable operations,
+      FleetCommands fleetCommands) {
+    this.fleet = fleet;
+    this.partitions = partitions;
+    this.operations = operations;
+    this.fleetCommands = fleetCommands;
+  }
+
+  void startOperation(CatalogCommand.StartOperation command) {
+    CatalogOperation operation = operations.findUnfinished(command.operationId());
+    Plan plan = command.plan();
+    if (operation == null || operation.state() != OperationState.PENDING || !isApplicable(plan)) {
+      return;
+    }
+    plan.newGroups().forEach(group -> fleet.addGroup(group.nodeIds()));
+    operations.putOperation(operation.withPlan(addMissingMoves(plan)));
+  }
+
+  private boolean isApplicable(Plan plan) {
+    int nextGroupId = fleet.getNextGroupId();
+    for (Plan.NewGroup group : plan.newGroups()) {
+      if (group.groupId() != nextGroupId++
+          || !group.nodeIds().stream().allMatch(fleetCommands::acceptsReplicas)) {
+        return false;
+      }
+    }
+    return plan.droppedGroupIds().stream().allMatch(this::isKept)
+        && plan.partitionMoves().stream()
+            .map(Plan.PartitionMove::destinationGroupId)
+            .distinct()
+            .allMatch(groupId -> isKept(groupId) || plan.createsGroup(groupId));
+  }
+
+  private boolean isKept(int groupId) {
+    return fleet.findGroup(groupId) != null && !operations.isDraining(groupId);
+  }
+
+  /** Adds moves for the partitions that were created in a dropped group after planning. */
+  private Plan addMissingMoves(Plan plan) {
+    IntSet droppedIds = new IntOpenHashSet(plan.droppedGroupIds());
+    IntSet plannedIds = new IntOpenHashSet();
+    plan.partitionMoves().forEach(move -> plannedIds.add(move.partitionId()));
+    List<CatalogGroup> keptGroups =
+        fleet.listDataGroups().stream()
+            .filter(group -> !droppedIds.contains(group.groupId()))
+            .toList();
+    List<Plan.PartitionMove> moves = new ArrayList<>(plan.partitionMoves());
+    for (int id = 0; id < partitions.getPartitionCount(); id++) {
+      if (droppedIds.contains(partitions.getOwner(id)) && !plannedIds.contains(id)) {
+        moves.add(
+            new Plan.PartitionMove(
+                id, keptGroups.get(moves.size() % keptGroups.size()).groupId(), 0));
+      }
+    }
+    return plan.withPartitionMoves(List.copyOf(moves));
+  }
+
+  void beginMoves(CatalogCommand.BeginMoves command) {
+    CatalogOperation operation = operations.findUnfinished(command.operationId());
+    if (operation == null
+        || operation.state() != OperationState.RUNNING
+        || operation.handoff() != null) {
+      return;
+    }
+    IntSet requestedIds = new IntOpenHashSet(command.partitionIds());
+    for (Plan.PartitionMove move : operation.getPlanOrEmpty().partitionMoves()) {
+      if (requestedIds.contains(move.partitionId())
+          && fleet.getGroup(move.destinationGroupId()).isCreated()) {
+        partitions.beginMove(
+            move.partitionId(), move.destinationGroupId(), operation.operationId());
+      }
+    }
+  }
+
+  void setPaused(CatalogCommand.SetPaused command) {
+    CatalogOperation operation = operations.findUnfinished(command.operationId());
+    if (operation != null) {
+      operations.putOperation(operation.withPaused(command.paused()));
+    }
+  }
+
+  void recordHandoff(long index, CatalogCommand.RecordHandoff command) {
+    CatalogOperation operation = operations.findUnfinished(command.operationId());
+    if (operation != null
+        && operation.plan() != null
+        && operation.handoff() == null
+        && operation.plan().partitionMoves().stream().allMatch(partitions::hasArrived)) {
+      operations.putOperation(
+          operation.withHandoff(new CatalogOperation.Handoff(index, command.atMillis())));
+    }
+  }
+
+  void finishOperation(CatalogCommand.FinishOperation command) {
+    CatalogOperation operation = operations.findUnfinished(command.operationId());
+    OperationState state = command.outcome().state();
+    if (operation == null || !canFinish(operation, state)) {
+      return;
+    }
+    if (state == OperationState.SUCCEEDED) {
+      for (int nodeId : operation.getPlanOrEmpty().retiredNodeIds()) {
+        fleet.putNode(new CatalogNode(fleet.getNode(nodeId).info(), true));
+      }
+    }
+    for (CatalogGroup group : fleet.listGroups()) {
+      fleet.putGroup(group.withoutReplacements(r -> r.operationId() == operation.operationId()));
+    }
+    operations.putOperation(operation.withOutcome(command.outcome()));
+  }
+
+  private boolean canFinish(CatalogOperation operation, OperationState state) {
+    Plan plan = operation.getPlanOrEmpty();
+    return switch (state) {
+      case SUCCEEDED ->
+          operation.handoff() != null
+              && plan.droppedGroupIds().stream()
+                  .allMatch(groupId -> fleet.findGroup(groupId) == null)
+              && !fleet.hasMemberOn(plan.retiredNodeIds());
+      case FAILED -> operation.plan() == null;
+      case CANCELLED -> true;
+      case PENDING, RUNNING, PAUSED -> false;
+    };
+  }
+}

@@ -1,0 +1,164 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.cluster.protocol.GroupRequest;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The owner and ownership epoch of every partition, and the moves between owners. */
+public final class PartitionTable {
+  record Snapshot(
+      int[] owners, int[] epochs, List<OpenMove> openMoves, List<OpenMove> cancelledMoves) {
+    static final Snapshot EMPTY = new Snapshot(new int[0], new int[0], List.of(), List.of());
+  }
+
+  private static final int UNCONFIRMED_EPOCH = 0;
+  private static final int FIRST_EPOCH = 1;
+
+  private final IntList owners = new IntArrayList();
+
+  /** The highest issued epoch. A cancelled move consumes one, so the owner's can be lower. */
+  private final IntList epochs = new IntArrayList();
+
+  private final SortedMap<Integer, OpenMove> openMoves = new TreeMap<>();
+  private final List<OpenMove> cancelledMoves;
+  private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
+  private final SortedSet<Integer> unconfirmedIds = new TreeSet<>();
+
+  PartitionTable(Snapshot snapshot) {
+    for (int id = 0; id < snapshot.owners().length; id++) {
+      addPartition(snapshot.owners()[id], snapshot.epochs()[id]);
+    }
+    snapshot.openMoves().forEach(move -> openMoves.put(move.partitionId(), move));
+    cancelledMoves = new ArrayList<>(snapshot.cancelledMoves());
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(
+        owners.toIntArray(), epochs.toIntArray(), listOpenMoves(), listCancelledMoves());
+  }
+
+  public int getPartitionCount() {
+    return owners.size();
+  }
+
+  public int countOwnedBy(int groupId) {
+    return countsByOwner.get(groupId);
+  }
+
+  /** Returns the owner, which is the source while a move is open. */
+  public int getOwner(int partitionId) {
+    return owners.getInt(partitionId);
+  }
+
+  /** Returns whether the first owner is known to have created the partition. */
+  public boolean isConfirmed(int partitionId) {
+    return epochs.getInt(partitionId) != UNCONFIRMED_EPOCH;
+  }
+
+  public List<Integer> listUnconfirmedIds() {
+    return List.copyOf(unconfirmedIds);
+  }
+
+  public boolean isMoving(int partitionId) {
+    return openMoves.containsKey(partitionId);
+  }
+
+  public boolean hasArrived(Plan.PartitionMove move) {
+    return getOwner(move.partitionId()) == move.destinationGroupId()
+        && !isMoving(move.partitionId());
+  }
+
+  public List<OpenMove> listOpenMoves() {
+    return List.copyOf(openMoves.values());
+  }
+
+  /** Returns the cancelled moves whose destination may still store prepared state. */
+  public List<OpenMove> listCancelledMoves() {
+    return List.copyOf(cancelledMoves);
+  }
+
+  /** Returns whether the group owns no partition and is the destination of no open move. */
+  public boolean isUnused(int groupId) {
+    return countOwnedBy(groupId) == 0
+        && openMoves.values().stream().noneMatch(move -> move.destinationGroupId() == groupId);
+  }
+
+  int addPartition(int groupId) {
+    return addPartition(groupId, UNCONFIRMED_EPOCH);
+  }
+
+  private int addPartition(int groupId, int epoch) {
+    int partitionId = owners.size();
+    owners.add(groupId);
+    epochs.add(epoch);
+    countsByOwner.addTo(groupId, 1);
+    if (epoch == UNCONFIRMED_EPOCH) {
+      unconfirmedIds.add(partitionId);
+    }
+    return partitionId;
+  }
+
+  void confirmPartitions(int groupId, int[] partitionIds) {
+    for (int partitionId : partitionIds) {
+      if (getOwner(partitionId) == groupId && unconfirmedIds.remove(partitionId)) {
+        epochs.set(partitionId, FIRST_EPOCH);
+      }
+    }
+  }
+
+  /** Returns whether a move to {@code destinationGroupId} can be opened now. */
+  public boolean canBeginMove(int partitionId, int destinationGroupId) {
+    return isConfirmed(partitionId)
+        && !isMoving(partitionId)
+        && getOwner(partitionId) != destinationGroupId;
+  }
+
+  void beginMove(int partitionId, int destinationGroupId, long operationId) {
+    if (canBeginMove(partitionId, destinationGroupId)) {
+      int epoch = epochs.getInt(partitionId) + 1;
+      epochs.set(partitionId, epoch);
+      openMoves.put(
+          partitionId,
+          new OpenMove(partitionId, epoch, getOwner(partitionId), destinationGroupId, operationId));
+    }
+  }
+
+  void endMoves(CatalogCommand.EndMoves command) {
+    for (OpenMove move : removeOpenMoves(command.activated())) {
+      owners.set(move.partitionId(), move.destinationGroupId());
+      countsByOwner.addTo(move.sourceGroupId(), -1);
+      countsByOwner.addTo(move.destinationGroupId(), 1);
+    }
+    cancelledMoves.addAll(removeOpenMoves(command.cancelled()));
+  }
+
+  private List<OpenMove> removeOpenMoves(List<GroupRequest.Move> moves) {
+    List<OpenMove> removed = new ArrayList<>();
+    for (GroupRequest.Move move : moves) {
+      OpenMove open = openMoves.get(move.partitionId());
+      if (open != null && open.epoch() == move.epoch()) {
+        openMoves.remove(move.partitionId());
+        removed.add(open);
+      }
+    }
+    return removed;
+  }
+
+  void forgetMoves(List<GroupRequest.Move> moves) {
+    Set<GroupRequest.Move> forgotten = new HashSet<>(moves);
+    cancelledMoves.removeIf(move -> forgotten.contains(move.toRequest()));
+  }
+
+  void forgetMovesTo(int groupId) {
+    cancelledMoves.removeIf(move -> move.destinationGroupId() == groupId);
+  }
+}

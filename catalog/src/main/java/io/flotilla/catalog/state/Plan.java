@@ -1,0 +1,58 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.raft.Member;
+import java.util.List;
+
+/**
+ * What an operation does, fixed when it starts. Progress is derived by comparing it with the state.
+ *
+ * @param newGroups their IDs are consecutive and start at the catalog's next group ID
+ * @param droppedGroupIds they get no new partitions, and are deleted when drained
+ * @param retiredNodeIds they get no new replicas, and lose theirs even without a replica move
+ */
+public record Plan(
+    List<NewGroup> newGroups,
+    List<Integer> droppedGroupIds,
+    List<Integer> retiredNodeIds,
+    List<PartitionMove> partitionMoves,
+    List<ReplicaMove> replicaMoves) {
+  public static final Plan EMPTY = new Plan(List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** A group to create. */
+  public record NewGroup(int groupId, List<Integer> nodeIds) {}
+
+  /** {@code sizeBytes} is the partition's size at planning time. */
+  public record PartitionMove(int partitionId, int destinationGroupId, long sizeBytes) {}
+
+  /** Another node takes the place of {@code targetNodeId} if that node becomes ineligible. */
+  public record ReplicaMove(int groupId, Member outgoing, int targetNodeId, long sizeBytes) {}
+
+  public long getBytesTotal() {
+    return partitionMoves.stream().mapToLong(PartitionMove::sizeBytes).sum()
+        + replicaMoves.stream().mapToLong(ReplicaMove::sizeBytes).sum();
+  }
+
+  public boolean createsGroup(int groupId) {
+    return newGroups.stream().anyMatch(group -> group.groupId() == groupId);
+  }
+
+  public Plan withPartitionMoves(List<PartitionMove> moves) {
+    return new Plan(newGroups, droppedGroupIds, retiredNodeIds, moves, replicaMoves);
+  }
+
+  /** Returns the plan with {@code substitute} in the role of the new group {@code groupId}. */
+  Plan withSubstitute(int groupId, NewGroup substitute) {
+    return new Plan(
+        newGroups.stream().map(group -> group.groupId() == groupId ? substitute : group).toList(),
+        droppedGroupIds,
+        retiredNodeIds,
+        partitionMoves.stream()
+            .map(
+                m ->
+                    m.destinationGroupId() == groupId
+                        ? new PartitionMove(m.partitionId(), substitute.groupId(), m.sizeBytes())
+                        : m)
+            .toList(),
+        replicaMoves);
+  }
+}

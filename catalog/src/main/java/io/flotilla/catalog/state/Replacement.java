@@ -1,0 +1,12 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.raft.Member;
+
+/**
+ * The intent to replace a voter. It ends when a recorded configuration shows the promotion.
+ *
+ * @param operationId the operation that pauses and cancels it, or {@link #REPAIR}
+ */
+public record Replacement(Member outgoing, Member incoming, long operationId) {
+  public static final long REPAIR = 0;
+}

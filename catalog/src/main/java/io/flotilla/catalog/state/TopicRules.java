@@ -1,0 +1,38 @@
+package io.flotilla.catalog.state;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The limits on topic names and partition counts. */
+public final class TopicRules {
+  public static final int MAX_CLUSTER_PARTITIONS = 500_000;
+
+  /** Kafka's rule, which stock clients also enforce. */
+  private static final Pattern NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
+
+  private static final int MAX_QUOTED_CHARACTERS = 260;
+
+  private TopicRules() {}
+
+  /** Returns why {@code name} is invalid, or null. */
+  public static @Nullable String findNameError(String name) {
+    if (NAME.matcher(name).matches()) {
+      return null;
+    }
+    return ("Invalid topic name '%s': use 1 to 249 ASCII letters, digits, '.', '_' and '-',"
+            + " other than '.' and '..'")
+        .formatted(name.substring(0, Math.min(name.length(), MAX_QUOTED_CHARACTERS)));
+  }
+
+  /** Returns why a cluster with {@code existingCount} partitions cannot add these, or null. */
+  public static @Nullable String findCountError(long partitionCount, int existingCount) {
+    if (partitionCount < 1) {
+      return "The partition count must be at least 1: partitions=" + partitionCount;
+    }
+    if (partitionCount + existingCount > MAX_CLUSTER_PARTITIONS) {
+      return "Too many partitions for one cluster: partitions=%d existing=%d limit=%d"
+          .formatted(partitionCount, existingCount, MAX_CLUSTER_PARTITIONS);
+    }
+    return null;
+  }
+}
