@@ -75,6 +75,9 @@ public final class ActiveSegment {
   /** The latest capture, until the next append. */
   private @Nullable State state;
 
+  /** Saves a hash lookup per append. */
+  private @Nullable StoredSegment stored;
+
   public ActiveSegment(SegmentId id) {
     this(new State(id, new long[0]));
   }
@@ -129,7 +132,10 @@ public final class ActiveSegment {
               .formatted(id, baseOffset, endOffset, closed));
     }
     int batchBytes = RecordBatches.getSizeBytes(bytes, position);
-    store.write(id, sizeBytes, bytes, position, batchBytes);
+    if (stored == null || stored.deleted) {
+      stored = store.getOrCreate(id);
+    }
+    store.writeStored(stored, sizeBytes, bytes, position, batchBytes);
     state = null;
     sizeBytes += batchBytes;
     endOffset += RecordBatches.getRecordCount(bytes, position);

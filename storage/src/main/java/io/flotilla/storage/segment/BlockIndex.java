@@ -132,10 +132,7 @@ public final class BlockIndex {
 
   /** Returns the block with the first batch whose timestamp is at least {@code timestamp}. */
   BlockIndex sliceByTimestamp(long timestamp) {
-    int block =
-        timestamp == Long.MIN_VALUE
-            ? 0
-            : findFirstAbove(fields, getBlockCount(), MAX_TIMESTAMP, timestamp - 1);
+    int block = findFirstAbove(fields, getBlockCount(), MAX_TIMESTAMP, timestamp - 1);
     return slice(block, 0);
   }
 

@@ -1,26 +1,81 @@
 package io.flotilla.storage.segment;
 
+import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of one node, shared by its replicas and transfers. Owned by the node thread.
  *
- * <p>After a restart the length of a segment is its last durable length. Callbacks of reads can run
- * before the call returns; those of syncs never do.
+ * <p>After a restart the length of a segment is its last durable length. Callbacks of batch reads
+ * can run before the call returns; other callbacks never do.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SegmentStore {
-  private SegmentStore() {}
+  private final Map<SegmentId, StoredSegment> segments = new LinkedHashMap<>();
+  private final int pageBytes;
+  private final LongSupplier clusterId;
+  private final SegmentFiles files;
+
+  /** Runs raw reads, repairs and file removals, so that they delay no client and no sync. */
+  private final IoExecutor bulkExecutor;
+
+  private final SegmentWriter writer;
+  private final SegmentSyncer syncer;
+  private final SegmentReader reader;
+  private long nextFileId;
+  private long totalBytes;
+
+  private SegmentStore(
+      NodeRuntime runtime,
+      SegmentStoreOptions options,
+      LongSupplier clusterId,
+      Inventory inventory) {
+    this.pageBytes = options.pageBytes();
+    this.clusterId = clusterId;
+    files = new SegmentFiles(runtime.getDataDisk());
+    bulkExecutor = runtime.createIoExecutor("segment-bulk");
+    IoExecutor writeExecutor = runtime.createIoExecutor("segment-write");
+    writer = new SegmentWriter(options, writeExecutor, files, clusterId, this::handleWrite);
+    IoExecutor syncExecutor = runtime.createIoExecutor("segment-sync");
+    syncer =
+        new SegmentSyncer(
+            options,
+            runtime.getScheduler(),
+            syncExecutor,
+            files,
+            inventory,
+            clusterId,
+            writer,
+            this::removeFile);
+    List<IoExecutor> readExecutors =
+        List.of(
+            runtime.createIoExecutor("segment-read-0"), runtime.createIoExecutor("segment-read-1"));
+    reader = new SegmentReader(options, files, readExecutors);
+    nextFileId = inventory.getNextFileId();
+    for (Inventory.Entry entry : inventory.listEntries()) {
+      segments.put(
+          entry.id(), new StoredSegment(entry.id(), entry.fileId(), entry.length(), pageBytes));
+      totalBytes += entry.length();
+    }
+  }
 
   /** Recovers the directory "segments" of the data disk. Blocks. */
   public static SegmentStore open(
       NodeRuntime runtime, SegmentStoreOptions options, LongSupplier clusterId) throws IOException {
-    throw new UnsupportedOperationException();
+    Inventory inventory = Inventory.recover(runtime.getDataDisk(), clusterId.getAsLong());
+    return new SegmentStore(runtime, options, clusterId, inventory);
   }
 
   /**
@@ -28,53 +83,83 @@ public final class SegmentStore {
    * and should pass the extent to the transfer module's repair, which ignores repetitions.
    */
   public void setCorruptionListener(Consumer<SegmentExtent> listener) {
-    throw new UnsupportedOperationException();
+    reader.setCorruptionListener(listener);
   }
 
   /** Returns the length including buffered bytes, or 0 for an unknown segment. */
   public long getLength(SegmentId id) {
-    throw new UnsupportedOperationException();
+    StoredSegment segment = segments.get(id);
+    return segment == null ? 0 : segment.getLength();
   }
 
   /** Returns the length that survives a power loss. */
   public long getDurableLength(SegmentId id) {
-    throw new UnsupportedOperationException();
+    StoredSegment segment = segments.get(id);
+    return segment == null ? 0 : segment.durableLength;
   }
 
   public List<SegmentId> listSegments() {
-    throw new UnsupportedOperationException();
+    return List.copyOf(segments.keySet());
   }
 
   /** Returns the sum of the lengths of all segments. */
   public long getTotalBytes() {
-    throw new UnsupportedOperationException();
+    return totalBytes;
+  }
+
+  /** Returns the memory that buffers occupy. */
+  public long getBufferBytes() {
+    return writer.getBufferBytes();
   }
 
   /** Returns whether writers should wait for the disk. Writes are accepted regardless. */
   public boolean isOverloaded() {
-    throw new UnsupportedOperationException();
+    return writer.isOverloaded();
   }
 
   /**
-   * Copies bytes to {@code position}, which is at most the segment's length. Bytes below that
-   * length are skipped, because every writer has the same ones.
+   * Copies verified bytes to {@code position}, which is at most the segment's length. Bytes below
+   * that length are skipped, because every writer has the same ones.
    */
   public void write(
       SegmentId id, long position, byte[] source, int sourcePosition, int lengthBytes) {
-    throw new UnsupportedOperationException();
+    if (lengthBytes > 0) {
+      writeStored(getOrCreate(id), position, source, sourcePosition, lengthBytes);
+    }
+  }
+
+  /**
+   * Replaces the bytes of the file from {@code position} by verified ones, and then runs {@code
+   * callback}. The replaced bytes are durable. The length of the segment does not change.
+   */
+  public void overwrite(SegmentId id, long position, byte[] bytes, Runnable callback) {
+    StoredSegment segment = segments.get(id);
+    // Bytes above the written length are in memory only, where they cannot have been damaged.
+    int lengthBytes =
+        segment == null ? 0 : Math.clamp(segment.writtenLength - position, 0, bytes.length);
+    long currentClusterId = clusterId.getAsLong();
+    bulkExecutor.submit(
+        () -> {
+          if (segment != null && lengthBytes > 0) {
+            files.overwrite(
+                segment, currentClusterId, position, ByteBuffer.wrap(bytes, 0, lengthBytes));
+          }
+          return id;
+        },
+        _ -> callback.run());
   }
 
   /**
    * Runs {@code callback} when each segment is durable up to its present length, or deleted. Files
-   * are synced one by one with pauses, and concurrent requests take turns.
+   * are synced a few at a time with pauses, and concurrent requests take turns.
    */
   public void sync(Collection<SegmentId> ids, Runnable callback) {
-    throw new UnsupportedOperationException();
+    syncer.submit(new SyncRequest(findSegments(ids), callback), false);
   }
 
   /** Like {@link #sync}, but without pauses and ahead of paced requests. */
   public void syncUrgently(Collection<SegmentId> ids, Runnable callback) {
-    throw new UnsupportedOperationException();
+    syncer.submit(new SyncRequest(findSegments(ids), callback), true);
   }
 
   /**
@@ -82,7 +167,18 @@ public final class SegmentStore {
    * crash, a recently deleted segment can reappear with its earlier durable length.
    */
   public void delete(Collection<SegmentId> ids) {
-    throw new UnsupportedOperationException();
+    List<StoredSegment> deleted = new ArrayList<>();
+    for (SegmentId id : ids) {
+      StoredSegment segment = segments.remove(id);
+      if (segment != null) {
+        segment.deleted = true;
+        totalBytes -= segment.getLength();
+        deleted.add(segment);
+      }
+    }
+    if (!deleted.isEmpty()) {
+      writer.discard(deleted, () -> syncer.commitDeletions(deleted));
+    }
   }
 
   /**
@@ -90,14 +186,22 @@ public final class SegmentStore {
    * segment. The result has at least one batch, and otherwise at most {@code maxBytes}.
    */
   public void readBatches(
-      ActiveSegment segment, long offset, int maxBytes, Consumer<ReadResult> callback) {
-    throw new UnsupportedOperationException();
+      ActiveSegment active, long offset, int maxBytes, Consumer<ReadResult> callback) {
+    checkOffset(active.getId(), active.getEndOffset(), offset);
+    StoredSegment segment = findComplete(active.getId(), active.getSizeBytes());
+    ReadResult result = segment == null ? null : reader.readTail(segment, active, offset, maxBytes);
+    if (result != null) {
+      callback.accept(result);
+    } else {
+      readBatches(active.capture(), offset, maxBytes, callback);
+    }
   }
 
   /** Like {@link #readBatches(ActiveSegment, long, int, Consumer)}. */
   public void readBatches(
       SegmentExtent extent, long offset, int maxBytes, Consumer<ReadResult> callback) {
-    throw new UnsupportedOperationException();
+    checkOffset(extent.id(), extent.endOffset(), offset);
+    read(extent, offset, SegmentReader.ANY_TIMESTAMP, maxBytes, callback);
   }
 
   /**
@@ -106,6 +210,93 @@ public final class SegmentStore {
    */
   public void readBatchAtTimestamp(
       SegmentExtent extent, long timestamp, Consumer<ReadResult> callback) {
-    throw new UnsupportedOperationException();
+    checkOffset(extent.id(), extent.endOffset(), extent.id().baseOffset());
+    if (timestamp > extent.maxTimestamp()) {
+      throw new InvariantViolationError(
+          "Timestamp outside the segment: timestamp=%d extent=%s".formatted(timestamp, extent));
+    }
+    read(extent, extent.id().baseOffset(), timestamp, 0, callback);
+  }
+
+  /**
+   * Reads raw bytes for a receiver that verifies them. The result has one array per range, which is
+   * empty if the store lacks part of that range. The caller bounds the bytes in flight.
+   */
+  public void readRanges(List<SegmentRange> ranges, Consumer<List<byte[]>> callback) {
+    List<Optional<RangeRead>> reads = ranges.stream().map(this::prepareRead).toList();
+    bulkExecutor.submit(
+        () ->
+            reads.stream()
+                .map(read -> read.isPresent() ? read.get().readBytes(files) : new byte[0])
+                .toList(),
+        callback);
+  }
+
+  StoredSegment getOrCreate(SegmentId id) {
+    return segments.computeIfAbsent(id, _ -> new StoredSegment(id, nextFileId++, 0, pageBytes));
+  }
+
+  void writeStored(
+      StoredSegment segment, long position, byte[] source, int sourcePosition, int lengthBytes) {
+    long overlapBytes = segment.getLength() - position;
+    if (overlapBytes < 0) {
+      throw new InvariantViolationError(
+          "Write beyond the end of a segment: segmentId=%s position=%d length=%d"
+              .formatted(segment.id, position, segment.getLength()));
+    }
+    if (overlapBytes < lengthBytes) {
+      int newBytes = lengthBytes - (int) overlapBytes;
+      writer.append(segment, source, sourcePosition + (int) overlapBytes, newBytes);
+      totalBytes += newBytes;
+    }
+  }
+
+  private void read(
+      SegmentExtent extent,
+      long offset,
+      long timestamp,
+      int maxBytes,
+      Consumer<ReadResult> callback) {
+    StoredSegment segment = findComplete(extent.id(), extent.sizeBytes());
+    if (segment == null) {
+      callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
+    } else {
+      reader.read(new SegmentReader.Query(segment, extent, offset, timestamp, maxBytes, callback));
+    }
+  }
+
+  private Optional<RangeRead> prepareRead(SegmentRange range) {
+    return Optional.ofNullable(findComplete(range.id(), range.getEndPosition()))
+        .map(segment -> new RangeRead(segment, range.position(), range.lengthBytes()));
+  }
+
+  private @Nullable StoredSegment findComplete(SegmentId id, long minLength) {
+    StoredSegment segment = segments.get(id);
+    return segment != null && segment.getLength() >= minLength ? segment : null;
+  }
+
+  private List<StoredSegment> findSegments(Collection<SegmentId> ids) {
+    return ids.stream().map(segments::get).filter(Objects::nonNull).toList();
+  }
+
+  private static void checkOffset(SegmentId id, long endOffset, long offset) {
+    if (offset < id.baseOffset() || offset >= endOffset) {
+      throw new InvariantViolationError(
+          "Offset outside the segment: segmentId=%s endOffset=%d offset=%d"
+              .formatted(id, endOffset, offset));
+    }
+  }
+
+  private void handleWrite(StoredSegment segment) {
+    syncer.handleWrite(segment);
+  }
+
+  private void removeFile(StoredSegment segment) {
+    bulkExecutor.submit(
+        () -> {
+          files.delete(segment);
+          return segment;
+        },
+        _ -> {});
   }
 }

@@ -33,7 +33,7 @@ public record SegmentStoreOptions(
         bufferBytes,
         bufferBytes / 4 * 3,
         256 << 10,
-        4 << 20,
+        1 << 20,
         1.0,
         bufferBytes / 8,
         2048,

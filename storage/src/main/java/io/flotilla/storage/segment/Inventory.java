@@ -1,0 +1,133 @@
+package io.flotilla.storage.segment;
+
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Disk;
+import io.flotilla.storage.file.AtomicFile;
+import io.flotilla.storage.file.FileFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable lengths of all segments. Only these are trusted after a restart: the size of a file
+ * says nothing about which of its bytes reached the device. Blocking, and confined to one thread at
+ * a time.
+ *
+ * <p>The list is kept twice, because its loss would invalidate every segment of the node.
+ */
+final class Inventory {
+  record Entry(SegmentId id, long fileId, long length) {}
+
+  private record Contents(long nextFileId, List<Entry> entries) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Inventory.class);
+  private static final Codec<Contents> CODEC = Codec.create(Contents.class);
+  private static final FileFormat FORMAT = FileFormat.create("FLSI", 1);
+
+  private final Disk disk;
+  private final List<AtomicFile> copies;
+  private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
+  private long clusterId = Messenger.NO_CLUSTER;
+  private long nextFileId;
+
+  private Inventory(Disk disk) {
+    this.disk = disk;
+    this.copies =
+        List.of(
+            new AtomicFile(disk, SegmentFiles.DIRECTORY + "/inventory", FORMAT),
+            new AtomicFile(disk, SegmentFiles.DIRECTORY + "/inventory-copy", FORMAT));
+  }
+
+  /** Loads the inventory, forgets entries without a file, and deletes files without an entry. */
+  static Inventory recover(Disk disk, long clusterId) throws IOException {
+    disk.createDirectory(SegmentFiles.DIRECTORY);
+    Set<String> unlistedNames = new LinkedHashSet<>(disk.list(SegmentFiles.DIRECTORY));
+    unlistedNames.removeIf(name -> !name.endsWith(SegmentFiles.SUFFIX));
+    Inventory inventory = new Inventory(disk);
+    for (Entry entry : inventory.load(clusterId, !unlistedNames.isEmpty())) {
+      if (unlistedNames.remove(SegmentFiles.getName(entry.id, entry.fileId))) {
+        inventory.entries.put(entry.id, entry);
+      } else {
+        LOGGER.warn("A segment file is missing: entry={}", entry);
+      }
+    }
+    // Both copies agree before anything is deleted or reported as durable.
+    inventory.commit(clusterId, List.of(), List.of());
+    for (String name : unlistedNames) {
+      disk.delete(SegmentFiles.DIRECTORY + "/" + name);
+    }
+    return inventory;
+  }
+
+  List<Entry> listEntries() {
+    return List.copyOf(entries.values());
+  }
+
+  /** Returns a file ID above that of every entry that was ever committed. */
+  long getNextFileId() {
+    return nextFileId;
+  }
+
+  /** Durably records {@code updates}, whose files are synced, and forgets {@code deletions}. */
+  void commit(long currentClusterId, List<Entry> updates, List<StoredSegment> deletions)
+      throws IOException {
+    for (StoredSegment segment : deletions) {
+      Entry entry = entries.get(segment.id);
+      if (entry != null && entry.fileId == segment.fileId) {
+        entries.remove(segment.id);
+      }
+    }
+    for (Entry entry : updates) {
+      entries.put(entry.id, entry);
+      nextFileId = Math.max(nextFileId, entry.fileId + 1);
+    }
+    if (currentClusterId != Messenger.NO_CLUSTER) {
+      clusterId = currentClusterId;
+    }
+    // The names of new files must be durable before an inventory that lists them.
+    disk.syncDirectory(SegmentFiles.DIRECTORY);
+    byte[] contents = CODEC.encode(new Contents(nextFileId, listEntries()));
+    for (AtomicFile copy : copies) {
+      copy.write(clusterId, contents);
+    }
+  }
+
+  private List<Entry> load(long expectedClusterId, boolean required) throws IOException {
+    List<AtomicFile.ReadResult> failures = new ArrayList<>();
+    for (AtomicFile copy : copies) {
+      AtomicFile.ReadResult result = copy.read();
+      if (result instanceof AtomicFile.Present present) {
+        clusterId = present.clusterId();
+        checkClusterId(expectedClusterId);
+        Contents contents = CODEC.decode(present.contents());
+        nextFileId = contents.nextFileId;
+        return contents.entries;
+      }
+      failures.add(result);
+    }
+    if (required) {
+      throw new IOException(
+          ("Directory %s has segment files but no intact inventory: %s. Start the node with an"
+                  + " empty data directory to copy its data from the other replicas.")
+              .formatted(SegmentFiles.DIRECTORY, failures));
+    }
+    return List.of();
+  }
+
+  private void checkClusterId(long expectedClusterId) throws IOException {
+    if (clusterId != expectedClusterId
+        && clusterId != Messenger.NO_CLUSTER
+        && expectedClusterId != Messenger.NO_CLUSTER) {
+      throw new IOException(
+          "Directory %s belongs to another cluster: clusterId=%016x expectedClusterId=%016x"
+              .formatted(SegmentFiles.DIRECTORY, clusterId, expectedClusterId));
+    }
+  }
+}

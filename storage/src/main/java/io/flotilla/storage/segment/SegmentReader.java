@@ -1,0 +1,216 @@
+package io.flotilla.storage.segment;
+
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.storage.segment.BatchSelector.Selection;
+import io.flotilla.storage.segment.ReadResult.Status;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads batches from tail buffers, or else from files on the read threads. Bytes from a file are
+ * verified against the block index before any of them is used. Owned by the node thread.
+ */
+final class SegmentReader {
+  static final long ANY_TIMESTAMP = Long.MIN_VALUE;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentReader.class);
+  private static final int MAX_READ_BYTES = 8 << 20;
+
+  /** A read of at most {@code maxBytes} from the first batch that satisfies both lower bounds. */
+  record Query(
+      StoredSegment segment,
+      SegmentExtent extent,
+      long offset,
+      long timestamp,
+      int maxBytes,
+      Consumer<ReadResult> callback) {}
+
+  private final SegmentFiles files;
+  private final List<IoExecutor> executors;
+  private final int[] pendingReadCounts;
+  private final int maxPendingReads;
+  private final IndexCache indexCache;
+  private final byte[] header = new byte[RecordBatches.HEADER_BYTES];
+  private Consumer<SegmentExtent> corruptionListener = _ -> {};
+
+  SegmentReader(SegmentStoreOptions options, SegmentFiles files, List<IoExecutor> executors) {
+    this.files = files;
+    this.executors = executors;
+    this.pendingReadCounts = new int[executors.size()];
+    this.maxPendingReads = options.maxPendingReads();
+    this.indexCache = new IndexCache(options.indexCacheBytes());
+  }
+
+  void setCorruptionListener(Consumer<SegmentExtent> listener) {
+    corruptionListener = listener;
+  }
+
+  /** Returns the batches from {@code offset}, or null if they are not all in the tail buffer. */
+  @Nullable ReadResult readTail(
+      StoredSegment segment, ActiveSegment active, long offset, int maxBytes) {
+    long limit = active.getSizeBytes();
+    long position = segment.hints.findPosition(offset);
+    Selection selection;
+    if (position >= segment.tail.getStartPosition()
+        && limit - position <= Math.min(maxBytes, MAX_READ_BYTES)) {
+      selection = new Selection(position, limit, active.getEndOffset());
+    } else {
+      position = position == PositionHints.UNKNOWN ? active.findBlockPosition(offset) : position;
+      if (position < segment.tail.getStartPosition()) {
+        return null;
+      }
+      selection = selectBuffered(segment, position, limit, offset, ANY_TIMESTAMP, maxBytes);
+    }
+    return copyBuffered(segment, selection);
+  }
+
+  void read(Query query) {
+    switch (query.extent) {
+      case ActiveSegment.State state -> readIndexed(query, state.getIndex());
+      case SegmentInfo info -> {
+        BlockIndex cached = indexCache.findIndex(info);
+        if (cached != null) {
+          readIndexed(query, cached);
+        } else {
+          readFooter(query, info);
+        }
+      }
+    }
+  }
+
+  private void readFooter(Query query, SegmentInfo info) {
+    readAndDecode(
+        query,
+        new RangeRead(query.segment, info.getFooterPosition(), info.footerBytes()),
+        bytes -> Optional.ofNullable(BlockIndex.decodeFooter(info, bytes, 0)),
+        index -> {
+          indexCache.addIndex(info, index);
+          readIndexed(query, index);
+        });
+  }
+
+  private void readIndexed(Query query, BlockIndex index) {
+    StoredSegment segment = query.segment;
+    BlockIndex slice =
+        query.timestamp == ANY_TIMESTAMP
+            ? index.sliceByOffset(query.offset, Math.clamp(query.maxBytes, 0, MAX_READ_BYTES))
+            : index.sliceByTimestamp(query.timestamp);
+    long position = Math.max(slice.getStartPosition(), segment.hints.findPosition(query.offset));
+    if (position >= segment.tail.getStartPosition()) {
+      Selection selection =
+          selectBuffered(
+              segment,
+              position,
+              slice.getEndPosition(),
+              query.offset,
+              query.timestamp,
+              query.maxBytes);
+      query.callback.accept(copyBuffered(segment, selection));
+      return;
+    }
+    int lengthBytes = (int) (slice.getEndPosition() - slice.getStartPosition());
+    readAndDecode(
+        query,
+        new RangeRead(segment, slice.getStartPosition(), lengthBytes),
+        bytes ->
+            slice.verifyBlocks(bytes)
+                ? Optional.of(extractBatches(query, bytes))
+                : Optional.empty(),
+        extracted -> {
+          ReadResult result = extracted.result;
+          segment.hints.addBoundary(
+              result.nextOffset(), slice.getStartPosition() + extracted.endPosition);
+          query.callback.accept(result);
+        });
+  }
+
+  private record Extracted(ReadResult result, long endPosition) {}
+
+  /** Runs on a read thread. */
+  private static Extracted extractBatches(Query query, byte[] bytes) {
+    byte[] header = new byte[RecordBatches.HEADER_BYTES];
+    LongFunction<byte[]> headerReader =
+        position -> {
+          System.arraycopy(bytes, (int) position, header, 0, header.length);
+          return header;
+        };
+    Selection selection =
+        BatchSelector.selectBatches(
+            headerReader, 0, bytes.length, query.offset, query.timestamp, query.maxBytes);
+    byte[] batches =
+        Arrays.copyOfRange(bytes, (int) selection.position(), (int) selection.endPosition());
+    return new Extracted(
+        new ReadResult(Status.DATA, batches, selection.nextOffset()), selection.endPosition());
+  }
+
+  private Selection selectBuffered(
+      StoredSegment segment, long position, long limit, long offset, long timestamp, int maxBytes) {
+    LongFunction<byte[]> headerReader =
+        headerPosition -> {
+          segment.tail.copyTo(headerPosition, header);
+          return header;
+        };
+    return BatchSelector.selectBatches(
+        headerReader, position, limit, offset, timestamp, Math.min(maxBytes, MAX_READ_BYTES));
+  }
+
+  private static ReadResult copyBuffered(StoredSegment segment, Selection selection) {
+    byte[] batches = new byte[(int) (selection.endPosition() - selection.position())];
+    segment.tail.copyTo(selection.position(), batches);
+    segment.hints.addBoundary(selection.nextOffset(), selection.endPosition());
+    return new ReadResult(Status.DATA, batches, selection.nextOffset());
+  }
+
+  /** Passes the decoded bytes to {@code next}, or fails {@code query}. Empty means corrupt. */
+  private <T> void readAndDecode(
+      Query query, RangeRead read, Function<byte[], Optional<T>> decoder, Consumer<T> next) {
+    if (!read.isBlocking()) {
+      handleDecoded(query, decoder.apply(read.readBytes(files)), next);
+      return;
+    }
+    int thread = findLeastBusyThread();
+    if (pendingReadCounts[thread] * executors.size() >= maxPendingReads) {
+      query.callback.accept(ReadResult.createFailure(Status.OVERLOADED));
+      return;
+    }
+    pendingReadCounts[thread]++;
+    executors
+        .get(thread)
+        .submit(
+            () -> decoder.apply(read.readBytes(files)),
+            decoded -> {
+              pendingReadCounts[thread]--;
+              handleDecoded(query, decoded, next);
+            });
+  }
+
+  private <T> void handleDecoded(Query query, Optional<T> decoded, Consumer<T> next) {
+    if (query.segment.deleted) {
+      query.callback.accept(ReadResult.createFailure(Status.MISSING));
+    } else if (decoded.isPresent()) {
+      next.accept(decoded.get());
+    } else {
+      LOGGER.warn("A segment is corrupt: segmentId={} offset={}", query.extent.id(), query.offset);
+      corruptionListener.accept(query.extent);
+      query.callback.accept(ReadResult.createFailure(Status.CORRUPT));
+    }
+  }
+
+  private int findLeastBusyThread() {
+    int best = 0;
+    for (int i = 1; i < pendingReadCounts.length; i++) {
+      if (pendingReadCounts[i] < pendingReadCounts[best]) {
+        best = i;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,148 @@
+package io.flotilla.storage.segment;
+
+import io.flotilla.common.runtime.IoExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Buffers appended bytes and decides when they go to the write thread. Owned by the node thread.
+ *
+ * <p>No timer flushes: the WAL makes the bytes durable and reads see the buffers. A segment is
+ * written when it has enough for a large write, when memory is short, or for a sync.
+ */
+final class SegmentWriter {
+  private final SegmentStoreOptions options;
+  private final IoExecutor executor;
+  private final FileAppender appender;
+  private final LongSupplier clusterId;
+  private final PagePool pool;
+  private final Supplier<byte[]> pageAllocator;
+  private final Consumer<StoredSegment> writeListener;
+
+  /** The segments with unsubmitted bytes. */
+  private final List<StoredSegment> dirtySegments = new ArrayList<>();
+
+  private long unsubmittedBytes;
+
+  /** The memory of submitted, unfinished writes. */
+  private long inFlightBytes;
+
+  /** {@code writeListener} is called after the written length of a live segment has grown. */
+  SegmentWriter(
+      SegmentStoreOptions options,
+      IoExecutor executor,
+      SegmentFiles files,
+      LongSupplier clusterId,
+      Consumer<StoredSegment> writeListener) {
+    this.options = options;
+    this.executor = executor;
+    this.appender = new FileAppender(files, options);
+    this.clusterId = clusterId;
+    this.pool = new PagePool(options);
+    this.pageAllocator = pool::allocatePage;
+    this.writeListener = writeListener;
+  }
+
+  boolean isOverloaded() {
+    return getDirtyBytes() + inFlightBytes > options.maxUnwrittenBytes();
+  }
+
+  long getBufferBytes() {
+    return pool.getAllocatedBytes();
+  }
+
+  void append(StoredSegment segment, byte[] source, int sourcePosition, int lengthBytes) {
+    segment.tail.append(source, sourcePosition, lengthBytes, pageAllocator);
+    unsubmittedBytes += lengthBytes;
+    if (segment.dirtyIndex == StoredSegment.NOT_DIRTY) {
+      segment.dirtyIndex = dirtySegments.size();
+      dirtySegments.add(segment);
+    }
+    if (segment.getUnsubmittedBytes() >= options.flushBytes()) {
+      flush(segment);
+    }
+    while (getDirtyBytes() > options.maxUnwrittenBytes() / 2) {
+      flushLargestSegments();
+    }
+  }
+
+  /** Submits the unsubmitted bytes of {@code segment}, if it has any. */
+  void flush(StoredSegment segment) {
+    if (segment.dirtyIndex == StoredSegment.NOT_DIRTY) {
+      return;
+    }
+    TailBuffer.View view = segment.tail.createView(segment.submittedLength);
+    markClean(segment);
+    long memoryBytes = (long) view.pages().length * options.pageBytes();
+    inFlightBytes += memoryBytes;
+    long currentClusterId = clusterId.getAsLong();
+    executor.submit(
+        () -> {
+          appender.append(segment, currentClusterId, view);
+          return view;
+        },
+        _ -> {
+          inFlightBytes -= memoryBytes;
+          segment.writtenLength = view.position() + view.lengthBytes();
+          pool.markWritten(segment.tail, segment.writtenLength);
+          if (!segment.deleted) {
+            writeListener.accept(segment);
+          }
+        });
+  }
+
+  /** Runs {@code callback} when all submitted writes have finished. */
+  void runAfterWrites(Runnable callback) {
+    executor.submit(() -> true, _ -> callback.run());
+  }
+
+  /** Drops the buffers of deleted segments. {@code callback} runs when their files are closed. */
+  void discard(List<StoredSegment> segments, Runnable callback) {
+    for (StoredSegment segment : segments) {
+      if (segment.dirtyIndex != StoredSegment.NOT_DIRTY) {
+        markClean(segment);
+      }
+    }
+    executor.submit(
+        () -> {
+          for (StoredSegment segment : segments) {
+            appender.closeFile(segment);
+          }
+          return segments;
+        },
+        _ -> {
+          segments.forEach(segment -> pool.releaseAllPages(segment.tail));
+          callback.run();
+        });
+  }
+
+  /** Each dirty segment also occupies the unused part of a page. */
+  private long getDirtyBytes() {
+    return unsubmittedBytes + (long) dirtySegments.size() * options.pageBytes();
+  }
+
+  /** Flushes the segments of at least average size, which free the most memory per system call. */
+  private void flushLargestSegments() {
+    long averageBytes = unsubmittedBytes / dirtySegments.size();
+    // Descending, because a flush moves the last element to the flushed one's index.
+    for (int i = dirtySegments.size() - 1; i >= 0; i--) {
+      if (dirtySegments.get(i).getUnsubmittedBytes() >= averageBytes) {
+        flush(dirtySegments.get(i));
+      }
+    }
+  }
+
+  private void markClean(StoredSegment segment) {
+    StoredSegment last = dirtySegments.removeLast();
+    if (last.dirtyIndex != segment.dirtyIndex) {
+      last.dirtyIndex = segment.dirtyIndex;
+      dirtySegments.set(last.dirtyIndex, last);
+    }
+    segment.dirtyIndex = StoredSegment.NOT_DIRTY;
+    unsubmittedBytes -= segment.getUnsubmittedBytes();
+    segment.submittedLength = segment.getLength();
+  }
+}

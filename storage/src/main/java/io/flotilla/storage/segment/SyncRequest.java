@@ -1,0 +1,46 @@
+package io.flotilla.storage.segment;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The segments that one caller waits for, each with its length at the time of the request. */
+final class SyncRequest {
+  private static final int MAX_FILES_PER_STEP = 8;
+
+  private record Target(StoredSegment segment, long length) {}
+
+  private final ArrayDeque<Target> targets = new ArrayDeque<>();
+  private final Runnable callback;
+
+  SyncRequest(List<StoredSegment> segments, Runnable callback) {
+    this.callback = callback;
+    for (StoredSegment segment : segments) {
+      if (segment.durableLength < segment.getLength()) {
+        targets.add(new Target(segment, segment.getLength()));
+      }
+    }
+  }
+
+  boolean hasTargets() {
+    return !targets.isEmpty();
+  }
+
+  /** Removes and returns the next few files that need an fsync, up to about {@code maxBytes}. */
+  List<StoredSegment> pollSegments(long maxBytes) {
+    List<StoredSegment> segments = new ArrayList<>();
+    long stepBytes = 0;
+    while (hasTargets() && segments.size() < MAX_FILES_PER_STEP && stepBytes < maxBytes) {
+      Target target = targets.remove();
+      if (!target.segment.deleted && target.segment.syncedLength < target.length) {
+        segments.add(target.segment);
+        stepBytes += target.segment.getLength() - target.segment.syncedLength;
+      }
+    }
+    return segments;
+  }
+
+  void complete() {
+    callback.run();
+  }
+}

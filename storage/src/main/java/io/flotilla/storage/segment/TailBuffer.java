@@ -1,0 +1,115 @@
+package io.flotilla.storage.segment;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The last bytes of a segment, in a ring of pooled pages. A byte never changes while it is
+ * buffered, so the write thread can read a page while the node thread appends to it.
+ */
+final class TailBuffer {
+  private static final byte[][] NO_PAGES = {};
+
+  /** A range of the buffer that stays readable, on any thread, until its pages are released. */
+  record View(byte[][] pages, int firstPagePosition, long position, int lengthBytes) {}
+
+  private final int pageBytes;
+
+  /** A ring whose length is 0 or a power of two. */
+  private byte[][] pages = NO_PAGES;
+
+  private int firstPageIndex;
+  private int pageCount;
+  private int lastPageFreeBytes;
+
+  /** The position of the first byte of the first page. */
+  private long startPosition;
+
+  private long endPosition;
+
+  TailBuffer(long position, int pageBytes) {
+    this.pageBytes = pageBytes;
+    this.startPosition = position;
+    this.endPosition = position;
+  }
+
+  long getStartPosition() {
+    return startPosition;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  /** {@code allocator} can release pages of this buffer. */
+  void append(byte[] source, int sourcePosition, int lengthBytes, Supplier<byte[]> allocator) {
+    for (int copiedBytes = 0; copiedBytes < lengthBytes; ) {
+      if (lastPageFreeBytes == 0) {
+        addPage(allocator.get());
+      }
+      int count = Math.min(lengthBytes - copiedBytes, lastPageFreeBytes);
+      byte[] page = getPage(pageCount - 1);
+      System.arraycopy(
+          source, sourcePosition + copiedBytes, page, pageBytes - lastPageFreeBytes, count);
+      copiedBytes += count;
+      lastPageFreeBytes -= count;
+      endPosition += count;
+    }
+  }
+
+  /** Fills {@code target} with the buffered bytes from {@code position}. */
+  void copyTo(long position, byte[] target) {
+    int pageNumber = (int) ((position - startPosition) / pageBytes);
+    int pagePosition = (int) ((position - startPosition) % pageBytes);
+    for (int copiedBytes = 0; copiedBytes < target.length; pagePosition = 0) {
+      int count = Math.min(target.length - copiedBytes, pageBytes - pagePosition);
+      System.arraycopy(getPage(pageNumber++), pagePosition, target, copiedBytes, count);
+      copiedBytes += count;
+    }
+  }
+
+  /** Returns the bytes from {@code position} to the end. */
+  View createView(long position) {
+    int firstPageNumber = (int) ((position - startPosition) / pageBytes);
+    byte[][] viewPages = new byte[pageCount - firstPageNumber][];
+    for (int i = 0; i < viewPages.length; i++) {
+      viewPages[i] = getPage(firstPageNumber + i);
+    }
+    int pagePosition = (int) ((position - startPosition) % pageBytes);
+    return new View(viewPages, pagePosition, position, Math.toIntExact(endPosition - position));
+  }
+
+  /** Passes each page that has no byte at or above {@code position} to {@code pool}. */
+  @SuppressWarnings("NullAway") // Slots outside the occupied part of the ring are never read.
+  void releasePagesBelow(long position, Consumer<byte[]> pool) {
+    while (pageCount > 0 && Math.min(startPosition + pageBytes, endPosition) <= position) {
+      pool.accept(pages[firstPageIndex]);
+      pages[firstPageIndex] = null;
+      firstPageIndex = (firstPageIndex + 1) & (pages.length - 1);
+      pageCount--;
+      startPosition = Math.min(startPosition + pageBytes, endPosition);
+    }
+    if (pageCount == 0) {
+      lastPageFreeBytes = 0;
+      firstPageIndex = 0;
+      pages = NO_PAGES;
+    }
+  }
+
+  private byte[] getPage(int pageNumber) {
+    return pages[(firstPageIndex + pageNumber) & (pages.length - 1)];
+  }
+
+  private void addPage(byte[] page) {
+    if (pageCount == pages.length) {
+      byte[][] grown = new byte[Math.max(4, 2 * pageCount)][];
+      for (int i = 0; i < pageCount; i++) {
+        grown[i] = getPage(i);
+      }
+      pages = grown;
+      firstPageIndex = 0;
+    }
+    pages[(firstPageIndex + pageCount++) & (pages.length - 1)] = page;
+    lastPageFreeBytes = pageBytes;
+  }
+}
