@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.flotilla</groupId>
       <artifactId>flotilla-client</artifactId>
       <version>${project.version}</version>

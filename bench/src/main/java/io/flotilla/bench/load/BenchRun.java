@@ -1,0 +1,235 @@
+package io.flotilla.bench.load;
+
+import io.flotilla.bench.history.HistoryHeader;
+import io.flotilla.bench.history.HistoryWriter;
+import io.flotilla.bench.report.BenchReport;
+import io.flotilla.bench.report.Measurements;
+import io.flotilla.bench.report.ReportBuilder;
+import io.flotilla.client.ClientException;
+import io.flotilla.client.ClientOptions;
+import io.flotilla.client.FlotillaClient;
+import io.flotilla.client.Partition;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+
+/** A running benchmark. Thread-safe. */
+public final class BenchRun {
+  private static final int HISTORY_BUFFER_BYTES = 16 << 20;
+  private static final int MAX_BUFFERED_BYTES = 256 << 20;
+  private static final int APPENDS_PER_GENERATOR_SECOND = 50_000;
+
+  private final RunContext context;
+  private final Driver driver;
+  private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+  private final List<TailWorkload> tailWorkloads = new ArrayList<>();
+  private final LongAdder historyRecordCount = new LongAdder();
+  private final LongAdder probeCount = new LongAdder();
+  private final ScheduledExecutorService timer =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("bench-timer").daemon().factory());
+  private final CompletableFuture<Measurements> measurements;
+  private volatile Histogram lastSecondMicros = new Histogram(2);
+
+  private BenchRun(RunContext context, Driver driver, long[] endOffsets) {
+    this.context = context;
+    this.driver = driver;
+    startWorkloads(endOffsets);
+    var _ = timer.scheduleWithFixedDelay(context.history::flush, 100, 100, TimeUnit.MILLISECONDS);
+    var _ =
+        timer.scheduleAtFixedRate(
+            () -> lastSecondMicros = context.liveLatencyMicros.getIntervalHistogram(),
+            1_000_000 - context.timeline.getNowMicros(),
+            1_000_000,
+            TimeUnit.MICROSECONDS);
+    measurements =
+        CompletableFuture.supplyAsync(
+            this::finishRun, Thread.ofPlatform().name("bench-run").daemon()::start);
+  }
+
+  /**
+   * Creates the topics, connects the clients, and returns less than a second before the warm-up
+   * starts. Throws {@link IllegalArgumentException} for an invalid option, and {@link
+   * ClientException} if the cluster is not usable.
+   */
+  public static BenchRun start(String bootstrapServers, BenchOptions options) throws IOException {
+    options.checkValues();
+    var client =
+        new FlotillaClient(
+            new ClientOptions(
+                bootstrapServers,
+                options.getThreadCount(),
+                options.requestTimeout,
+                options.appendTimeout,
+                (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4)));
+    try {
+      HistoryHeader header = options.createHeader(new java.security.SecureRandom().nextLong() | 1);
+      List<Partition> partitions = createPartitions(client, header);
+      long[] endOffsets = ClientException.awaitResult(client.fetchEndOffsets(partitions));
+      Driver driver =
+          options.isStockClient()
+              ? new StockDriver(bootstrapServers, options, header.topics())
+              : new LightDriver(client, options, partitions);
+      var history =
+          new HistoryWriter(
+              options.historyFile == null
+                  ? OutputStream.nullOutputStream()
+                  : Files.newOutputStream(options.historyFile),
+              header,
+              HISTORY_BUFFER_BYTES);
+      return new BenchRun(
+          new RunContext(options, header.processId(), client, partitions, history),
+          driver,
+          endOffsets);
+    } catch (IOException | RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+  }
+
+  /** Returns a warning if the clients could not connect to all nodes of the cluster. */
+  public Optional<String> findDescriptorShortage() {
+    return LightDriver.findDescriptorShortage(
+        context.options.getLocalClientCount(), context.client.getNodeCount());
+  }
+
+  /** Ends the current phase. The first two phases are "warmup" and "steady". */
+  public void beginPhase(String name) {
+    context.timeline.beginPhase(name);
+  }
+
+  public BenchProgress getProgress() {
+    Histogram latencies = lastSecondMicros.copy();
+    return new BenchProgress(
+        context.timeline.getCurrentPhase(),
+        Math.max(0, context.timeline.getNowMicros()) / 1e6,
+        latencies.getTotalCount(),
+        latencies.getValueAtPercentile(50) / 1e3,
+        latencies.getValueAtPercentile(99) / 1e3,
+        latencies.getMaxValue() / 1e3,
+        context.acknowledgedCount.sum(),
+        context.appendErrorCount.sum(),
+        context.pendingCount.get());
+  }
+
+  /** Schedules no more appends. The pending ones still get their results. */
+  public void stop() {
+    context.timeline.stopRun();
+  }
+
+  public boolean isFinished() {
+    return measurements.isDone();
+  }
+
+  /** Waits until the run has ended, all its connections are closed and the history is complete. */
+  public Measurements awaitMeasurements() {
+    return ClientException.awaitResult(measurements);
+  }
+
+  /** Waits like {@link #awaitMeasurements}. */
+  public BenchReport awaitReport() {
+    return ReportBuilder.createReport(List.of(awaitMeasurements()));
+  }
+
+  private static List<Partition> createPartitions(FlotillaClient client, HistoryHeader header) {
+    List<Partition> partitions =
+        ClientException.awaitResult(
+                client.createTopics(header.topics(), header.partitionsPerTopic()))
+            .stream()
+            .filter(partition -> partition.getIndex() < header.partitionsPerTopic())
+            .toList();
+    if (partitions.size() < header.listPartitions().size()) {
+      throw new ClientException(
+          "Topic '%s' has %d partitions, but --partitions is %d. Use another --topic"
+              .formatted(
+                  header.topics().getFirst(), partitions.size(), header.partitionsPerTopic()));
+    }
+    return partitions;
+  }
+
+  private void startWorkloads(long[] endOffsets) {
+    BenchOptions options = context.options;
+    int generatorCount =
+        Math.min(
+            options.getLocalClientCount(),
+            options.isStockClient()
+                ? 8
+                : (int) Math.ceil(options.getLocalRate() / APPENDS_PER_GENERATOR_SECOND));
+    for (int index = 0; index < options.tailReaderCount; index++) {
+      tailWorkloads.add(new TailWorkload(context, driver, index, endOffsets));
+    }
+    for (int index = 0; index < generatorCount; index++) {
+      startTask("bench-generator", new AppendGenerator(context, driver, index, generatorCount));
+    }
+    options
+        .selectLocalIndexes(options.historyReaderCount)
+        .forEach(
+            index ->
+                startTask(
+                    "bench-history-reader",
+                    new HistoryWorkload(
+                        context, options.tailReaderCount + index, historyRecordCount)));
+    if (options.probeRate > 0) {
+      startTask("bench-probe", new ProbeWorkload(context, probeCount));
+    }
+  }
+
+  private void startTask(String name, Runnable task) {
+    tasks.add(
+        CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    stop();
+                  }
+                }));
+  }
+
+  private Measurements finishRun() {
+    // The history closes last, because closing the clients produces the remaining results.
+    try (HistoryWriter _ = context.history;
+        timer;
+        FlotillaClient _ = context.client;
+        driver) {
+      try {
+        CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)).join();
+        context.waitUntil(() -> context.pendingCount.get() == 0);
+        context.waitUntil(
+            () ->
+                context.pendingCount.get() > 0
+                    || context.appendErrorCount.sum() > 0
+                    || tailWorkloads.stream().allMatch(TailWorkload::isFinished));
+      } finally {
+        tailWorkloads.forEach(TailWorkload::stopReading);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "Cannot write the history %s: %s"
+              .formatted(context.options.historyFile, exception.getMessage()),
+          exception);
+    }
+    var reads =
+        new BenchReport.Reads(
+            tailWorkloads.stream().mapToLong(TailWorkload::getRecordCount).sum(),
+            tailWorkloads.stream().mapToLong(TailWorkload::countUnreadRecords).sum(),
+            historyRecordCount.sum(),
+            probeCount.sum(),
+            context.readErrorCount.sum());
+    return new Measurements(
+        context.options.describeWorkload(),
+        context.timeline.listMeasuredPhases(),
+        context.timeline.listMeasuredIntervals(),
+        reads,
+        context.listErrors());
+  }
+}

@@ -1,0 +1,86 @@
+package io.flotilla.bench.load;
+
+import io.flotilla.bench.history.Payload;
+import io.flotilla.bench.history.ReadRecorder;
+import io.flotilla.client.Partition;
+import io.flotilla.client.ReadRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+
+/** One tail reader of this process's share of the partitions. */
+final class TailWorkload {
+  private final RunContext context;
+  private final ReadRecorder recorder;
+  private final Map<Partition, Integer> partitionIndexes = new HashMap<>();
+  private final AtomicLongArray nextOffsets;
+  private final LongAdder recordCount = new LongAdder();
+  private final Driver.TailReader reader;
+  private volatile boolean failed;
+
+  TailWorkload(RunContext context, Driver driver, int readerIndex, long[] startOffsets) {
+    this.context = context;
+    recorder = new ReadRecorder(readerIndex, context.history::addEvent);
+    nextOffsets = new AtomicLongArray(startOffsets);
+    List<ReadRange> ranges = new ArrayList<>();
+    for (int index : context.options.selectLocalIndexes(startOffsets.length).toArray()) {
+      partitionIndexes.put(context.partitions.get(index), index);
+      recorder.recordSeek(index, startOffsets[index]);
+      ranges.add(
+          new ReadRange(context.partitions.get(index), startOffsets[index], ReadRange.UNBOUNDED));
+    }
+    reader =
+        ranges.isEmpty()
+            ? () -> {}
+            : driver.startTailReader(ranges, this::handleRecord, this::handleFailure);
+  }
+
+  long getRecordCount() {
+    return recordCount.sum();
+  }
+
+  long countUnreadRecords() {
+    return partitionIndexes.values().stream()
+        .mapToLong(
+            index ->
+                Math.max(0, context.acknowledgedEndOffsets.get(index) - nextOffsets.get(index)))
+        .sum();
+  }
+
+  boolean isFinished() {
+    return failed || countUnreadRecords() == 0;
+  }
+
+  void stopReading() {
+    reader.stopReading();
+    recorder.flush();
+  }
+
+  private void handleRecord(Partition partition, long offset, ByteBuffer value) {
+    int index = Objects.requireNonNull(partitionIndexes.get(partition));
+    recorder.recordValue(index, offset, value);
+    nextOffsets.lazySet(index, offset + 1);
+    recordCount.increment();
+    // Only this process's records carry a time on its own clock.
+    if (Payload.getProcessId(value) == context.processId) {
+      long scheduledMicros = Payload.getScheduledMicros(value);
+      long nowMicros = context.timeline.getNowMicros();
+      if (scheduledMicros >= 0 && scheduledMicros <= nowMicros) {
+        context
+            .timeline
+            .getStatistics(scheduledMicros)
+            .recordReadDelay(nowMicros - scheduledMicros);
+      }
+    }
+  }
+
+  private void handleFailure(Throwable failure) {
+    recorder.recordFailure(context.recordReadError(failure));
+    failed = true;
+  }
+}
