@@ -1,0 +1,70 @@
+package io.flotilla.server.runtime;
+
+import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.runtime.Transport;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+
+/** The runtime of a production node. It owns the node thread and the I/O threads. */
+public final class ProcessRuntime implements NodeRuntime, AutoCloseable {
+  private final NodeThread nodeThread;
+  private final Transport transport;
+  private final Disk dataDisk;
+  private final Disk stateDisk;
+  private final List<ThreadIoExecutor> executors = new CopyOnWriteArrayList<>();
+
+  /** The default seed derives from the clock, so cloned machines could draw equal IDs. */
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  public ProcessRuntime(NodeThread nodeThread, Transport transport, Disk dataDisk, Disk stateDisk) {
+    this.nodeThread = nodeThread;
+    this.transport = transport;
+    this.dataDisk = dataDisk;
+    this.stateDisk = stateDisk;
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return nodeThread;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public Transport getTransport() {
+    return transport;
+  }
+
+  @Override
+  public Disk getDataDisk() {
+    return dataDisk;
+  }
+
+  @Override
+  public Disk getStateDisk() {
+    return stateDisk;
+  }
+
+  @Override
+  public IoExecutor createIoExecutor(String name) {
+    ThreadIoExecutor executor = new ThreadIoExecutor(name, nodeThread);
+    executors.add(executor);
+    return executor;
+  }
+
+  /** Stops all threads. For the disks this equals a process crash. */
+  @Override
+  public void close() {
+    nodeThread.close();
+    executors.forEach(ThreadIoExecutor::close);
+  }
+}

@@ -1,0 +1,108 @@
+package io.flotilla.server.transport;
+
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.server.runtime.NodeThread;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Opens peer connections without blocking the node thread. */
+final class Connector implements AutoCloseable {
+  /** Netty has no exception type for ECONNREFUSED, but its message has the error number. */
+  private static final String REFUSAL_MESSAGE_PART = "error(-111)";
+
+  /** Receives the outcome on the node thread, never before {@link #connect} returns. */
+  interface Callback {
+    void handleConnected(Channel channel);
+
+    void handleConnectFailure(Throwable cause);
+  }
+
+  private final NodeThread nodeThread;
+  private final TransportOptions options;
+
+  /** A connection has at most one lookup in progress, and a slow one delays no other. */
+  private final ExecutorService resolverExecutor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", /* daemon= */ true));
+
+  Connector(NodeThread nodeThread, TransportOptions options) {
+    this.nodeThread = nodeThread;
+    this.options = options;
+  }
+
+  static boolean isRefusal(Throwable cause) {
+    return String.valueOf(cause.getMessage()).contains(REFUSAL_MESSAGE_PART);
+  }
+
+  void connect(HostAndPort address, Lane lane, ChannelHandler handler, Callback callback) {
+    Bootstrap bootstrap = createBootstrap(lane).handler(handler);
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    if (literal != null) {
+      connectResolved(bootstrap, new InetSocketAddress(literal, address.port()), callback);
+      return;
+    }
+    resolverExecutor.execute(
+        () -> {
+          var resolved = new InetSocketAddress(address.host(), address.port());
+          nodeThread.execute(() -> connectResolved(bootstrap, resolved, callback));
+        });
+  }
+
+  @Override
+  public void close() {
+    resolverExecutor.shutdown();
+  }
+
+  private void connectResolved(Bootstrap bootstrap, InetSocketAddress address, Callback callback) {
+    if (address.isUnresolved()) {
+      callback.handleConnectFailure(new UnknownHostException(address.getHostString()));
+      return;
+    }
+    ChannelFuture future = bootstrap.connect(address);
+    // Netty notifies at once after some failures, and on another thread if it gets no socket.
+    future.addListener(
+        _ ->
+            nodeThread.execute(
+                () -> {
+                  if (future.isSuccess()) {
+                    callback.handleConnected(future.channel());
+                  } else {
+                    callback.handleConnectFailure(future.cause());
+                  }
+                }));
+  }
+
+  private Bootstrap createBootstrap(Lane lane) {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(nodeThread.getEventLoop())
+            .channel(EpollSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) options.connectTimeout().toMillis())
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(FrameQueue.CHUNK_BYTES, 2 * FrameQueue.CHUNK_BYTES))
+            // Without it, exponential retransmission backoff outlasts a partition by minutes.
+            .option(
+                EpollChannelOption.TCP_USER_TIMEOUT,
+                (int) options.acknowledgmentTimeout().toMillis());
+    if (lane == Lane.BULK) {
+      // Limits unsent data in the kernel. A small SO_SNDBUF would also limit the data in flight.
+      bootstrap.option(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) FrameQueue.CHUNK_BYTES);
+    }
+    return bootstrap;
+  }
+}
