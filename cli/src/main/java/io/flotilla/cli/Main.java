@@ -9,7 +9,10 @@ import io.flotilla.cli.admin.ResizeCommand;
 import io.flotilla.cli.admin.StatusCommand;
 import io.flotilla.cli.admin.TopicCommand;
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.data.AppendCommand;
+import io.flotilla.cli.data.ReadCommand;
 import io.flotilla.cli.local.LocalCommand;
+import io.flotilla.client.ClientException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -37,6 +40,8 @@ public final class Main {
           InitCommand.class,
           StatusCommand.class,
           TopicCommand.class,
+          AppendCommand.class,
+          ReadCommand.class,
           ResizeCommand.class,
           RebalanceCommand.class,
           MoveCommand.class,
@@ -114,7 +119,8 @@ public final class Main {
       // The message of a file system exception is often only a path.
       case FileSystemException _ ->
           "%s (%s)".formatted(exception.getMessage(), exception.getClass().getSimpleName());
-      case CommandException _, IOException _ -> String.valueOf(exception.getMessage());
+      case CommandException _, ClientException _, IOException _ ->
+          String.valueOf(exception.getMessage());
       default -> exception + ". Set FLOTILLA_LOG_LEVEL=debug for the stack trace.";
     };
   }

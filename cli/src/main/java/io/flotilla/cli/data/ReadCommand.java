@@ -1,0 +1,110 @@
+package io.flotilla.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.client.ClientException;
+import io.flotilla.client.FlotillaClient;
+import io.flotilla.client.Partition;
+import io.flotilla.client.ReadRange;
+import io.flotilla.client.Reader;
+import io.flotilla.server.admin.AdminJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code flotilla read}. */
+@Command(
+    name = "read",
+    description = "Print a partition's records, with all that were acknowledged before the call.")
+public final class ReadCommand implements Callable<Integer> {
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(10);
+
+  private record JsonRecord(long offset, String value) {}
+
+  @Mixin private final PartitionOptions target = new PartitionOptions();
+
+  @Option(names = "--from", paramLabel = "OFFSET", description = "Default: the first offset.")
+  private @Nullable Long fromOffset;
+
+  @Option(names = "--follow", description = "Keep printing new records.")
+  private boolean follow;
+
+  @Option(names = "--offsets", description = "Print the offset and a tab before each record.")
+  private boolean printOffsets;
+
+  @Option(names = "--json", description = "Print {\"records\": [{\"offset\", \"value\"}]}.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (fromOffset != null) {
+      CommandException.checkRange("--from", fromOffset, 0, Long.MAX_VALUE);
+    }
+    if (follow && json) {
+      throw CommandException.createUsageError(
+          "--json prints one document, so it cannot be combined with --follow");
+    }
+    try (FlotillaClient client = target.createClient()) {
+      printRange(client, fetchRange(client));
+    } catch (IOException | UncheckedIOException e) {
+      // The consumer of the output, such as head, has read all that it needs.
+      if (!String.valueOf(e.getMessage()).endsWith("Broken pipe")) {
+        throw e;
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private ReadRange fetchRange(FlotillaClient client) {
+    Partition partition = target.findPartition(client);
+    long startOffset = ClientException.awaitResult(client.fetchStartOffsets(List.of(partition)))[0];
+    long endOffset = ClientException.awaitResult(client.fetchEndOffsets(List.of(partition)))[0];
+    long firstOffset = fromOffset == null ? startOffset : fromOffset;
+    if (firstOffset < startOffset || firstOffset > endOffset) {
+      throw new CommandException(
+          "--from %d is out of range: %s has start_offset %d and end_offset %d"
+              .formatted(firstOffset, partition, startOffset, endOffset));
+    }
+    return new ReadRange(partition, firstOffset, follow ? ReadRange.UNBOUNDED : endOffset);
+  }
+
+  private void printRange(FlotillaClient client, ReadRange range)
+      throws IOException, InterruptedException {
+    try (var output = new ItemWriter(json ? "records" : null);
+        Reader reader =
+            client.startReader(
+                List.of(range), (_, offset, value) -> printRecord(output, offset, value))) {
+      while (follow && !reader.getCompletion().isDone()) {
+        Thread.sleep(FLUSH_INTERVAL);
+        output.flushItems();
+      }
+      ClientException.awaitResult(reader.getCompletion());
+    }
+  }
+
+  private void printRecord(ItemWriter output, long offset, ByteBuffer value) {
+    byte[] bytes = new byte[value.remaining()];
+    value.get(bytes);
+    try {
+      if (json) {
+        output.writeItem(
+            AdminJson.MAPPER.writeValueAsBytes(new JsonRecord(offset, new String(bytes, UTF_8))));
+      } else if (printOffsets) {
+        output.writeItem((offset + "\t").getBytes(UTF_8), bytes);
+      } else {
+        output.writeItem(bytes);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

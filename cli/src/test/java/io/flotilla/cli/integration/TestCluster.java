@@ -1,0 +1,107 @@
+package io.flotilla.cli.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.cli.local.FreePorts;
+import io.flotilla.cli.local.LocalCluster;
+import io.flotilla.cli.local.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Runs bin/flotilla as a user does, against a local cluster in a test's directory. */
+final class TestCluster implements AutoCloseable {
+  static final String LAUNCHER = System.getProperty("flotilla.launcher");
+  private static final int MAX_NODE_COUNT = 20;
+
+  final int basePort;
+  private final Path directory;
+  private final Map<String, String> environment = new HashMap<>();
+  private final List<TestProcess> processes = new ArrayList<>();
+
+  TestCluster(Path directory) {
+    this.directory = directory;
+    Integer fixedPort = Integer.getInteger("flotilla.test.port");
+    basePort = fixedPort == null ? FreePorts.findBasePort(MAX_NODE_COUNT) : fixedPort;
+    environment.put("FLOTILLA_BOOTSTRAP", "127.0.0.1:" + basePort);
+    environment.put("FLOTILLA_ADMIN", "127.0.0.1:" + (basePort + 548));
+    if (Runtime.getRuntime().availableProcessors() < 8) {
+      // The optimizing compilers of several new JVMs would take most of a small machine.
+      environment.put("FLOTILLA_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+    }
+  }
+
+  /** Creates the cluster, or restarts it. */
+  void startCluster(int nodeCount, int groupCount) throws IOException, InterruptedException {
+    JsonNode status =
+        runLocal(
+            "start --nodes %d --groups %d --base-port %d"
+                .formatted(nodeCount, groupCount, basePort));
+    environment.put("FLOTILLA_BOOTSTRAP", status.get("bootstrap_servers").asString());
+    environment.put("FLOTILLA_ADMIN", status.get("admin").asString());
+  }
+
+  String getBootstrapServers() {
+    return environment.get("FLOTILLA_BOOTSTRAP");
+  }
+
+  /** Starts bin/flotilla in the test's directory. Spaces separate the {@code arguments}. */
+  TestProcess startCommand(String arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(LAUNCHER));
+    command.addAll(List.of(arguments.split(" ")));
+    return startProcess(command);
+  }
+
+  TestProcess startProcess(List<String> command) throws IOException {
+    var process = new TestProcess(directory, environment, command);
+    processes.add(process);
+    return process;
+  }
+
+  JsonNode runJson(String arguments) throws IOException, InterruptedException {
+    return startCommand(arguments + " --json").assertExitCode(0).readJson();
+  }
+
+  JsonNode runLocal(String arguments) throws IOException, InterruptedException {
+    return runJson("local " + arguments + " --directory cluster");
+  }
+
+  JsonNode runOperation(String arguments) throws IOException, InterruptedException {
+    JsonNode operation = runJson(arguments + " --wait --yes");
+    assertThat(operation.get("state").asString()).isEqualTo("succeeded");
+    return operation;
+  }
+
+  void killNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    LocalCluster cluster = openCluster();
+    LocalCluster.killNodes(nodeIds.stream().map(cluster::getNode).toList());
+  }
+
+  void killAndDeleteNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    killNodes(nodeIds);
+    for (int nodeId : nodeIds) {
+      LocalFiles.deleteRecursively(openCluster().getNode(nodeId).getDataDirectory());
+    }
+  }
+
+  LocalCluster openCluster() throws IOException {
+    return LocalCluster.openExisting(directory.resolve("cluster"));
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.forEach(TestProcess::close);
+    if (Files.exists(directory.resolve("cluster/cluster.json"))) {
+      try {
+        LocalCluster.killNodes(openCluster().getNodes());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+}
