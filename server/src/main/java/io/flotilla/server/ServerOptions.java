@@ -92,8 +92,9 @@ public record ServerOptions(
         "--listen-host %s is not a loopback address, and connections are neither encrypted nor authenticated. Pass --insecure if the network is trusted."
             .formatted(listenHost));
     checkArgument(
-        !advertisedHost.isBlank() && !advertisedHost.matches("0\\.0\\.0\\.0|\\[?::]?"),
-        "--advertised-host must be an address at which clients and other nodes reach this node, but is '%s'"
+        HostAndPort.isValidHost(advertisedHost)
+            && !advertisedHost.matches("0\\.0\\.0\\.0|\\[?::]?"),
+        "--advertised-host must be a host name or IP address, without a port, at which clients and other nodes reach this node, but is '%s'"
             .formatted(advertisedHost));
   }
 

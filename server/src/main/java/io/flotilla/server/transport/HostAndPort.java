@@ -1,5 +1,6 @@
 package io.flotilla.server.transport;
 
+import io.netty.util.NetUtil;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +19,10 @@ public record HostAndPort(String host, int port) {
     String host = matcher.group(1) == null ? matcher.group(2) : matcher.group(1);
     int port = Integer.parseInt(matcher.group(3));
     return isValidPort(port) ? Optional.of(new HostAndPort(host, port)) : Optional.empty();
+  }
+
+  public static boolean isValidHost(String host) {
+    return host.contains(":") ? NetUtil.isValidIpV6Address(host) : host.matches("[\\w.-]{1,253}");
   }
 
   public static boolean isValidPort(int port) {

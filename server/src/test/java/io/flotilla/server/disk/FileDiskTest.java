@@ -1,0 +1,117 @@
+package io.flotilla.server.disk;
+
+import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.flotilla.common.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path temporaryDirectory;
+  private Path root;
+  private FileDisk disk;
+
+  @BeforeEach
+  void lockDisk() throws IOException {
+    root = temporaryDirectory.resolve("parent/data");
+    disk = FileDisk.lockDirectory(root, "--data-directory");
+  }
+
+  @AfterEach
+  void closeDisk() throws IOException {
+    disk.close();
+  }
+
+  @Test
+  void transfersLargeBuffersAndStopsAtEndOfFile() throws IOException {
+    byte[] contents = createContents(3_000_000);
+    try (DiskFile file = disk.open("file")) {
+      file.write(10, ByteBuffer.wrap(contents));
+      file.sync();
+      ByteBuffer target = ByteBuffer.allocate(contents.length + 100);
+      file.read(10, target);
+
+      assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(contents));
+      file.truncate(5);
+      assertThat(file.getSize()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void readsUnalignedEndOfFileDirectly() throws IOException {
+    byte[] contents = createContents(BLOCK_BYTES + 100);
+    Files.write(root.resolve("file"), contents);
+    ByteBuffer target = ByteBuffer.allocateDirect(5 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    try (DiskFile file = disk.openDirect("file")) {
+      file.read(0, target);
+    }
+    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(contents));
+  }
+
+  @Test
+  void keepsMappedWritesAcrossReopen() throws IOException {
+    try (DiskFile file = disk.openMapped("file", 8192)) {
+      file.write(8189, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+      file.sync();
+    }
+    ByteBuffer target = ByteBuffer.allocate(10);
+    try (DiskFile file = disk.openMapped("file", 8192)) {
+      file.read(8188, target);
+    }
+    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(new byte[] {0, 1, 2, 3}));
+  }
+
+  @Test
+  void createsRenamesAndDeletesNames() throws IOException {
+    disk.createDirectory("sub");
+    disk.createDirectory("sub");
+    for (String name : new String[] {"c", "a", "b"}) {
+      disk.open("sub/" + name).close();
+    }
+    disk.rename("sub/a", "sub/c");
+    disk.delete("sub/absent");
+    disk.syncDirectory("sub");
+
+    assertThat(disk.list("")).containsExactly("sub");
+    assertThat(disk.list("sub")).containsExactly("b", "c");
+    assertThat(disk.exists("sub/a")).isFalse();
+    assertThat(disk.getFreeBytes()).isBetween(1L, disk.getTotalBytes());
+  }
+
+  @Test
+  void refusesLockedDirectoryUntilClosed() throws IOException {
+    assertThatIOException()
+        .isThrownBy(() -> FileDisk.lockDirectory(root, "--data-directory"))
+        .withMessageContaining("--data-directory %s is in use", root);
+    DiskFile file = disk.open("file");
+
+    disk.close();
+
+    assertThatIOException().isThrownBy(file::sync);
+    disk = FileDisk.lockDirectory(root, "--data-directory");
+  }
+
+  @Test
+  void refusesRegularFileAsDirectory() throws IOException {
+    Path path = Files.createFile(temporaryDirectory.resolve("file"));
+
+    assertThatIOException()
+        .isThrownBy(() -> FileDisk.lockDirectory(path, "--state-directory"))
+        .withMessageContaining("--state-directory %s is not a writable directory", path);
+  }
+
+  private static byte[] createContents(int byteCount) {
+    byte[] contents = new byte[byteCount];
+    new Random(1).nextBytes(contents);
+    return contents;
+  }
+}
