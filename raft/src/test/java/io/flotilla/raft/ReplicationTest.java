@@ -54,6 +54,23 @@ final class ReplicationTest extends ScenarioBase {
   }
 
   @Test
+  void entryOfEarlierTermCommitsOnlyWithEntryOfCurrentTerm() {
+    network.dropAppendsTo(otherFollower);
+    long index = leader.replica.propose(new byte[2_000]);
+    group.runFor(1);
+    leader.crash();
+    network.heal();
+    assertThat(group.waitForLeader()).isSameAs(follower);
+    network.dropRules.add(
+        packet ->
+            packet.message() instanceof AppendRequest request
+                && request.entries().stream().anyMatch(entry -> entry.term() > initialTerm));
+    group.runFor(200);
+    assertThat(follower.getMemberStatus(otherFollower).matchIndex()).isEqualTo(index);
+    assertThat(follower.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
   void completionOfOverwrittenWriteIsNotAcknowledged() {
     long base = follower.replica.getLastIndex();
     network.isolateHosts(follower);
