@@ -1,5 +1,8 @@
 package io.flotilla.cli;
 
+import io.flotilla.bench.BenchCommand;
+import io.flotilla.bench.DurationConverter;
+import io.flotilla.bench.VerifyCommand;
 import io.flotilla.cli.admin.InitCommand;
 import io.flotilla.cli.admin.MoveCommand;
 import io.flotilla.cli.admin.NodeCommand;
@@ -11,6 +14,7 @@ import io.flotilla.cli.admin.TopicCommand;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.data.AppendCommand;
 import io.flotilla.cli.data.ReadCommand;
+import io.flotilla.cli.demo.DemoCommand;
 import io.flotilla.cli.local.LocalCommand;
 import io.flotilla.client.ClientException;
 import java.io.IOException;
@@ -36,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           LocalCommand.class,
           InitCommand.class,
           StatusCommand.class,
@@ -46,7 +51,9 @@ public final class Main {
           RebalanceCommand.class,
           MoveCommand.class,
           NodeCommand.class,
-          OperationCommand.class);
+          OperationCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -71,8 +78,9 @@ public final class Main {
         .getCommandSpec()
         .version("flotilla " + Main.class.getPackage().getImplementationVersion());
     return commandLine
-        .registerConverter(Duration.class, Duration::parse)
+        .registerConverter(Duration.class, new DurationConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
         .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception))
         .execute(arguments);

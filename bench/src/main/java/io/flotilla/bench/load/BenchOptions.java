@@ -138,7 +138,7 @@ public final class BenchOptions {
   public @Nullable Path historyFile;
 
   /** Throws {@link IllegalArgumentException} with the name of the first invalid flag. */
-  void checkValues() {
+  public void checkValues() {
     checkRange("--rate", rate, 1, 100_000_000);
     checkRange("--partitions", partitionCount, 1, 1_000_000);
     checkRange("--process-count", processCount, 1, 10_000);

@@ -27,7 +27,7 @@ final class ClusterReadiness {
   private final AdminConnection connection;
   private final Progress progress;
 
-  ClusterReadiness(LocalCluster cluster, Progress progress) throws IOException {
+  ClusterReadiness(LocalCluster cluster, Progress progress) {
     this.connection = cluster.createAdminConnection();
     this.progress = progress;
   }
@@ -52,7 +52,7 @@ final class ClusterReadiness {
         .toList();
   }
 
-  void waitUntilJoined(List<LocalNode> nodes) throws IOException, InterruptedException {
+  void waitUntilJoined(List<LocalNode> nodes) throws InterruptedException {
     for (LocalNode node : nodes) {
       node.checkRunning();
       waitForStatus(

@@ -28,6 +28,7 @@ public final class LocalCluster {
 
   private final Path directory;
   private volatile LocalSettings settings;
+  private boolean terminated;
 
   /** Touches no file. */
   public LocalCluster(Path directory, LocalSettings settings) {
@@ -67,7 +68,7 @@ public final class LocalCluster {
   }
 
   /** Omits the stopped nodes whose data directory is deleted, unless no other node is left. */
-  public List<LocalNode> listPresentNodes() throws IOException {
+  public List<LocalNode> listPresentNodes() {
     List<LocalNode> nodes = new ArrayList<>();
     for (LocalNode node : getNodes()) {
       if (node.isRunning() || Files.exists(node.getDataDirectory())) {
@@ -77,7 +78,7 @@ public final class LocalCluster {
     return nodes.isEmpty() ? getNodes() : nodes;
   }
 
-  public AdminConnection createAdminConnection() throws IOException {
+  public AdminConnection createAdminConnection() {
     return new AdminConnection(
         listPresentNodes().stream().map(LocalNode::getAdminAddress).toList());
   }
@@ -131,8 +132,14 @@ public final class LocalCluster {
     waitUntilListening(nodes, progress);
   }
 
+  /** Kills all nodes, and keeps the other threads of this process from starting more. */
+  public synchronized void terminateCluster() throws InterruptedException {
+    terminated = true;
+    killNodes(getNodes());
+  }
+
   /** Sends SIGTERM, and SIGKILL to a process that ignores it. Returns when all have exited. */
-  public static void stopNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+  public static void stopNodes(List<LocalNode> nodes) throws InterruptedException {
     for (LocalNode node : nodes) {
       node.findProcess().ifPresent(ProcessHandle::destroy);
     }
@@ -148,7 +155,7 @@ public final class LocalCluster {
   }
 
   /** Sends SIGKILL, and returns when all processes have exited. */
-  public static void killNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+  public static void killNodes(List<LocalNode> nodes) throws InterruptedException {
     for (LocalNode node : nodes) {
       node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
     }
@@ -161,8 +168,7 @@ public final class LocalCluster {
   }
 
   /** Returns the stopped nodes, after checking that their ports are free. */
-  private List<LocalNode> selectStartableNodes(List<LocalNode> nodes)
-      throws IOException, InterruptedException {
+  private List<LocalNode> selectStartableNodes(List<LocalNode> nodes) throws InterruptedException {
     List<LocalNode> stoppedNodes = new ArrayList<>();
     for (LocalNode node : nodes) {
       if (node.isRunning()) {
@@ -180,7 +186,10 @@ public final class LocalCluster {
     return stoppedNodes;
   }
 
-  private void startProcesses(List<LocalNode> nodes) throws IOException {
+  private synchronized void startProcesses(List<LocalNode> nodes) throws IOException {
+    if (terminated) {
+      throw new CommandException("the cluster in %s is terminated".formatted(directory));
+    }
     List<LocalNode> runningFirst = new ArrayList<>();
     int runningCount = 0;
     for (LocalNode node : listPresentNodes()) {
@@ -193,7 +202,7 @@ public final class LocalCluster {
   }
 
   private static void waitUntilListening(List<LocalNode> nodes, Progress progress)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     Deadline deadline = Deadline.createAfter(START_TIMEOUT);
     for (int index = 0; index < nodes.size(); index++) {
       progress.showStatus("Starting nodes: %d of %d listen".formatted(index, nodes.size()));

@@ -31,7 +31,7 @@ public final class LocalCommand {
 
     @Mixin final OutputOptions output = new OutputOptions();
 
-    void printStatus(LocalCluster cluster) throws IOException {
+    void printStatus(LocalCluster cluster) {
       LocalStatus status = LocalStatus.readStatus(cluster);
       output.printResult(status, status.formatText());
     }

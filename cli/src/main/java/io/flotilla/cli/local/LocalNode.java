@@ -11,6 +11,7 @@ import io.flotilla.server.transport.HostAndPort;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -53,13 +54,13 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
   }
 
   /** Returns the process if it runs. */
-  public Optional<ProcessHandle> findProcess() throws IOException {
+  public Optional<ProcessHandle> findProcess() {
     return readIdentity()
         .filter(identity -> identity.readState() == ProcessIdentity.State.RUNNING)
         .flatMap(identity -> ProcessHandle.of(identity.pid()));
   }
 
-  public boolean isRunning() throws IOException {
+  public boolean isRunning() {
     return findProcess().isPresent();
   }
 
@@ -97,28 +98,29 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     // setsid and the launcher both call exec, so the JVM keeps this PID.
     ProcessIdentity identity =
         ProcessIdentity.findProcess(builder.start().pid())
-            .orElseThrow(() -> createStartupError("exited during start-up"));
+            .orElseThrow(() -> createProcessError("exited during start-up"));
     LocalFiles.writeJson(getPidFile(), identity);
   }
 
-  void waitUntilListening(Deadline deadline) throws IOException, InterruptedException {
+  void waitUntilListening(Deadline deadline) throws InterruptedException {
     while (!isListening()) {
       checkRunning();
       if (deadline.isExpired()) {
-        throw createStartupError("does not listen yet");
+        throw createProcessError("does not listen yet");
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  void checkRunning() throws IOException {
+  /** Throws {@link CommandException} with the end of the log unless the process runs. */
+  public void checkRunning() {
     if (!isRunning()) {
-      throw createStartupError("exited during start-up");
+      throw createProcessError("has exited");
     }
   }
 
   /** Returns false if the process still exists at {@code deadline}. */
-  boolean waitUntilExited(Deadline deadline) throws IOException, InterruptedException {
+  boolean waitUntilExited(Deadline deadline) throws InterruptedException {
     ProcessIdentity identity = readIdentity().orElse(null);
     while (identity != null && identity.readState() != ProcessIdentity.State.EXITED) {
       if (deadline.isExpired()) {
@@ -160,7 +162,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     }
   }
 
-  private CommandException createStartupError(String problem) {
+  private CommandException createProcessError(String problem) {
     return new CommandException(
         "node %d %s. The end of %s:%n%s".formatted(id, problem, getLogFile(), readLogTail()));
   }
@@ -179,8 +181,12 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     }
   }
 
-  private Optional<ProcessIdentity> readIdentity() throws IOException {
-    return LocalFiles.readJson(getPidFile(), ProcessIdentity.class);
+  private Optional<ProcessIdentity> readIdentity() {
+    try {
+      return LocalFiles.readJson(getPidFile(), ProcessIdentity.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Outside the node's directory, so that deleting that directory cannot orphan a process. */

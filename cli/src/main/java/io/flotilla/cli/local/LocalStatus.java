@@ -2,7 +2,6 @@ package io.flotilla.cli.local;
 
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.Table;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ public record LocalStatus(String bootstrapServers, String admin, List<NodeStatus
       String adminAddress,
       String logFile) {}
 
-  public static LocalStatus readStatus(LocalCluster cluster) throws IOException {
+  public static LocalStatus readStatus(LocalCluster cluster) {
     List<NodeStatus> nodes = new ArrayList<>();
     for (LocalNode node : cluster.getNodes()) {
       Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
