@@ -1,0 +1,241 @@
+package io.flotilla.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** Nodes 0, 1 and 2, which share the partitions of one topic. Node 0 is the first leader. */
+final class MockCluster implements AutoCloseable {
+  static final String TOPIC = "payments";
+
+  enum ProduceFault {
+    NONE,
+    REFUSE,
+    REFUSE_PERMANENTLY,
+    STORE_AND_TIME_OUT,
+    STORE_AND_DISCONNECT
+  }
+
+  final List<MockNode> nodes = new ArrayList<>();
+  final List<Integer> fetchRequestSizes = new CopyOnWriteArrayList<>();
+  volatile Supplier<ProduceFault> produceFaults = () -> ProduceFault.NONE;
+  volatile boolean fetchSessionsEnabled = true;
+
+  /** Metadata then names the first leader with the first epoch, whatever has happened since. */
+  volatile boolean metadataStale;
+
+  private final List<MockPartition> partitions = new ArrayList<>();
+  private long nextProducerId;
+
+  MockCluster() throws IOException {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      nodes.add(new MockNode(nodeId, this));
+    }
+  }
+
+  String getBootstrapServers() {
+    return nodes.stream()
+        .map(node -> "127.0.0.1:" + node.getPort())
+        .collect(Collectors.joining(","));
+  }
+
+  synchronized void moveLeaders(int leaderId) {
+    for (MockPartition partition : partitions) {
+      partition.leaderId = leaderId;
+      partition.leaderEpoch++;
+    }
+  }
+
+  synchronized List<String> listValues(int partitionIndex) {
+    return partitions.get(partitionIndex).listValues();
+  }
+
+  synchronized List<RecordBatch> listBatches(int partitionIndex) {
+    return List.copyOf(partitions.get(partitionIndex).batches);
+  }
+
+  synchronized ApiMessage handleRequest(
+      int nodeId, ApiMessage message, Map<Integer, Long> fetchSession)
+      throws IOException, InterruptedException {
+    return switch (message) {
+      case MetadataRequestData request -> handleMetadata(request);
+      case InitProducerIdRequestData _ ->
+          new InitProducerIdResponseData().setProducerId(nextProducerId++);
+      case CreateTopicsRequestData request ->
+          handleCreateTopics(request.topics().iterator().next());
+      case ProduceRequestData request ->
+          handleProduce(nodeId, request.topicData().iterator().next().partitionData().getFirst());
+      case ListOffsetsRequestData request -> handleListOffsets(nodeId, request.topics().getFirst());
+      case FetchRequestData request -> handleFetch(nodeId, request, fetchSession);
+      default -> throw new AssertionError("Unexpected request: " + message);
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (MockNode node : nodes) {
+      node.close();
+    }
+  }
+
+  private ApiMessage handleMetadata(MetadataRequestData request) {
+    var response = new MetadataResponseData();
+    for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseData.MetadataResponseBroker()
+                  .setNodeId(nodeId)
+                  .setHost("127.0.0.1")
+                  .setPort(nodes.get(nodeId).getPort()));
+    }
+    for (var requested : request.topics()) {
+      var topic = new MetadataResponseData.MetadataResponseTopic().setName(requested.name());
+      response.topics().add(topic);
+      if (!requested.name().equals(TOPIC)) {
+        topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        continue;
+      }
+      for (MockPartition partition : partitions) {
+        topic
+            .partitions()
+            .add(
+                new MetadataResponseData.MetadataResponsePartition()
+                    .setPartitionIndex(topic.partitions().size())
+                    .setLeaderId(metadataStale ? 0 : partition.leaderId)
+                    .setLeaderEpoch(metadataStale ? 1 : partition.leaderEpoch));
+      }
+    }
+    return response;
+  }
+
+  private ApiMessage handleCreateTopics(CreateTopicsRequestData.CreatableTopic topic) {
+    Errors error =
+        !topic.name().equals(TOPIC)
+            ? Errors.INVALID_TOPIC_EXCEPTION
+            : partitions.isEmpty() ? Errors.NONE : Errors.TOPIC_ALREADY_EXISTS;
+    while (error == Errors.NONE && partitions.size() < topic.numPartitions()) {
+      partitions.add(new MockPartition());
+    }
+    var response = new CreateTopicsResponseData();
+    response
+        .topics()
+        .add(
+            new CreateTopicsResponseData.CreatableTopicResult()
+                .setName(topic.name())
+                .setErrorCode(error.code()));
+    return response;
+  }
+
+  private ApiMessage handleProduce(int nodeId, ProduceRequestData.PartitionProduceData data)
+      throws IOException {
+    MockPartition partition = partitions.get(data.index());
+    var result = new ProduceResponseData.PartitionProduceResponse();
+    if (partition.leaderId != nodeId) {
+      result
+          .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+          .currentLeader()
+          .setLeaderId(partition.leaderId)
+          .setLeaderEpoch(partition.leaderEpoch);
+    } else {
+      var records = (MemoryRecords) data.records();
+      result =
+          switch (produceFaults.get()) {
+            case NONE -> partition.appendBatch(records);
+            case REFUSE -> result.setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code());
+            case REFUSE_PERMANENTLY -> result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+            case STORE_AND_TIME_OUT ->
+                partition.appendBatch(records).setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+            case STORE_AND_DISCONNECT ->
+                throw new IOException("Disconnected after " + partition.appendBatch(records));
+          };
+    }
+    var response = new ProduceResponseData();
+    response
+        .responses()
+        .add(
+            new ProduceResponseData.TopicProduceResponse()
+                .setName(TOPIC)
+                .setPartitionResponses(List.of(result.setIndex(data.index()))));
+    return response;
+  }
+
+  private ApiMessage handleListOffsets(
+      int nodeId, ListOffsetsRequestData.ListOffsetsTopic requested) {
+    var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
+    for (var query : requested.partitions()) {
+      MockPartition partition = partitions.get(query.partitionIndex());
+      topic
+          .partitions()
+          .add(
+              new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+                  .setPartitionIndex(query.partitionIndex())
+                  .setOffset(query.timestamp() == -1 ? partition.endOffset : 0)
+                  .setErrorCode(
+                      partition.leaderId == nodeId ? 0 : Errors.NOT_LEADER_OR_FOLLOWER.code()));
+    }
+    return new ListOffsetsResponseData().setTopics(List.of(topic));
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // The wait only slows down the polling.
+  private ApiMessage handleFetch(int nodeId, FetchRequestData request, Map<Integer, Long> session)
+      throws InterruptedException {
+    wait(1);
+    if (request.sessionEpoch() == 0) {
+      session.clear();
+    }
+    request
+        .topics()
+        .forEach(
+            topic ->
+                topic
+                    .partitions()
+                    .forEach(query -> session.put(query.partition(), query.fetchOffset())));
+    request.forgottenTopicsData().forEach(topic -> topic.partitions().forEach(session::remove));
+    fetchRequestSizes.add(
+        request.topics().stream().mapToInt(topic -> topic.partitions().size()).sum());
+    var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
+    session.forEach(
+        (index, offset) -> {
+          MockPartition partition = partitions.get(index);
+          var data =
+              new FetchResponseData.PartitionData()
+                  .setPartitionIndex(index)
+                  .setRecords(MemoryRecords.EMPTY);
+          if (partition.leaderId != nodeId) {
+            data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+                .currentLeader()
+                .setLeaderId(partition.leaderId)
+                .setLeaderEpoch(partition.leaderEpoch);
+          } else if (offset > partition.endOffset) {
+            data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+          } else {
+            data.setRecords(partition.readBatch(offset));
+          }
+          topic.partitions().add(data);
+        });
+    return new FetchResponseData()
+        .setSessionId(fetchSessionsEnabled ? 1 : 0)
+        .setResponses(List.of(topic));
+  }
+}

@@ -1,0 +1,163 @@
+package io.flotilla.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ProducerTest extends ClientFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 57, 58, 63, 64, 8_191, 8_192, 300_000, Producer.MAX_VALUE_BYTES})
+  void encodesBatchesThatKafkaDecodes(int valueBytes) {
+    assertAppendedAt(0, "x".repeat(valueBytes));
+    assertThat(cluster.listValues(0)).containsExactly("x".repeat(valueBytes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void storesEveryAppendOnceAndInOrderDespiteFaultsAndMoves(int seed) {
+    var random = new Random(seed);
+    var faults =
+        List.of(
+            MockCluster.ProduceFault.REFUSE,
+            MockCluster.ProduceFault.STORE_AND_TIME_OUT,
+            MockCluster.ProduceFault.STORE_AND_DISCONNECT);
+    cluster.produceFaults =
+        () ->
+            random.nextInt(5) == 0 ? faults.get(random.nextInt(3)) : MockCluster.ProduceFault.NONE;
+    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    for (int index = 0; index < 4_000; index++) {
+      results.add(appendValue(index % 2, "value-" + index / 2));
+      if (index % 500 == 0) {
+        cluster.moveLeaders(index / 500 % 3);
+      }
+      LockSupport.parkNanos(10_000);
+    }
+    for (int index = 0; index < results.size(); index++) {
+      assertThat(results.get(index).join()).isEqualTo(new AppendResult.Acknowledged(index / 2));
+    }
+    List<String> expected = IntStream.range(0, 2_000).mapToObj(index -> "value-" + index).toList();
+    assertThat(cluster.listValues(0)).isEqualTo(expected);
+    assertThat(cluster.listValues(1)).isEqualTo(expected);
+  }
+
+  @Test
+  @SuppressWarnings("SynchronizeOnNonFinalField") // cluster is assigned once per test.
+  void batchesTheRecordsBehindAFullWindow() {
+    List<CompletableFuture<AppendResult>> results;
+    synchronized (cluster) { // No request is answered meanwhile.
+      results = IntStream.range(0, 1_000).mapToObj(index -> appendValue(0, "value")).toList();
+      producer.openConnections(partitions).join();
+    }
+    results.forEach(CompletableFuture::join);
+    assertThat(cluster.listValues(0)).hasSize(1_000);
+    assertThat(cluster.listBatches(0).size()).isLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void givesEachProducerItsOwnIdAndConnection() {
+    int connectionCount = cluster.nodes.getFirst().getConnectionCount();
+    for (int offset = 0; offset < 10; offset++) {
+      producer = client.createProducer();
+      assertAppendedAt(offset, "value");
+    }
+    assertThat(cluster.listBatches(0)).extracting(RecordBatch::producerId).doesNotHaveDuplicates();
+    assertThat(cluster.nodes.getFirst().getConnectionCount())
+        .isGreaterThanOrEqualTo(connectionCount + 9);
+  }
+
+  @Test
+  void keepsALeaderHintOverStaleMetadata() {
+    cluster.metadataStale = true;
+    cluster.moveLeaders(2);
+    assertAppendedAt(0, "hinted");
+    client.listPartitions(List.of(MockCluster.TOPIC)).join();
+    assertThat(partitions.getFirst().getRoute().leaderEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void failsOverFromAKilledLeader() throws IOException {
+    assertAppendedAt(0, "before");
+    cluster.nodes.getFirst().close();
+    CompletableFuture<AppendResult> result = appendValue(0, "after");
+    cluster.moveLeaders(1);
+    assertThat(result.join()).isEqualTo(new AppendResult.Acknowledged(1));
+  }
+
+  @Test
+  void failsOverFromAFrozenLeaderAndSkipsItAtBootstrap() {
+    cluster.nodes.getFirst().frozen = true;
+    cluster.moveLeaders(1);
+    assertAppendedAt(0, "after the timeout");
+    openClient(UnaryOperator.identity());
+    assertAppendedAt(1, "from a new client");
+  }
+
+  @Test
+  void reportsRefusedIfEveryAttemptWasRefusedAndThenRecovers() {
+    openClient(options -> options.withOperationTimeout(Duration.ofMillis(500)));
+    assertAppendedAt(0, "first");
+    cluster.produceFaults = () -> MockCluster.ProduceFault.REFUSE;
+    assertThat(appendValue(0, "refused").join()).isInstanceOf(AppendResult.Refused.class);
+    cluster.produceFaults = () -> MockCluster.ProduceFault.NONE;
+    assertAppendedAt(1, "second");
+    assertThat(cluster.listValues(0)).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE_AND_TIME_OUT", "STORE_AND_DISCONNECT"})
+  void reportsUnknownAlthoughALaterAttemptWasRefused(MockCluster.ProduceFault firstFault) {
+    var faults =
+        List.of(
+                firstFault,
+                MockCluster.ProduceFault.REFUSE,
+                MockCluster.ProduceFault.REFUSE_PERMANENTLY,
+                MockCluster.ProduceFault.NONE)
+            .iterator();
+    cluster.produceFaults = faults::next;
+    assertThat(appendValue(0, "stored").join()).isInstanceOf(AppendResult.OutcomeUnknown.class);
+    assertAppendedAt(1, "not taken for a duplicate");
+  }
+
+  @Test
+  void refusesAnOversizedRecord() {
+    assertThat(appendValue(0, "x".repeat(Producer.MAX_VALUE_BYTES + 1)).join())
+        .isEqualTo(new AppendResult.Refused("The record has 1048449 bytes; the limit is 1048448"));
+  }
+
+  @Test
+  void blocksWhileTheBufferIsFullAndEndsAllAppendsOnClose() throws InterruptedException {
+    openClient(
+        options -> options.withMaxBufferedBytes(2 << 20).withRequestTimeout(Duration.ofMinutes(1)));
+    cluster.nodes.getFirst().frozen = true;
+    String value = "x".repeat(1_000_000);
+    List<CompletableFuture<AppendResult>> sent =
+        List.of(appendValue(0, value), appendValue(0, value));
+    var blockedResult = new CompletableFuture<AppendResult>();
+    Thread caller =
+        Thread.ofPlatform().start(() -> blockedResult.complete(appendValue(0, value).join()));
+    while (Arrays.stream(caller.getStackTrace())
+        .noneMatch(frame -> frame.getMethodName().equals("acquireUninterruptibly"))) {
+      Thread.sleep(1);
+    }
+    producer.openConnections(partitions).join();
+    producer.close();
+    assertThat(sent)
+        .allSatisfy(
+            result -> assertThat(result.join()).isInstanceOf(AppendResult.OutcomeUnknown.class));
+    assertThat(blockedResult.join()).isInstanceOf(AppendResult.Refused.class);
+  }
+}
