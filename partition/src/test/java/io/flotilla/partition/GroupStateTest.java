@@ -82,7 +82,7 @@ class GroupStateTest {
     public void handleOwnershipChange(int partitionId) {}
   }
 
-  private static SegmentStore openStore() {
+  static SegmentStore openStore() {
     SimulatedProcess process = new Simulation(1).createMachine("node:1").startProcess();
     return process.runBlocking(
         () ->
