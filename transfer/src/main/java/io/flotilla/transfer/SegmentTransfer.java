@@ -2,13 +2,21 @@ package io.flotilla.transfer;
 
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.TransferProtocol.ProbeResponse;
+import io.flotilla.transfer.TransferProtocol.ReadByOffset;
+import io.flotilla.transfer.TransferProtocol.ReadByTimestamp;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Copies segments and blobs from other nodes, and serves the local ones to them. One per node,
@@ -17,8 +25,12 @@ import java.util.function.Supplier;
  * <p>Source lists are in order of preference. They can be empty, and can name the local node, dead
  * nodes and nodes that lack the data.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SegmentTransfer {
+  private final SegmentStore store;
+  private final TransferContext context;
+  private final BlobServer blobServer;
+  private final Set<SegmentId> repairingIds = new HashSet<>();
+
   /**
    * Registers the endpoints of this module with {@code messenger}.
    *
@@ -32,7 +44,26 @@ public final class SegmentTransfer {
       SegmentStore store,
       TransferOptions options,
       LongSupplier fsyncLatencyNanos,
-      LongSupplier liveBytesPerSecond) {}
+      LongSupplier liveBytesPerSecond) {
+    this.store = store;
+    Scheduler scheduler = runtime.getScheduler();
+    DelayMonitor monitor = new DelayMonitor(scheduler, messenger, options, fsyncLatencyNanos);
+    Pacer pacer = new Pacer(scheduler, options, monitor, liveBytesPerSecond);
+    SourceHealth health = new SourceHealth(scheduler, options);
+    DownloadScheduler downloads =
+        new DownloadScheduler(scheduler, messenger, options, monitor, pacer, health);
+    context =
+        new TransferContext(
+            scheduler, messenger, runtime.createIoExecutor("transfer"), options, health, downloads);
+    blobServer = new BlobServer(runtime, options);
+    new SegmentServer(store, options).registerEndpoints(messenger);
+    messenger.serve(
+        TransferProtocol.READ_BLOB,
+        (_, request, responder) -> responder.accept(blobServer.readRange(request)));
+    messenger.serve(
+        TransferProtocol.PROBE,
+        (_, _, responder) -> responder.accept(new ProbeResponse(fsyncLatencyNanos.getAsLong())));
+  }
 
   /**
    * Pulls the bytes of {@code extents} that the store lacks, and runs {@code onDurable} when all
@@ -43,7 +74,12 @@ public final class SegmentTransfer {
       Supplier<List<Integer>> sourceNodeIds,
       Priority priority,
       Runnable onDurable) {
-    throw new UnsupportedOperationException();
+    SegmentSink sink = new AppendSink(store, priority == Priority.REPAIR);
+    SegmentDownload download =
+        new SegmentDownload(
+            context, extents, () -> listPeers(sourceNodeIds.get()), sink, onDurable);
+    download.start(priority);
+    return download;
   }
 
   /**
@@ -52,7 +88,20 @@ public final class SegmentTransfer {
    * the segment is deleted.
    */
   public void repair(SegmentExtent extent, Supplier<List<Integer>> sourceNodeIds) {
-    throw new UnsupportedOperationException();
+    if (repairingIds.add(extent.id())) {
+      SegmentSink sink = new RepairSink(store, extent);
+      // The local copy is the last resort for the blocks in which only the other copies are
+      // damaged.
+      Supplier<List<Integer>> sources =
+          () ->
+              Stream.concat(
+                      listPeers(sourceNodeIds.get()).stream(),
+                      Stream.of(context.messenger().getLocalNodeId()))
+                  .toList();
+      new SegmentDownload(
+              context, List.of(extent), sources, sink, () -> repairingIds.remove(extent.id()))
+          .start(Priority.REPAIR);
+    }
   }
 
   /**
@@ -66,7 +115,9 @@ public final class SegmentTransfer {
       int maxBytes,
       List<Integer> sourceNodeIds,
       Consumer<ReadResult> callback) {
-    throw new UnsupportedOperationException();
+    ReadByOffset request = new ReadByOffset(extent, offset, maxBytes);
+    new RemoteRead<>(context, TransferProtocol.READ_BY_OFFSET, request, sourceNodeIds, callback)
+        .start();
   }
 
   /** Like {@link #readRemoteBatches}, for {@link SegmentStore#readBatchAtTimestamp}. */
@@ -75,12 +126,14 @@ public final class SegmentTransfer {
       long timestamp,
       List<Integer> sourceNodeIds,
       Consumer<ReadResult> callback) {
-    throw new UnsupportedOperationException();
+    ReadByTimestamp request = new ReadByTimestamp(extent, timestamp);
+    new RemoteRead<>(context, TransferProtocol.READ_BY_TIMESTAMP, request, sourceNodeIds, callback)
+        .start();
   }
 
   /** Serves {@code blob}, which must not change, until it expires. Returns its ID. */
   public long offerBlob(byte[] blob) {
-    throw new UnsupportedOperationException();
+    return blobServer.offerBlob(blob);
   }
 
   /**
@@ -88,11 +141,19 @@ public final class SegmentTransfer {
    * {@code nodeId} stops answering.
    */
   public Download fetchBlob(int nodeId, long blobId, int sizeBytes, BlobCallback callback) {
-    throw new UnsupportedOperationException();
+    BlobDownload download = new BlobDownload(context, nodeId, blobId, sizeBytes, callback);
+    download.start();
+    return download;
   }
 
   /** Returns the bytes that downloads have received since the node started. */
   public long getReceivedBytes() {
-    throw new UnsupportedOperationException();
+    return context.downloads().getReceivedBytes();
+  }
+
+  private List<Integer> listPeers(List<Integer> nodeIds) {
+    return nodeIds.stream()
+        .filter(nodeId -> nodeId != context.messenger().getLocalNodeId())
+        .toList();
   }
 }

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * @param baselineIntervalNanos the interval of the pauses in which the baseline is measured again
  * @param requestTimeoutNanos the timeout of one chunk request
  * @param readTimeoutNanos the time after which a remote read also asks the next source
- * @param retryDelayNanos the time for which a source is avoided after a failure
+ * @param retryDelayNanos the wait after all sources have failed
  * @param blobExpiryNanos the time without a request after which an offered blob is dropped
  */
 public record TransferOptions(
@@ -35,14 +35,14 @@ public record TransferOptions(
   public static TransferOptions createDefault() {
     return new TransferOptions(
         256 << 10,
-        8 << 20,
-        256 << 20,
+        4 << 20,
+        64 << 20,
         2 << 20,
         0,
         TimeUnit.MILLISECONDS.toNanos(1),
         TimeUnit.MILLISECONDS.toNanos(10),
         TimeUnit.SECONDS.toNanos(5),
-        TimeUnit.SECONDS.toNanos(5),
+        TimeUnit.SECONDS.toNanos(2),
         TimeUnit.MILLISECONDS.toNanos(300),
         TimeUnit.MILLISECONDS.toNanos(200),
         TimeUnit.SECONDS.toNanos(30));

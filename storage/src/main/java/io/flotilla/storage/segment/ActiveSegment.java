@@ -34,7 +34,7 @@ public final class ActiveSegment {
     }
 
     public BlockIndex getIndex() {
-      return new BlockIndex(id.baseOffset(), 0, blocks);
+      return new BlockIndex(0, blocks);
     }
 
     private long getLastField(int field, long emptyValue) {

@@ -27,12 +27,11 @@ public final class BlockIndex {
   private static final int TRAILER_BYTES = 8;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  private final long startOffset;
   private final long startPosition;
   private final long[] fields;
 
-  BlockIndex(long startOffset, long startPosition, long[] fields) {
-    this.startOffset = startOffset;
+  BlockIndex(long startPosition, long[] fields) {
+
     this.startPosition = startPosition;
     this.fields = fields;
   }
@@ -44,7 +43,7 @@ public final class BlockIndex {
     }
     long[] fields = new long[(info.footerBytes() - TRAILER_BYTES) / Long.BYTES];
     ByteBuffer.wrap(bytes).position(position).asLongBuffer().get(fields);
-    return new BlockIndex(info.id().baseOffset(), 0, fields);
+    return new BlockIndex(0, fields);
   }
 
   static int computeCrc(byte[] bytes, int position, int lengthBytes) {
@@ -101,10 +100,6 @@ public final class BlockIndex {
     footer.asLongBuffer().put(fields);
     footer.position(fields.length * Long.BYTES).putInt(getBlockCount()).putInt(FOOTER_MAGIC);
     return footer.array();
-  }
-
-  public long getStartOffset() {
-    return startOffset;
   }
 
   public long getStartPosition() {
@@ -175,7 +170,6 @@ public final class BlockIndex {
     int lastBlock = findFirstAbove(fields, getBlockCount(), END_POSITION, minEndPosition - 1);
     int endBlock = Math.clamp(lastBlock, firstBlock, getBlockCount() - 1) + 1;
     return new BlockIndex(
-        firstBlock == 0 ? startOffset : fields[(firstBlock - 1) * FIELD_COUNT + END_OFFSET],
         getBlockPosition(firstBlock),
         Arrays.copyOfRange(fields, firstBlock * FIELD_COUNT, endBlock * FIELD_COUNT));
   }

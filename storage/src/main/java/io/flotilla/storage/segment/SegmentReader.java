@@ -53,6 +53,11 @@ final class SegmentReader {
     corruptionListener = listener;
   }
 
+  void reportCorruption(SegmentExtent extent) {
+    LOGGER.warn("A segment is corrupt: segmentId={} sizeBytes={}", extent.id(), extent.sizeBytes());
+    corruptionListener.accept(extent);
+  }
+
   /** Returns the batches from {@code offset}, or null if they are not all in the tail buffer. */
   @Nullable ReadResult readTail(
       StoredSegment segment, ActiveSegment active, long offset, int maxBytes) {
@@ -198,8 +203,7 @@ final class SegmentReader {
     } else if (decoded.isPresent()) {
       next.accept(decoded.get());
     } else {
-      LOGGER.warn("A segment is corrupt: segmentId={} offset={}", query.extent.id(), query.offset);
-      corruptionListener.accept(query.extent);
+      reportCorruption(query.extent);
       query.callback.accept(ReadResult.createFailure(Status.CORRUPT));
     }
   }

@@ -86,6 +86,13 @@ public final class SegmentStore {
     reader.setCorruptionListener(listener);
   }
 
+  /** Passes on to the listener that bytes from {@link #readRanges} failed their verification. */
+  public void reportCorruption(SegmentExtent extent) {
+    if (getLength(extent.id()) >= extent.sizeBytes()) {
+      reader.reportCorruption(extent);
+    }
+  }
+
   /** Returns the length including buffered bytes, or 0 for an unknown segment. */
   public long getLength(SegmentId id) {
     StoredSegment segment = segments.get(id);

@@ -1,0 +1,38 @@
+package io.flotilla.transfer;
+
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
+import java.util.List;
+
+/** Extends the segments of a store. */
+record AppendSink(SegmentStore store, boolean urgent) implements SegmentSink {
+  @Override
+  public long getLength(SegmentId id) {
+    return store.getLength(id);
+  }
+
+  @Override
+  public void write(SegmentId id, long position, byte[] bytes) {
+    store.write(id, position, bytes, 0, bytes.length);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return store.isOverloaded();
+  }
+
+  @Override
+  public void sync(List<SegmentId> ids, Runnable callback) {
+    if (urgent) {
+      store.syncUrgently(ids, callback);
+    } else {
+      store.sync(ids, callback);
+    }
+  }
+
+  @Override
+  public boolean isDurable(SegmentExtent extent) {
+    return store.getDurableLength(extent.id()) >= extent.sizeBytes();
+  }
+}

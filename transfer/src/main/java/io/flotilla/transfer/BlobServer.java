@@ -1,0 +1,66 @@
+package io.flotilla.transfer;
+
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.transfer.TransferProtocol.BlobRequest;
+import io.flotilla.transfer.TransferProtocol.BlobResponse;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** The offered blobs of a node. */
+final class BlobServer {
+  private static final class Offer {
+    final byte[] blob;
+    long lastUseNanos;
+
+    Offer(byte[] blob, long nowNanos) {
+      this.blob = blob;
+      this.lastUseNanos = nowNanos;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final long expiryNanos;
+  private final Map<Long, Offer> offers = new HashMap<>();
+
+  BlobServer(NodeRuntime runtime, TransferOptions options) {
+    this.scheduler = runtime.getScheduler();
+    this.random = runtime.getRandom();
+    this.expiryNanos = options.blobExpiryNanos();
+  }
+
+  long offerBlob(byte[] blob) {
+    // Random, so that a download never continues with a blob of a later process.
+    long blobId = random.nextLong();
+    Offer offer = new Offer(blob, scheduler.getNanoTime());
+    offers.put(blobId, offer);
+    expireIfUnused(blobId, offer);
+    return blobId;
+  }
+
+  BlobResponse readRange(BlobRequest request) {
+    Offer offer = offers.get(request.blobId());
+    int position = request.position();
+    if (offer == null
+        || position < 0
+        || request.lengthBytes() < 0
+        || request.lengthBytes() > offer.blob.length - position) {
+      return new BlobResponse(new byte[0]);
+    }
+    offer.lastUseNanos = scheduler.getNanoTime();
+    return new BlobResponse(
+        Arrays.copyOfRange(offer.blob, position, position + request.lengthBytes()));
+  }
+
+  private void expireIfUnused(long blobId, Offer offer) {
+    long remainingNanos = offer.lastUseNanos + expiryNanos - scheduler.getNanoTime();
+    if (remainingNanos > 0) {
+      scheduler.schedule(remainingNanos, () -> expireIfUnused(blobId, offer));
+    } else {
+      offers.remove(blobId);
+    }
+  }
+}

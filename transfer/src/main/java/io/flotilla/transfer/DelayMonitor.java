@@ -1,0 +1,119 @@
+package io.flotilla.transfer;
+
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.transfer.TransferProtocol.ProbeResponse;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the delays that transfers can cause: the local WAL's fsync latency, and the control-lane
+ * round trip and WAL fsync latency of each node that is sending data.
+ */
+final class DelayMonitor {
+  private static final int PAUSES_PER_INTERVAL = 25;
+
+  /** Probes continue for this many intervals after a chunk, which covers the lowest rate's gaps. */
+  private static final int PROBES_PER_CHUNK = 20;
+
+  private static final class Peer {
+    final DelaySignal roundTrip = new DelaySignal();
+    final DelaySignal fsyncLatency = new DelaySignal();
+    long lastChunkNanos;
+    boolean probing;
+    boolean congested;
+  }
+
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final TransferOptions options;
+  private final LongSupplier fsyncLatencyNanos;
+  private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
+  private DelaySignal localFsyncLatency = new DelaySignal();
+  private long lastProbeNanos;
+
+  DelayMonitor(
+      Scheduler scheduler,
+      Messenger messenger,
+      TransferOptions options,
+      LongSupplier fsyncLatencyNanos) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.options = options;
+    this.fsyncLatencyNanos = fsyncLatencyNanos;
+    this.lastProbeNanos = scheduler.getNanoTime();
+  }
+
+  /**
+   * Returns whether transfers pause for a measurement of the baseline. Pauses follow the wall
+   * clock, so that all nodes pause together and none takes the queues of the others for normal.
+   */
+  boolean isPaused() {
+    long intervalMillis = options.baselineIntervalNanos() / 1_000_000;
+    return Math.floorMod(scheduler.getWallClockMillis(), intervalMillis)
+        < intervalMillis / PAUSES_PER_INTERVAL;
+  }
+
+  void recordChunk(int nodeId) {
+    peers.computeIfAbsent(nodeId, _ -> new Peer()).lastChunkNanos = scheduler.getNanoTime();
+  }
+
+  long getBaselineRoundTripNanos(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? 0 : peer.roundTrip.getBaselineNanos();
+  }
+
+  /** Takes the next samples, and returns whether the latest ones show congestion. */
+  boolean probeCongestion() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - lastProbeNanos > options.baselineIntervalNanos()) {
+      localFsyncLatency = new DelaySignal();
+    }
+    lastProbeNanos = nowNanos;
+    peers
+        .values()
+        .removeIf(peer -> nowNanos - peer.lastChunkNanos > options.baselineIntervalNanos());
+    boolean congested = sampleDelay(localFsyncLatency, fsyncLatencyNanos.getAsLong());
+    for (Int2ObjectMap.Entry<Peer> entry : peers.int2ObjectEntrySet()) {
+      Peer peer = entry.getValue();
+      if (nowNanos - peer.lastChunkNanos <= PROBES_PER_CHUNK * options.probeIntervalNanos()) {
+        congested |= peer.congested;
+        sendProbe(entry.getIntKey(), peer, nowNanos);
+      }
+    }
+    return congested;
+  }
+
+  private void sendProbe(int nodeId, Peer peer, long nowNanos) {
+    if (!peer.probing) {
+      peer.probing = true;
+      messenger.call(
+          nodeId,
+          TransferProtocol.PROBE,
+          new Endpoint.Empty(),
+          options.readTimeoutNanos(),
+          response -> handleProbeResponse(peer, scheduler.getNanoTime() - nowNanos, response));
+    }
+  }
+
+  private void handleProbeResponse(
+      Peer peer, long roundTripNanos, @Nullable ProbeResponse response) {
+    peer.probing = false;
+    boolean slowNetwork = sampleDelay(peer.roundTrip, roundTripNanos);
+    boolean slowDisk =
+        response != null && sampleDelay(peer.fsyncLatency, response.fsyncLatencyNanos());
+    peer.congested = slowNetwork || slowDisk;
+  }
+
+  /** A delay of 0 means that there is no foreground work to protect. */
+  private boolean sampleDelay(DelaySignal signal, long delayNanos) {
+    if (delayNanos == 0) {
+      return false;
+    }
+    signal.addSample(delayNanos, isPaused());
+    return signal.isElevated(options.targetDelayNanos());
+  }
+}

@@ -1,0 +1,53 @@
+package io.flotilla.transfer;
+
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
+import java.util.List;
+
+/**
+ * Overwrites one stored extent from its start. The intact parts of the local copy never go away, so
+ * copies that are damaged in different blocks repair each other.
+ */
+final class RepairSink implements SegmentSink {
+  private static final int MAX_PENDING_WRITES = 4;
+
+  private final SegmentStore store;
+  private final SegmentExtent extent;
+  private long repairedLength;
+  private int pendingWriteCount;
+
+  RepairSink(SegmentStore store, SegmentExtent extent) {
+    this.store = store;
+    this.extent = extent;
+  }
+
+  @Override
+  public long getLength(SegmentId id) {
+    boolean deleted = store.getLength(id) < extent.sizeBytes();
+    return deleted ? extent.sizeBytes() : repairedLength;
+  }
+
+  @Override
+  public void write(SegmentId id, long position, byte[] bytes) {
+    repairedLength = Math.max(repairedLength, position + bytes.length);
+    pendingWriteCount++;
+    store.overwrite(id, position, bytes, () -> pendingWriteCount--);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return pendingWriteCount >= MAX_PENDING_WRITES;
+  }
+
+  @Override
+  public void sync(List<SegmentId> ids, Runnable callback) {
+    // Overwrites are durable and complete in order, so an empty one is a barrier.
+    store.overwrite(extent.id(), 0, new byte[0], callback);
+  }
+
+  @Override
+  public boolean isDurable(SegmentExtent repaired) {
+    return getLength(repaired.id()) >= repaired.sizeBytes();
+  }
+}

@@ -1,0 +1,313 @@
+package io.flotilla.transfer;
+
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.transfer.TransferProtocol.RangesRequest;
+import io.flotilla.transfer.TransferProtocol.RangesResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a list of extents to a sink. The sink's lengths are the only record of progress, so a
+ * failed chunk, a restart and a concurrent download all lead to the same step: continue from there.
+ */
+final class SegmentDownload implements PacedDownload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDownload.class);
+  private static final int MAX_CHUNKS_PER_REQUEST = 64;
+  private static final int NO_SOURCE = -1;
+
+  /** The chunks of one extent up to the first failure. Its successor avoids the failed sources. */
+  private static final class Attempt {
+    final SegmentExtent extent;
+    final ExtentCopy copy;
+    final List<Integer> failedNodeIds;
+
+    /** After a failure each chunk is one block, so that any intact copy of a block is enough. */
+    final boolean afterFailure;
+
+    int pendingChunkCount;
+    boolean queued = true;
+    boolean ended;
+
+    Attempt(
+        SegmentExtent extent, SegmentSink sink, List<Integer> failedNodeIds, boolean afterFailure) {
+      this.afterFailure = afterFailure;
+      this.extent = extent;
+      this.copy = new ExtentCopy(extent, sink);
+      this.failedNodeIds = failedNodeIds;
+    }
+  }
+
+  private record PendingChunk(Attempt attempt, Chunk chunk) {}
+
+  /** An extent that no source could deliver. */
+  private record Retry(SegmentExtent extent, long dueNanos) {}
+
+  private final TransferContext context;
+  private final List<SegmentExtent> extents;
+  private final Supplier<List<Integer>> sourceNodeIds;
+  private final SegmentSink sink;
+  private final Runnable onDurable;
+  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+  private final ArrayDeque<Retry> retries = new ArrayDeque<>();
+  private final Set<SegmentId> unsyncedIds = new LinkedHashSet<>();
+  private int incompleteExtentCount;
+  private long unsyncedBytes;
+  private long verifyingBytes;
+  private boolean syncing;
+  private boolean finished;
+
+  SegmentDownload(
+      TransferContext context,
+      List<? extends SegmentExtent> extents,
+      Supplier<List<Integer>> sourceNodeIds,
+      SegmentSink sink,
+      Runnable onDurable) {
+    this.context = context;
+    this.extents = List.copyOf(extents);
+    this.sourceNodeIds = sourceNodeIds;
+    this.sink = sink;
+    this.onDurable = onDurable;
+  }
+
+  void start(Priority priority) {
+    context.downloads().addDownload(this, priority);
+    enqueueExtents(extents);
+  }
+
+  @Override
+  public void cancel() {
+    finished = true;
+    context.downloads().removeDownload(this);
+  }
+
+  @Override
+  public long getRemainingBytes() {
+    return extents.stream().mapToLong(this::getMissingBytes).sum();
+  }
+
+  @Override
+  public boolean sendRequest(int chunkBytes) {
+    while (!retries.isEmpty()
+        && retries.element().dueNanos - context.scheduler().getNanoTime() <= 0) {
+      attempts.add(new Attempt(retries.remove().extent, sink, List.of(), true));
+    }
+    if (attempts.isEmpty() || isBackpressured()) {
+      return false;
+    }
+    List<Integer> sources = context.health().sortByHealth(sourceNodeIds.get());
+    Attempt first = findNextAttempt(sources);
+    if (first == null) {
+      return false;
+    }
+    int nodeId = selectSource(first, sources);
+    if (!context.downloads().isWindowOpen(nodeId)) {
+      return false;
+    }
+    sendChunks(nodeId, packChunks(nodeId, sources, chunkBytes));
+    return true;
+  }
+
+  private long getMissingBytes(SegmentExtent extent) {
+    return Math.max(0, extent.sizeBytes() - sink.getLength(extent.id()));
+  }
+
+  private boolean isBackpressured() {
+    return sink.isOverloaded()
+        || unsyncedBytes >= 2 * context.options().syncBytes()
+        || verifyingBytes >= context.options().maxWindowBytes();
+  }
+
+  private void enqueueExtents(List<SegmentExtent> candidates) {
+    for (SegmentExtent extent : candidates) {
+      if (getMissingBytes(extent) > 0) {
+        attempts.add(new Attempt(extent, sink, List.of(), false));
+        incompleteExtentCount++;
+      }
+    }
+    syncIfDue();
+  }
+
+  /** Returns the head of the queue once it has a chunk to request and a source to ask, or null. */
+  private @Nullable Attempt findNextAttempt(List<Integer> sources) {
+    for (Attempt attempt = attempts.peek(); attempt != null; attempt = attempts.peek()) {
+      boolean ready = !attempt.ended && attempt.copy.hasNextChunk();
+      if (ready && selectSource(attempt, sources) != NO_SOURCE) {
+        return attempt.copy.isAheadBy(context.options().maxWindowBytes())
+                && attempt.pendingChunkCount > 0
+            ? null
+            : attempt;
+      }
+      attempts.remove();
+      attempt.queued = false;
+      if (ready) {
+        attempt.ended = true;
+        long dueNanos = context.scheduler().getNanoTime() + context.options().retryDelayNanos();
+        retries.add(new Retry(attempt.extent, dueNanos));
+      } else {
+        advanceAttempt(attempt);
+      }
+    }
+    return null;
+  }
+
+  private static int selectSource(Attempt attempt, List<Integer> sources) {
+    return sources.stream()
+        .filter(nodeId -> !attempt.failedNodeIds.contains(nodeId))
+        .findFirst()
+        .orElse(NO_SOURCE);
+  }
+
+  private List<PendingChunk> packChunks(int nodeId, List<Integer> sources, int chunkBytes) {
+    List<PendingChunk> chunks = new ArrayList<>();
+    int freeBytes = chunkBytes;
+    while (freeBytes > 0 && chunks.size() < MAX_CHUNKS_PER_REQUEST) {
+      Attempt attempt = findNextAttempt(sources);
+      if (attempt == null || selectSource(attempt, sources) != nodeId) {
+        break;
+      }
+      Chunk chunk =
+          attempt.afterFailure
+              ? attempt.copy.takeNextChunk(1, 0)
+              : attempt.copy.takeNextChunk(freeBytes, chunkBytes);
+      attempt.pendingChunkCount++;
+      freeBytes -= chunk.range().lengthBytes();
+      chunks.add(new PendingChunk(attempt, chunk));
+    }
+    return chunks;
+  }
+
+  private void sendChunks(int nodeId, List<PendingChunk> chunks) {
+    RangesRequest request =
+        new RangesRequest(chunks.stream().map(pending -> pending.chunk.range()).toList());
+    int responseBytes =
+        chunks.stream().mapToInt(pending -> pending.chunk.range().lengthBytes()).sum();
+    context
+        .downloads()
+        .call(
+            nodeId,
+            TransferProtocol.READ_RANGES,
+            request,
+            responseBytes,
+            response -> verifyResponse(nodeId, chunks, response));
+  }
+
+  private void verifyResponse(
+      int nodeId, List<PendingChunk> chunks, @Nullable RangesResponse response) {
+    if (response == null || response.contents().size() != chunks.size()) {
+      chunks.forEach(pending -> failAttempt(pending.attempt, nodeId));
+      return;
+    }
+    List<byte[]> contents = response.contents();
+    long responseBytes = contents.stream().mapToLong(bytes -> bytes.length).sum();
+    context.downloads().addReceivedBytes(responseBytes);
+    verifyingBytes += responseBytes;
+    context
+        .executor()
+        .submit(
+            () ->
+                IntStream.range(0, chunks.size())
+                    .mapToObj(i -> chunks.get(i).chunk.verifyContent(contents.get(i)))
+                    .toList(),
+            verdicts -> {
+              verifyingBytes -= responseBytes;
+              for (int i = 0; i < chunks.size() && !finished; i++) {
+                handleChunk(nodeId, chunks.get(i), contents.get(i), verdicts.get(i));
+              }
+              context.downloads().sendRequests();
+            });
+  }
+
+  private void handleChunk(int nodeId, PendingChunk pending, byte[] bytes, boolean intact) {
+    Attempt attempt = pending.attempt;
+    if (!intact) {
+      if (bytes.length > 0) {
+        reportCorruption(nodeId, pending.chunk);
+      }
+      failAttempt(attempt, nodeId);
+      return;
+    }
+    // The chunks of an ended attempt are still valid, and those before its failure are progress.
+    unsyncedBytes += attempt.copy.acceptChunk(pending.chunk, bytes);
+    unsyncedIds.add(attempt.extent.id());
+    attempt.pendingChunkCount--;
+    advanceAttempt(attempt);
+    syncIfDue();
+  }
+
+  private void reportCorruption(int nodeId, Chunk chunk) {
+    LOGGER.warn("Received a corrupt chunk: nodeId={} range={}", nodeId, chunk.range());
+    context.messenger().send(nodeId, TransferProtocol.REPORT_CORRUPTION, chunk.extent());
+  }
+
+  private void failAttempt(Attempt attempt, int nodeId) {
+    if (!attempt.ended) {
+      attempt.ended = true;
+      List<Integer> failedNodeIds = new ArrayList<>(attempt.failedNodeIds);
+      failedNodeIds.add(nodeId);
+      attempts.addFirst(new Attempt(attempt.extent, sink, failedNodeIds, true));
+    }
+  }
+
+  /** Queues, completes or replaces an attempt that is not in the queue. */
+  private void advanceAttempt(Attempt attempt) {
+    if (attempt.ended || attempt.queued) {
+      return;
+    }
+    if (attempt.copy.hasNextChunk()) {
+      attempt.queued = true;
+      attempts.addFirst(attempt);
+    } else if (attempt.copy.isComplete()) {
+      attempt.ended = true;
+      incompleteExtentCount--;
+      syncIfDue();
+    } else if (attempt.pendingChunkCount == 0) {
+      // Another writer or a deletion has changed the length that the attempt relied on.
+      attempt.ended = true;
+      attempts.addFirst(new Attempt(attempt.extent, sink, List.of(), false));
+    }
+  }
+
+  private void syncIfDue() {
+    boolean complete = incompleteExtentCount == 0;
+    if (syncing || finished || (!complete && unsyncedBytes < context.options().syncBytes())) {
+      return;
+    }
+    syncing = true;
+    long syncedBytes = unsyncedBytes;
+    List<SegmentId> ids =
+        complete ? extents.stream().map(SegmentExtent::id).toList() : List.copyOf(unsyncedIds);
+    unsyncedIds.clear();
+    sink.sync(
+        ids,
+        () -> {
+          syncing = false;
+          unsyncedBytes -= syncedBytes;
+          if (complete) {
+            finishIfDurable();
+          } else {
+            syncIfDue();
+          }
+        });
+  }
+
+  private void finishIfDurable() {
+    if (finished) {
+      return;
+    }
+    if (extents.stream().allMatch(sink::isDurable)) {
+      cancel();
+      onDurable.run();
+    } else {
+      enqueueExtents(extents);
+    }
+  }
+}
