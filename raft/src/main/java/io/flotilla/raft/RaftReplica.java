@@ -99,6 +99,12 @@ public final class RaftReplica {
     flushDue = true;
   }
 
+  /** Fails all pending reads now, for a host that will not call {@link #flush} again. */
+  public void abandonReads() {
+    context.reads().failReads();
+    context.reads().completeReads(log.getAppliedIndex());
+  }
+
   /** Adds {@code learner}, if the configuration still has the expected index. */
   public MembershipResult addLearner(long expectedConfigurationIndex, Member learner) {
     return changeMembership(changer -> changer.addLearner(expectedConfigurationIndex, learner));

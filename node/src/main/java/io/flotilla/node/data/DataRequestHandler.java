@@ -142,14 +142,19 @@ public final class DataRequestHandler {
   private void commitPeerCommand(
       DataEndpoints.CommandRequest request, Consumer<GroupResponse> responder) {
     Replica replica = replicas.findReplica(request.groupId());
-    if (replica != null && replica.getGroup() instanceof DataGroup group) {
+    if (replica == null || !(replica.getGroup() instanceof DataGroup group)) {
+      responder.accept(new GroupResponse.NotLeader(GroupResponse.NO_LEADER));
+    } else if (request.command() instanceof GroupCommand.Prepare
+        && replica.isLeading()
+        && !replica.hasDiskSpace()) {
+      // A seal cannot be undone, and this group would refuse the partition's appends.
+      responder.accept(new GroupResponse.Refused("No disk space: groupId=" + request.groupId()));
+    } else {
       commitCommand(
           group,
           request.command(),
           () -> getResult(group, request.command()).toResponse(),
           responder);
-    } else {
-      responder.accept(new GroupResponse.NotLeader(GroupResponse.NO_LEADER));
     }
   }
 
@@ -183,7 +188,9 @@ public final class DataRequestHandler {
   private void reportHistoryProgress(
       DataEndpoints.HistoryQuery query, Consumer<DataEndpoints.HistoryProgress> responder) {
     Replica replica = replicas.findReplica(query.groupId());
+    // The state of a frozen replica is not durable, so a restart could delete its copies.
     if (replica == null
+        || replica.isFrozen()
         || replica.getMember().replicaId() != query.replicaId()
         || !(replica.getGroup() instanceof DataGroup group)) {
       return;

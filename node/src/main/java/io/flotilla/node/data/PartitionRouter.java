@@ -87,8 +87,14 @@ public final class PartitionRouter {
   }
 
   void setServingGroup(int partitionId, DataGroup group) {
-    servingGroups.put(partitionId, group);
-    handleRouteChange(partitionId);
+    DataGroup serving = servingGroups.get(partitionId);
+    // A deposed leader can apply an activation after a later owner, on the same node, has done so.
+    if (serving == null
+        || serving.getRoute(partitionId).leaderEpoch()
+            <= group.getRoute(partitionId).leaderEpoch()) {
+      servingGroups.put(partitionId, group);
+      handleRouteChange(partitionId);
+    }
   }
 
   void clearServingGroup(int partitionId, DataGroup group) {

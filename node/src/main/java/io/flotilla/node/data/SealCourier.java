@@ -70,7 +70,7 @@ final class SealCourier {
       if (due && !delivery.inProgress && !delivery.activated) {
         List<Handoff> batch =
             batches.computeIfAbsent(handoff.destinationGroupId(), _ -> new ArrayList<>());
-        if (batch.size() < context.getTuning().maxMoveBatchPartitions()) {
+        if (hasRoom(batch)) {
           delivery.inProgress = true;
           batch.add(handoff);
         }
@@ -78,6 +78,13 @@ final class SealCourier {
     }
     batches.forEach(this::sendBatch);
     confirmActivations();
+  }
+
+  /** The producer changes since an old Prepare can amount to megabytes per partition. */
+  private boolean hasRoom(List<Handoff> batch) {
+    return batch.size() < context.getTuning().maxMoveBatchPartitions()
+        && batch.stream().mapToLong(handoff -> handoff.producerChanges().words().length).sum()
+            < context.getTuning().maxEntryBytes() / Long.BYTES;
   }
 
   private void sendBatch(int destinationGroupId, List<Handoff> batch) {

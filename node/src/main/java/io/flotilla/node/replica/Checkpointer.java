@@ -61,7 +61,8 @@ final class Checkpointer {
   private final ManifestFiles files;
   private final IoExecutor executor;
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
-  private final long firstSweepNanos;
+  private final Set<SegmentId> lostSegmentIds = new HashSet<>();
+  private long lostSegmentDeadlineNanos;
   private long captureCount;
   private long roundStartNanos;
   private long roundStartBytes;
@@ -77,7 +78,9 @@ final class Checkpointer {
     this.files = files;
     executor = context.getRuntime().createIoExecutor("manifest");
     roundStartNanos = context.getNanoTime();
-    firstSweepNanos = roundStartNanos + (lostWrites ? LOST_SEGMENT_RETENTION_NANOS : 0);
+    if (lostWrites) {
+      retainLostSegments(context.getStore().listSegments());
+    }
     // The recovered WAL counts toward the first checkpoint, or restarts could postpone it forever.
     roundStartBytes = -log.getWal().getRetainedBytes();
     roundThresholdBytes = drawThresholdBytes();
@@ -92,6 +95,10 @@ final class Checkpointer {
                 : new EntryId(entries.getLast().term(), entries.getLast().index()));
     tracked.captures.add(new Capture(0, manifest.walSequence(), listSegmentIds(replica)));
     trackedReplicas.put(replica, tracked);
+  }
+
+  void retainSegments(Replica replica) {
+    retainLostSegments(listSegmentIds(replica));
   }
 
   boolean isOverdue() {
@@ -146,13 +153,21 @@ final class Checkpointer {
       long intervalNanos =
           context.getTuning().checkpointIntervalNanos()
               / (context.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
-      if (newBytes >= roundThresholdBytes || (newBytes > 0 && elapsedNanos >= intervalNanos)) {
+      // A manifest contains the unapplied entries, so one taken now would copy the recovered WAL.
+      boolean replaying =
+          log.getAppendedBytes() < roundThresholdBytes && !hasAppliedRecoveredLogs();
+      if ((newBytes >= roundThresholdBytes && !replaying)
+          || (newBytes > 0 && elapsedNanos >= intervalNanos)) {
         startRound();
       }
     } else if (newBytes >= context.getTuning().checkpointWalBytes() && !roundEscalated) {
       // The paced syncs do not keep up with the WAL.
       roundEscalated = true;
       context.getStore().syncUrgently(context.getStore().listSegments(), () -> {});
+    }
+    if (!lostSegmentIds.isEmpty() && context.getNanoTime() - lostSegmentDeadlineNanos >= 0) {
+      lostSegmentIds.clear();
+      sweepNeeded = true;
     }
     if (sweepNeeded && !catchingUp && canSweep()) {
       sweepNeeded = false;
@@ -246,22 +261,30 @@ final class Checkpointer {
         });
   }
 
+  private void retainLostSegments(List<SegmentId> segmentIds) {
+    lostSegmentIds.addAll(segmentIds);
+    lostSegmentDeadlineNanos = context.getNanoTime() + LOST_SEGMENT_RETENTION_NANOS;
+  }
+
+  private boolean hasAppliedRecoveredLogs() {
+    return trackedReplicas.entrySet().stream()
+        .allMatch(
+            entry ->
+                entry.getKey().getAppliedEntry().compareTo(entry.getValue().recoveredEntry) >= 0);
+  }
+
   private boolean canSweep() {
-    return context.getNanoTime() - firstSweepNanos >= 0
-        && trackedReplicas.entrySet().stream()
-            .allMatch(
-                entry ->
-                    // A learner without a snapshot may have copied segments before a restart.
-                    entry.getKey().getAppliedIndex() > 0
-                        && entry
-                                .getKey()
-                                .getAppliedEntry()
-                                .compareTo(entry.getValue().recoveredEntry)
-                            >= 0);
+    // A learner without a snapshot keeps what it has copied. On a full disk it cannot continue
+    // until a sweep frees space, so it must not prevent that sweep.
+    boolean keepsCopies =
+        !context.isDiskFull()
+            && trackedReplicas.keySet().stream()
+                .anyMatch(replica -> replica.getAppliedIndex() == 0);
+    return !keepsCopies && hasAppliedRecoveredLogs();
   }
 
   private void sweepSegments() {
-    Set<SegmentId> referencedIds = new HashSet<>();
+    Set<SegmentId> referencedIds = new HashSet<>(lostSegmentIds);
     trackedReplicas.forEach(
         (replica, tracked) -> {
           referencedIds.addAll(listSegmentIds(replica));

@@ -215,7 +215,7 @@ public final class Replica implements ReplicatedLog {
     this.group = group;
   }
 
-  boolean isFrozen() {
+  public boolean isFrozen() {
     return frozen;
   }
 
@@ -236,6 +236,8 @@ public final class Replica implements ReplicatedLog {
     if (!frozen) {
       getGroup().flushProposals();
       raft.flush(context.getNanoTime());
+      // A snapshot can end with an entry of the current term, and no further entry may follow.
+      announceLeader();
     }
   }
 
@@ -262,6 +264,7 @@ public final class Replica implements ReplicatedLog {
   void close() {
     frozen = true;
     stopLeading();
+    raft.abandonReads();
     getGroup().close();
   }
 
@@ -357,6 +360,9 @@ public final class Replica implements ReplicatedLog {
     @Override
     public void handleStop(Lifecycle lifecycle) {
       LOGGER.info("Replica stopped: groupId={} member={} lifecycle={}", groupId, member, lifecycle);
+      if (lifecycle == Lifecycle.REGRESSED) {
+        host.retainSegments(Replica.this);
+      }
       context
           .getScheduler()
           .execute(() -> host.deleteReplica(groupId, member.replicaId(), () -> {}));
