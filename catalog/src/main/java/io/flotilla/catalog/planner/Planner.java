@@ -4,12 +4,15 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
 import io.flotilla.catalog.state.Plan;
+import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.common.InvariantViolationError;
 import io.flotilla.raft.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +35,20 @@ public final class Planner {
     this.state = state;
     this.fleet = state.getFleet();
     this.measurements = measurements;
+  }
+
+  /** Places the first data groups. Init has checked that there are enough hosts. */
+  public static CatalogCommand.Found planFounding(Founding founding) {
+    ReplicaPlacer placer = new ReplicaPlacer(founding.nodes());
+    List<List<Integer>> groupNodeIds = new ArrayList<>();
+    try {
+      while (groupNodeIds.size() < founding.groupCount()) {
+        groupNodeIds.add(placer.placeGroup(founding.replicationFactor()));
+      }
+    } catch (RefusalException e) {
+      throw new InvariantViolationError("The founding cannot be placed: " + e.getMessage());
+    }
+    return new CatalogCommand.Found(founding, groupNodeIds);
   }
 
   public static Plan createPlan(CatalogState state, Measurements measurements, OperationSpec spec)

@@ -61,7 +61,7 @@ public final class ReplicaPlacer {
     return replicaCounts.get(nodeId);
   }
 
-  void recordMove(int groupId, int fromNodeId, int toNodeId) {
+  public void recordMove(int groupId, int fromNodeId, int toNodeId) {
     if (groupId != CATALOG_GROUP_ID) {
       replicaCounts.addTo(fromNodeId, -1);
       replicaCounts.addTo(toNodeId, 1);

@@ -59,6 +59,16 @@ public record CatalogGroup(
     return null;
   }
 
+  /** Returns a learner that is demoted or abandoned, and so is to be removed. */
+  public @Nullable Member findSurplusLearner() {
+    for (Member learner : configuration.learners()) {
+      if (replacements.stream().noneMatch(replacement -> replacement.incoming().equals(learner))) {
+        return learner;
+      }
+    }
+    return null;
+  }
+
   CatalogGroup withConfiguration(Configuration recorded) {
     return new CatalogGroup(groupId, initialVoters, recorded, replacements)
         .withoutReplacements(

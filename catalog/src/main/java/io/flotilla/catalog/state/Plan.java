@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.raft.Member;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operation does, fixed when it starts. Progress is derived by comparing it with the state.
@@ -34,6 +35,19 @@ public record Plan(
 
   public boolean createsGroup(int groupId) {
     return newGroups.stream().anyMatch(group -> group.groupId() == groupId);
+  }
+
+  public @Nullable ReplicaMove findReplicaMove(Member outgoing) {
+    return replicaMoves.stream()
+        .filter(move -> move.outgoing().equals(outgoing))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the plan needs a successor for {@code voter} of {@code groupId}. */
+  public boolean replacesVoter(int groupId, Member voter) {
+    return (retiredNodeIds.contains(voter.nodeId()) && !droppedGroupIds.contains(groupId))
+        || findReplicaMove(voter) != null;
   }
 
   public Plan withPartitionMoves(List<PartitionMove> moves) {

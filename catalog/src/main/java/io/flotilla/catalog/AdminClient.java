@@ -1,0 +1,153 @@
+package io.flotilla.catalog;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.InitResult;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The admin interface of a node. Called, and calling back, on the node thread. */
+public final class AdminClient implements TopicService {
+  /** Covers an election of the catalog, the first reports to its leader and a survey. */
+  private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** With the timeout of {@link StaleStatus}, less than a second. */
+  private static final long STATUS_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
+
+  private static final long INIT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long FIRST_ELECTION_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final AdminResponse NOT_INITIALIZED =
+      new AdminResponse.Failure(
+          AdminResponse.FailureKind.NOT_INITIALIZED,
+          "This node has not joined an initialized cluster; run 'flotilla init', or check its --join addresses");
+
+  private static final AdminResponse NO_CATALOG =
+      new AdminResponse.Failure(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "The catalog did not answer and may have no quorum; 'flotilla status' shows its nodes");
+
+  private final Cluster cluster;
+  private final Messenger messenger;
+  private final Scheduler scheduler;
+  private final TopicClient topics;
+
+  AdminClient(Cluster cluster, Messenger messenger, Scheduler scheduler) {
+    this.cluster = cluster;
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+    this.topics = new TopicClient(cluster, scheduler);
+  }
+
+  /** Carries out {@code request}. {@code callback} runs once, in bounded time. */
+  public void execute(AdminRequest request, Consumer<AdminResponse> callback) {
+    if (request instanceof AdminRequest.Init init) {
+      initCluster(init, callback);
+    } else if (!cluster.isJoined()) {
+      callback.accept(cluster.findFounding() == null ? NOT_INITIALIZED : NO_CATALOG);
+    } else if (request instanceof AdminRequest.CreateTopics create) {
+      topics.createAtomically(create, callback);
+    } else if (request instanceof AdminRequest.GetStatus) {
+      fetchStatus(callback);
+    } else {
+      callLeader(
+          request,
+          REQUEST_TIMEOUT_NANOS,
+          response -> callback.accept(response == null ? NO_CATALOG : response));
+    }
+  }
+
+  @Override
+  public void createTopics(
+      List<NewTopic> newTopics, boolean validateOnly, Consumer<List<CreationResult>> callback) {
+    topics.createIndependently(newTopics, validateOnly, callback);
+  }
+
+  @Override
+  public void refreshTopics(Consumer<Boolean> callback) {
+    topics.refreshTopics(callback);
+  }
+
+  private void callLeader(
+      AdminRequest request, long timeoutNanos, Messenger.Callback<AdminResponse> callback) {
+    CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
+  }
+
+  private void fetchStatus(Consumer<AdminResponse> callback) {
+    callLeader(
+        new AdminRequest.GetStatus(),
+        STATUS_TIMEOUT_NANOS,
+        response -> {
+          if (response == null) {
+            StaleStatus.collectStatus(cluster, messenger, callback);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  private void initCluster(AdminRequest.Init request, Consumer<AdminResponse> callback) {
+    try {
+      SpecChecks.checkGroupCount(request.groups());
+    } catch (RefusalException e) {
+      callback.accept(e.toFailure());
+      return;
+    }
+    cluster.init(
+        request.groups(),
+        request.expectedNodes(),
+        request.replicationFactor(),
+        INIT_TIMEOUT_NANOS,
+        result -> {
+          long now = scheduler.getNanoTime();
+          switch (result) {
+            case InitResult.Founded _ ->
+                waitForLeaders(false, now + FIRST_ELECTION_TIMEOUT_NANOS, callback);
+            case InitResult.AlreadyInitialized _ ->
+                waitForLeaders(true, now + INIT_TIMEOUT_NANOS, callback);
+            case InitResult.Waiting(String reason) ->
+                callback.accept(
+                    new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason));
+            case InitResult.Refused(String reason) ->
+                callback.accept(
+                    new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, reason));
+          }
+        });
+  }
+
+  private void waitForLeaders(
+      boolean alreadyInitialized, long deadlineNanos, Consumer<AdminResponse> callback) {
+    callLeader(
+        new AdminRequest.GetStatus(),
+        STATUS_TIMEOUT_NANOS,
+        response -> {
+          if (response instanceof AdminResponse.Status status
+              && status.groups().stream().allMatch(g -> g.leader() != null)) {
+            long nodeCount =
+                status.nodes().stream()
+                    .filter(node -> node.state() != AdminResponse.NodeState.RETIRED)
+                    .count();
+            callback.accept(
+                new AdminResponse.Initialized(
+                    alreadyInitialized, (int) nodeCount, status.groups().size()));
+          } else if (scheduler.getNanoTime() - deadlineNanos < 0) {
+            scheduler.schedule(
+                POLL_INTERVAL_NANOS,
+                () -> waitForLeaders(alreadyInitialized, deadlineNanos, callback));
+          } else {
+            callback.accept(
+                new AdminResponse.Failure(
+                    AdminResponse.FailureKind.UNAVAILABLE,
+                    "The cluster is initialized, but not every group has a leader; 'flotilla status' shows which"));
+          }
+        });
+  }
+}

@@ -1,0 +1,62 @@
+package io.flotilla.catalog;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.TopicCreation;
+import io.flotilla.cluster.GroupClient;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Lane;
+
+/** The endpoints between an {@link AdminClient} and the catalog's leader. */
+final class CatalogEndpoints {
+  /** A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. */
+  record LeaderEndpoint<Q, R>(Endpoint<Q, GroupResponse> endpoint, Codec<R> resultCodec) {
+    static <Q, R> LeaderEndpoint<Q, R> create(
+        String name, Lane lane, Class<Q> requestType, Class<R> resultType) {
+      return new LeaderEndpoint<>(
+          Endpoint.create(name, lane, requestType, GroupResponse.class), Codec.create(resultType));
+    }
+
+    /** {@code callback} gets null if no leader has answered within {@code timeoutNanos}. */
+    void callLeader(
+        GroupClient client, Q request, long timeoutNanos, Messenger.Callback<R> callback) {
+      client.call(
+          CATALOG_GROUP_ID,
+          endpoint,
+          request,
+          timeoutNanos,
+          response ->
+              callback.handleResponse(
+                  response instanceof GroupResponse.Encoded(byte[] bytes)
+                      ? resultCodec.decode(bytes)
+                      : null));
+    }
+  }
+
+  record TopicsVersion(long version) {}
+
+  static final LeaderEndpoint<AdminRequest, AdminResponse> ADMIN =
+      LeaderEndpoint.create("catalog-admin", Lane.BULK, AdminRequest.class, AdminResponse.class);
+
+  static final LeaderEndpoint<TopicCreation.Request, TopicCreation.Response> CREATE_TOPICS =
+      LeaderEndpoint.create(
+          "catalog-create-topics",
+          Lane.BULK,
+          TopicCreation.Request.class,
+          TopicCreation.Response.class);
+
+  static final LeaderEndpoint<Endpoint.Empty, TopicsVersion> TOPICS_VERSION =
+      LeaderEndpoint.create(
+          "catalog-topics-version", Lane.CONTROL, Endpoint.Empty.class, TopicsVersion.class);
+
+  /** Served by every node. */
+  static final Endpoint<Endpoint.Empty, Endpoint.Empty> PING =
+      Endpoint.create("catalog-ping", Lane.CONTROL, Endpoint.Empty.class, Endpoint.Empty.class);
+
+  private CatalogEndpoints() {}
+}

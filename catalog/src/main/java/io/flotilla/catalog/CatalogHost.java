@@ -1,0 +1,129 @@
+package io.flotilla.catalog;
+
+import io.flotilla.catalog.controller.CatalogTuning;
+import io.flotilla.catalog.controller.Controller;
+import io.flotilla.catalog.controller.ControllerEnvironment;
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's presence on one node. Every node has one, whether or not it hosts a catalog
+ * replica. Confined to the node thread.
+ */
+public final class CatalogHost {
+  /** Serves a request on the leader. A null result means that the leadership was lost. */
+  private interface LeaderHandler<Q, R> {
+    void handleRequest(
+        CatalogService leader, Controller controller, Q request, Messenger.Callback<R> callback);
+  }
+
+  private final Cluster cluster;
+  private final ControllerEnvironment environment;
+  private final AdminClient adminClient;
+  private @Nullable CatalogService service;
+
+  private CatalogHost(Cluster cluster, ControllerEnvironment environment) {
+    this.cluster = cluster;
+    this.environment = environment;
+    this.adminClient = new AdminClient(cluster, environment.messenger(), environment.scheduler());
+  }
+
+  /** Creates the host and registers its endpoints with {@code messenger}. */
+  public static CatalogHost create(
+      Cluster cluster, Messenger messenger, Scheduler scheduler, CatalogTuning tuning) {
+    CatalogHost host =
+        new CatalogHost(
+            cluster,
+            new ControllerEnvironment(scheduler, messenger, cluster.getGroupClient(), tuning));
+    host.registerEndpoints(messenger);
+    return host;
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  /** Creates the state machine of a new local catalog replica. It does not call {@code log} yet. */
+  public CatalogService createService(ReplicatedLog log) {
+    service = new CatalogService(cluster, environment, log);
+    return service;
+  }
+
+  private void registerEndpoints(Messenger messenger) {
+    messenger.serve(CatalogEndpoints.PING, (_, request, responder) -> responder.accept(request));
+    messenger.serve(
+        ControlEndpoints.REPORT,
+        (_, report, responder) -> {
+          Controller controller = findController();
+          if (controller != null) {
+            controller.handleReport(report);
+          }
+          responder.accept(controller == null ? createRedirect() : new GroupResponse.Accepted());
+        });
+    messenger.addDeadPeerListener(
+        nodeId -> {
+          Controller controller = findController();
+          if (controller != null) {
+            controller.handleRefusedConnection(nodeId);
+          }
+        });
+    serveOnLeader(
+        CatalogEndpoints.ADMIN,
+        (_, controller, request, callback) -> controller.handleAdminRequest(request, callback));
+    serveOnLeader(
+        CatalogEndpoints.CREATE_TOPICS,
+        (_, controller, request, callback) -> controller.createTopics(request, callback));
+    serveOnLeader(
+        CatalogEndpoints.TOPICS_VERSION,
+        (leader, _, _, callback) ->
+            callback.handleResponse(new CatalogEndpoints.TopicsVersion(leader.getTopicsVersion())));
+  }
+
+  /** Runs {@code handler} after a ReadIndex check, so that a deposed leader gives no old answer. */
+  private <Q, R> void serveOnLeader(
+      CatalogEndpoints.LeaderEndpoint<Q, R> endpoint, LeaderHandler<Q, R> handler) {
+    environment
+        .messenger()
+        .serve(
+            endpoint.endpoint(),
+            (_, request, responder) -> {
+              CatalogService leader = service;
+              if (leader == null || leader.findController() == null) {
+                responder.accept(createRedirect());
+                return;
+              }
+              leader.confirmRead(
+                  confirmed -> {
+                    Controller controller = leader.findController();
+                    if (!confirmed || controller == null) {
+                      responder.accept(createRedirect());
+                      return;
+                    }
+                    handler.handleRequest(
+                        leader,
+                        controller,
+                        request,
+                        result ->
+                            responder.accept(
+                                result == null
+                                    ? createRedirect()
+                                    : new GroupResponse.Encoded(
+                                        endpoint.resultCodec().encode(result))));
+                  });
+            });
+  }
+
+  private @Nullable Controller findController() {
+    return service == null ? null : service.findController();
+  }
+
+  private GroupResponse createRedirect() {
+    return new GroupResponse.NotLeader(
+        service == null ? GroupResponse.NO_LEADER : service.getLeaderNodeId());
+  }
+}

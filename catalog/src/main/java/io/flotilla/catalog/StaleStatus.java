@@ -1,0 +1,113 @@
+package io.flotilla.catalog;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.StatusRecords;
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A status without the catalog: the local topology and routes, and which nodes answer a ping. */
+final class StaleStatus {
+  private static final long PING_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Cluster cluster;
+  private final Topology topology;
+  private final IntSet upNodeIds = new IntOpenHashSet();
+  private int pendingCount;
+
+  private StaleStatus(Cluster cluster) {
+    this.cluster = cluster;
+    this.topology = cluster.getTopology();
+    this.pendingCount = topology.nodes().size();
+  }
+
+  /** The node has joined, so its topology has nodes and the catalog group. */
+  static void collectStatus(
+      Cluster cluster, Messenger messenger, Consumer<AdminResponse> callback) {
+    StaleStatus status = new StaleStatus(cluster);
+    for (NodeInfo node : status.topology.nodes()) {
+      messenger.call(
+          node.nodeId(),
+          CatalogEndpoints.PING,
+          new Endpoint.Empty(),
+          PING_TIMEOUT_NANOS,
+          response -> {
+            if (response != null) {
+              status.upNodeIds.add(node.nodeId());
+            }
+            if (--status.pendingCount == 0) {
+              callback.accept(status.createStatus());
+            }
+          });
+    }
+  }
+
+  private AdminResponse createStatus() {
+    Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
+    for (Topology.Group group : topology.groups()) {
+      Stream.concat(group.voterNodeIds().stream(), group.learnerNodeIds().stream())
+          .forEach(id -> replicaCounts.addTo(id, 1));
+    }
+    return StatusRecords.createStatus(
+        /* healthy= */ false,
+        /* stale= */ true,
+        topology.nodes().stream()
+            .map(
+                node ->
+                    StatusRecords.createNodeStatus(
+                        node, getState(node.nodeId()), replicaCounts.get(node.nodeId())))
+            .toList(),
+        describeGroups());
+  }
+
+  private AdminResponse.NodeState getState(int nodeId) {
+    if (topology.retiredNodeIds().contains(nodeId)) {
+      return AdminResponse.NodeState.RETIRED;
+    }
+    return upNodeIds.contains(nodeId) ? AdminResponse.NodeState.UP : AdminResponse.NodeState.DOWN;
+  }
+
+  /** Terms are unknown here and are reported as 0. */
+  private List<AdminResponse.GroupStatus> describeGroups() {
+    ClusterView view = cluster.getView();
+    Int2IntOpenHashMap partitionCounts = new Int2IntOpenHashMap();
+    Map<Integer, Integer> leaders = new HashMap<>();
+    for (Topic topic : topology.topics()) {
+      for (int partitionId : topic.partitionIds()) {
+        Route route = view.findRoute(partitionId);
+        if (route != null) {
+          partitionCounts.addTo(route.groupId(), 1);
+          if (upNodeIds.contains(route.leaderNodeId())) {
+            leaders.put(route.groupId(), route.leaderNodeId());
+          }
+        }
+      }
+    }
+    return topology.groups().stream()
+        .map(
+            group ->
+                new AdminResponse.GroupStatus(
+                    group.groupId(),
+                    leaders.get(group.groupId()),
+                    0,
+                    group.voterNodeIds(),
+                    List.of(),
+                    group.learnerNodeIds(),
+                    partitionCounts.get(group.groupId())))
+        .toList();
+  }
+}

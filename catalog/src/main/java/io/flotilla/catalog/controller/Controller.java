@@ -1,0 +1,161 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of the catalog's leader during one term, on the node thread.
+ *
+ * <p>Each pass compares the replicated state with the latest reports and asks for the next step of
+ * whatever differs. Nothing that is needed to continue lives only here, so a failover loses no
+ * work.
+ */
+public final class Controller {
+  /** Bounds the share of the node thread that passes take during a burst of events. */
+  private static final long MIN_PASS_GAP_NANOS = Duration.ofMillis(5).toNanos();
+
+  private final ControllerEnvironment environment;
+  private final ControllerContext context;
+  private final List<Runnable> reconcilers;
+  private final StatusReporter statusReporter;
+  private final OperationRequests operationRequests;
+  private Scheduler.@Nullable Timer passTimer;
+  private boolean passRequested;
+  private long lastPassNanos;
+
+  /** {@code state} is founded. */
+  public Controller(ControllerEnvironment environment, CatalogState state, ReplicatedLog log) {
+    this.environment = environment;
+    Scheduler scheduler = environment.scheduler();
+    Steps steps = new Steps(environment, log, this::requestPass);
+    context =
+        new ControllerContext(
+            state,
+            scheduler,
+            environment.tuning(),
+            new NodeMonitor(scheduler, environment.tuning().downTimeoutNanos()),
+            new PartitionMonitor(state, environment, steps),
+            steps);
+    var membership = new MembershipReconciler(context);
+    var starter = new OperationStarter(context);
+    reconcilers =
+        List.of(
+            membership::reconcile,
+            new ReplacementScheduler(context)::reconcile,
+            starter::reconcile,
+            new PartitionReconciler(context)::reconcile,
+            new OperationFinisher(context)::reconcile,
+            new LeaderBalancer(context)::reconcile);
+    statusReporter = new StatusReporter(context);
+    operationRequests =
+        new OperationRequests(
+            context, starter, new OperationReporter(context, starter, membership));
+    lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
+  }
+
+  public void stop() {
+    context.steps().stop();
+  }
+
+  /** Schedules a pass soon. From then on passes repeat until {@link #stop}. */
+  public void requestPass() {
+    if (!passRequested) {
+      passRequested = true;
+      schedulePass(
+          Math.max(0, lastPassNanos + MIN_PASS_GAP_NANOS - context.scheduler().getNanoTime()));
+    }
+  }
+
+  private void schedulePass(long delayNanos) {
+    if (passTimer != null) {
+      passTimer.cancel();
+    }
+    passTimer = context.scheduler().schedule(delayNanos, this::runPass);
+  }
+
+  private void runPass() {
+    if (!context.steps().isStopped()) {
+      passRequested = false;
+      schedulePass(context.tuning().reconcileIntervalNanos());
+      reconcilers.forEach(Runnable::run);
+      lastPassNanos = context.scheduler().getNanoTime();
+    }
+  }
+
+  public void handleReport(NodeReport report) {
+    if (context.nodes().isOutdated(report)) {
+      return;
+    }
+    int nodeId = report.node().nodeId();
+    CatalogNode known = context.getFleet().findNode(nodeId);
+    if (known == null || !known.info().equals(report.node())) {
+      context.steps().propose(new CatalogCommand.RegisterNode(report.node()));
+    }
+    for (NodeReport.Replica replica : report.replicas()) {
+      if (context.getFleet().isRemoved(replica.groupId(), replica.replicaId())) {
+        context
+            .steps()
+            .callNode(
+                nodeId,
+                ControlEndpoints.DELETE_REPLICA,
+                new ControlEndpoints.DeleteReplica(replica.groupId(), replica.replicaId()));
+      } else if (replica.leadership() != null) {
+        environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
+      }
+    }
+    if (context.nodes().recordReport(report)) {
+      requestPass();
+    }
+  }
+
+  public void handleRefusedConnection(int nodeId) {
+    context.nodes().recordRefusedConnection(nodeId);
+  }
+
+  /** {@code callback} gets null if the leadership is lost. */
+  public void createTopics(
+      TopicCreation.Request request, Messenger.Callback<TopicCreation.Response> callback) {
+    TopicCreation.createTopics(context, request, callback);
+  }
+
+  /** {@code callback} gets null if the leadership is lost. */
+  public void handleAdminRequest(AdminRequest request, Messenger.Callback<AdminResponse> callback) {
+    try {
+      switch (request) {
+        case AdminRequest.GetStatus _ -> callback.handleResponse(statusReporter.createStatus());
+        case AdminRequest.ListTopics _ -> callback.handleResponse(statusReporter.listTopics());
+        case AdminRequest.DescribeTopic(String name) ->
+            statusReporter.describeTopic(
+                SpecChecks.getTopic(context.state(), name), callback::handleResponse);
+        case AdminRequest.SubmitOperation submit ->
+            operationRequests.submitOperation(submit, callback);
+        case AdminRequest.ListOperations _ ->
+            callback.handleResponse(operationRequests.listOperations());
+        case AdminRequest.GetOperation(long id) ->
+            callback.handleResponse(operationRequests.describeOperation(id));
+        case AdminRequest.ControlOperation control ->
+            operationRequests.controlOperation(control, callback);
+        case AdminRequest.Init _, AdminRequest.CreateTopics _ ->
+            throw new RefusalException(
+                AdminResponse.FailureKind.INVALID_REQUEST,
+                "The request is not forwarded to the catalog's leader: type="
+                    + request.getClass().getSimpleName());
+      }
+    } catch (RefusalException e) {
+      callback.handleResponse(e.toFailure());
+    }
+  }
+}

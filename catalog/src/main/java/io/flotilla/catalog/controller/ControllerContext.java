@@ -1,0 +1,72 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.planner.Measurements;
+import io.flotilla.catalog.planner.ReplicaPlacer;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.OperationTable;
+import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.runtime.Scheduler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the reconcilers of one leadership term share. They only read {@code state}. */
+record ControllerContext(
+    CatalogState state,
+    Scheduler scheduler,
+    CatalogTuning tuning,
+    NodeMonitor nodes,
+    PartitionMonitor descriptions,
+    Steps steps)
+    implements Measurements {
+
+  Fleet getFleet() {
+    return state.getFleet();
+  }
+
+  PartitionTable getPartitions() {
+    return state.getPartitions();
+  }
+
+  OperationTable getOperations() {
+    return state.getOperations();
+  }
+
+  /** Returns whether every node has reported to this leader or has had the time to. */
+  boolean hasNodeStates() {
+    return getFleet().listNodes().stream()
+        .allMatch(
+            node ->
+                node.retired() || nodes.isUp(node.getNodeId()) || nodes.isDown(node.getNodeId()));
+  }
+
+  /** Returns whether operations have stopped waiting for the node. */
+  boolean hasTimedOut(int nodeId) {
+    return nodes.isSilentFor(nodeId, tuning.blockingTimeoutNanos());
+  }
+
+  ReplicaPlacer createPlacer() {
+    return ReplicaPlacer.create(state, nodes::isServing, List.of());
+  }
+
+  @Override
+  public boolean isUp(int nodeId) {
+    return nodes.isUp(nodeId);
+  }
+
+  @Override
+  public long getFreeDiskBytes(int nodeId) {
+    return nodes.getFreeDiskBytes(nodeId);
+  }
+
+  @Override
+  public long getStoredBytes(int groupId) {
+    return nodes.getStoredBytes(groupId);
+  }
+
+  @Override
+  public GroupResponse.@Nullable PartitionStatus findPartition(int partitionId) {
+    return descriptions.findStatus(partitionId, 0);
+  }
+}

@@ -1,0 +1,9 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.cluster.GroupClient;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+
+/** The services of the local node that the controller uses. */
+public record ControllerEnvironment(
+    Scheduler scheduler, Messenger messenger, GroupClient groupClient, CatalogTuning tuning) {}

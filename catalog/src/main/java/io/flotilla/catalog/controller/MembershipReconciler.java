@@ -1,0 +1,177 @@
+package io.flotilla.catalog.controller;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.Replacement;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates groups and carries out their replacements.
+ *
+ * <p>It acts only on a configuration that the catalog has recorded, and every request names that
+ * configuration's index. So the catalog knows each replica before the replica exists or votes.
+ */
+final class MembershipReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
+
+  private final ControllerContext context;
+  private final NodeMonitor nodes;
+  private final Steps steps;
+
+  /** Why the group's leader last refused each promotion. */
+  private final Map<Replacement, String> refusals = new HashMap<>();
+
+  MembershipReconciler(ControllerContext context) {
+    this.context = context;
+    this.nodes = context.nodes();
+    this.steps = context.steps();
+  }
+
+  @Nullable String findRefusal(Replacement replacement) {
+    return refusals.get(replacement);
+  }
+
+  void reconcile() {
+    Set<Replacement> replacements = new HashSet<>();
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      replacements.addAll(group.replacements());
+      createInitialReplicas(group);
+      NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+      if (leader != null) {
+        reconcileConfiguration(group, leader);
+      } else if (!group.isCreated() && group.groupId() != CATALOG_GROUP_ID) {
+        recreateIfLost(group);
+      }
+    }
+    refusals.keySet().retainAll(replacements);
+  }
+
+  /**
+   * Safe at any time: a node that ever had the replica has it, its tombstone or a new directory.
+   */
+  private void createInitialReplicas(CatalogGroup group) {
+    for (Member voter : group.initialVoters()) {
+      if (group.configuration().isVoter(voter)
+          && group.findReplacement(voter.replicaId()) == null) {
+        createReplica(group, voter, group.initialVoters());
+      }
+    }
+  }
+
+  private void createReplica(CatalogGroup group, Member member, List<Member> initialVoters) {
+    if (nodes.isUp(member.nodeId())
+        && nodes.findReplica(group.groupId(), member) == null
+        && !context.getFleet().hasLostDirectory(member)) {
+      steps.callNode(
+          member.nodeId(),
+          ControlEndpoints.CREATE_REPLICA,
+          new ControlEndpoints.CreateReplica(group.groupId(), member, initialVoters));
+    }
+  }
+
+  private void recreateIfLost(CatalogGroup group) {
+    if (group
+        .configuration()
+        .hasQuorum(
+            voter ->
+                !context.hasTimedOut(voter.nodeId())
+                    && !context.getFleet().hasLostDirectory(voter))) {
+      return;
+    }
+    try {
+      List<Integer> nodeIds = context.createPlacer().placeGroup(group.initialVoters().size());
+      steps.propose(
+          List.of("recreate"), new CatalogCommand.RecreateGroup(group.groupId(), nodeIds));
+    } catch (RefusalException e) {
+      LOGGER.debug(
+          "Cannot recreate a group yet: groupId={} cause={}", group.groupId(), e.getMessage());
+    }
+  }
+
+  private void reconcileConfiguration(CatalogGroup group, NodeMonitor.Leader leader) {
+    Configuration actual = leader.leadership().configuration();
+    long recordedIndex = group.configuration().index();
+    if (actual.isJoint()
+        || !leader.leadership().configurationCommitted()
+        || actual.index() < recordedIndex) {
+      return;
+    }
+    if (actual.index() > recordedIndex) {
+      steps.propose(new CatalogCommand.RecordConfiguration(group.groupId(), actual));
+      return;
+    }
+    Member surplus = group.findSurplusLearner();
+    if (surplus != null) {
+      steps.callLeader(
+          new GroupRequest.RemoveLearner(group.groupId(), recordedIndex, surplus.replicaId()));
+      return;
+    }
+    group.replacements().forEach(replacement -> advanceReplacement(group, leader, replacement));
+  }
+
+  private void advanceReplacement(
+      CatalogGroup group, NodeMonitor.Leader leader, Replacement replacement) {
+    int groupId = group.groupId();
+    long index = group.configuration().index();
+    Member incoming = replacement.incoming();
+    Member outgoing = replacement.outgoing();
+    if (!group.configuration().isLearner(incoming)) {
+      steps.callLeader(new GroupRequest.AddLearner(groupId, index, incoming));
+    } else if (incoming.nodeId() == outgoing.nodeId()
+        && nodes.findReplica(groupId, outgoing) != null) {
+      deleteRegressedReplica(group, leader, replacement);
+    } else if (nodes.findReplica(groupId, incoming) == null) {
+      createReplica(group, incoming, List.of());
+    } else if (mayPromote(leader, replacement)) {
+      var request =
+          new GroupRequest.ReplaceVoter(groupId, index, incoming.replicaId(), outgoing.replicaId());
+      steps.callLeader(
+          request,
+          request,
+          response -> {
+            refusals.remove(replacement);
+            if (response instanceof GroupResponse.Refused(String reason)) {
+              refusals.put(replacement, reason);
+            }
+            return null;
+          });
+    }
+  }
+
+  /** A node hosts one replica of a group, so a regressed one must go before its successor. */
+  private void deleteRegressedReplica(
+      CatalogGroup group, NodeMonitor.Leader leader, Replacement replacement) {
+    Member outgoing = replacement.outgoing();
+    if (!context.getFleet().hasLostDirectory(replacement.incoming())
+        && group
+            .configuration()
+            .hasQuorum(voter -> !voter.equals(outgoing) && leader.isCurrent(voter))) {
+      steps.callNode(
+          outgoing.nodeId(),
+          ControlEndpoints.DELETE_REPLICA,
+          new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId()));
+    }
+  }
+
+  /** A pause holds a promotion back, unless that would leave the group short of a voter. */
+  private boolean mayPromote(NodeMonitor.Leader leader, Replacement replacement) {
+    return replacement.operationId() == Replacement.REPAIR
+        || context.getOperations().isRunning(replacement.operationId())
+        || !leader.isResponsive(replacement.outgoing());
+  }
+}

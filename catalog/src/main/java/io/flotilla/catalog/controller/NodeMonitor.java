@@ -1,0 +1,173 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the reports say about nodes and group leaders. A new catalog leader starts without it. */
+final class NodeMonitor {
+  /** The leader of a group according to its latest report. */
+  record Leader(int nodeId, long term, NodeReport.Leadership leadership) {
+    NodeReport.@Nullable MemberStatus findStatus(Member member) {
+      return leadership.members().stream()
+          .filter(s -> s.member().equals(member))
+          .findFirst()
+          .orElse(null);
+    }
+
+    boolean isResponsive(Member member) {
+      NodeReport.MemberStatus status = findStatus(member);
+      return status != null && status.responsive() && !status.regressed();
+    }
+
+    boolean isCurrent(Member member) {
+      NodeReport.MemberStatus status = findStatus(member);
+      return status != null && isResponsive(member) && status.lagMillis() <= MAX_LAG_MILLIS;
+    }
+
+    boolean isRegressed(Member member) {
+      NodeReport.MemberStatus status = findStatus(member);
+      return status != null && status.regressed();
+    }
+  }
+
+  private record Contact(
+      NodeReport report, long receivedNanos, long upSinceNanos, long previousProcessId) {}
+
+  private static final long MAX_LAG_MILLIS = 1000;
+
+  private final Scheduler scheduler;
+  private final long downTimeoutNanos;
+  private final long startNanos;
+  private final Int2ObjectMap<Contact> contacts = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Leader> leaders = new Int2ObjectOpenHashMap<>();
+  private final IntSet unreachableIds = new IntOpenHashSet();
+
+  NodeMonitor(Scheduler scheduler, long downTimeoutNanos) {
+    this.scheduler = scheduler;
+    this.downTimeoutNanos = downTimeoutNanos;
+    this.startNanos = scheduler.getNanoTime();
+  }
+
+  boolean isOutdated(NodeReport report) {
+    int nodeId = report.node().nodeId();
+    Contact contact = contacts.get(nodeId);
+    if (contact == null) {
+      return false;
+    }
+    return report.processId() == contact.report().processId()
+        ? report.sequence() <= contact.report().sequence()
+        : report.processId() == contact.previousProcessId() && isUp(nodeId);
+  }
+
+  /** Records a report, and returns whether it shows a change of replicas, leaders or members. */
+  boolean recordReport(NodeReport report) {
+    int nodeId = report.node().nodeId();
+    long now = scheduler.getNanoTime();
+    Contact last = contacts.get(nodeId);
+    boolean changed;
+    if (last != null && last.report().processId() == report.processId()) {
+      changed = !listReplicaIds(last.report()).equals(listReplicaIds(report));
+      contacts.put(
+          nodeId,
+          new Contact(
+              report, now, isUp(nodeId) ? last.upSinceNanos() : now, last.previousProcessId()));
+    } else {
+      changed = true;
+      contacts.put(
+          nodeId,
+          new Contact(report, now, now, (last == null ? report : last.report()).processId()));
+    }
+    unreachableIds.remove(nodeId);
+    for (NodeReport.Replica replica : report.replicas()) {
+      Leader known = leaders.get(replica.groupId());
+      NodeReport.Leadership leadership = replica.leadership();
+      if (leadership != null && (known == null || replica.term() >= known.term())) {
+        leaders.put(replica.groupId(), new Leader(nodeId, replica.term(), leadership));
+        changed |=
+            known == null
+                || known.term() != replica.term()
+                || known.leadership().configuration().index() != leadership.configuration().index()
+                || known.leadership().configurationCommitted()
+                    != leadership.configurationCommitted();
+      }
+    }
+    return changed;
+  }
+
+  private static List<Long> listReplicaIds(NodeReport report) {
+    return report.replicas().stream().map(NodeReport.Replica::replicaId).toList();
+  }
+
+  void recordRefusedConnection(int nodeId) {
+    unreachableIds.add(nodeId);
+  }
+
+  boolean isUp(int nodeId) {
+    return contacts.containsKey(nodeId) && !isDown(nodeId);
+  }
+
+  /** A node that has not had the time to report to this leader is neither up nor down. */
+  boolean isDown(int nodeId) {
+    return unreachableIds.contains(nodeId) || isSilentFor(nodeId, downTimeoutNanos);
+  }
+
+  boolean isSilentFor(int nodeId, long durationNanos) {
+    Contact contact = contacts.get(nodeId);
+    return scheduler.getNanoTime() - (contact == null ? startNanos : contact.receivedNanos())
+        >= durationNanos;
+  }
+
+  /** Returns whether the node is up and not about to exit. */
+  boolean isServing(int nodeId) {
+    return isUp(nodeId) && !contacts.get(nodeId).report().stopping();
+  }
+
+  boolean isServingFor(int nodeId, long durationNanos) {
+    return isServing(nodeId)
+        && scheduler.getNanoTime() - contacts.get(nodeId).upSinceNanos() >= durationNanos;
+  }
+
+  long getFreeDiskBytes(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    return contact == null ? 0 : contact.report().freeDiskBytes();
+  }
+
+  /** Returns the size of a replica according to the last leader, even if that leads no more. */
+  long getStoredBytes(int groupId) {
+    Leader leader = leaders.get(groupId);
+    return leader == null ? 0 : leader.leadership().storedBytes();
+  }
+
+  NodeReport.@Nullable Replica findReplica(int groupId, Member member) {
+    NodeReport.Replica replica = findReplicaOn(groupId, member.nodeId());
+    return replica != null && replica.replicaId() == member.replicaId() ? replica : null;
+  }
+
+  @Nullable Leader findLeader(int groupId) {
+    Leader leader = leaders.get(groupId);
+    if (leader == null || !isUp(leader.nodeId())) {
+      return null;
+    }
+    NodeReport.Replica replica = findReplicaOn(groupId, leader.nodeId());
+    return replica != null && replica.leadership() != null ? leader : null;
+  }
+
+  private NodeReport.@Nullable Replica findReplicaOn(int groupId, int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null) {
+      for (NodeReport.Replica replica : contact.report().replicas()) {
+        if (replica.groupId() == groupId) {
+          return replica;
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,151 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.catalog.state.Progress;
+import io.flotilla.catalog.state.Replacement;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the progress of an operation, and why it waits, from the state and the reports. */
+final class OperationReporter {
+  private final ControllerContext context;
+  private final OperationStarter starter;
+  private final MembershipReconciler membership;
+
+  OperationReporter(
+      ControllerContext context, OperationStarter starter, MembershipReconciler membership) {
+    this.context = context;
+    this.starter = starter;
+    this.membership = membership;
+  }
+
+  AdminResponse.Operation describeOperation(CatalogOperation operation) {
+    CatalogOperation.Outcome outcome = operation.outcome();
+    Progress progress = outcome == null ? measureProgress(operation) : outcome.progress();
+    long endMillis =
+        outcome == null ? context.scheduler().getWallClockMillis() : outcome.atMillis();
+    CatalogOperation.Handoff handoff = operation.handoff();
+    return new AdminResponse.Operation(
+        operation.operationId(),
+        Names.formatSpec(operation.spec()),
+        operation.state(),
+        progress.partitionCount(),
+        progress.partitionsMoved(),
+        progress.bytesTotal(),
+        progress.bytesCopied(),
+        outcome == null ? findBlockedReason(operation) : outcome.failureReason(),
+        handoff == null ? null : Math.max(0, handoff.atMillis() - operation.submittedAtMillis()),
+        Math.max(0, endMillis - operation.submittedAtMillis()));
+  }
+
+  Progress measureProgress(CatalogOperation operation) {
+    Plan plan = operation.getPlanOrEmpty();
+    CatalogOperation.Handoff handoff = operation.handoff();
+    int movedCount = 0;
+    long bytesCopied = plan.replicaMoves().stream().mapToLong(this::measureCopiedBytes).sum();
+    for (Plan.PartitionMove move : plan.partitionMoves()) {
+      if (handoff != null) {
+        GroupResponse.PartitionStatus status =
+            context.descriptions().findStatus(move.partitionId(), handoff.logIndex());
+        bytesCopied += status == null ? 0 : Math.max(0, move.sizeBytes() - status.uncopiedBytes());
+      }
+      movedCount += handoff != null || context.getPartitions().hasArrived(move) ? 1 : 0;
+    }
+    return new Progress(
+        plan.partitionMoves().size(), movedCount, plan.getBytesTotal(), bytesCopied);
+  }
+
+  private long measureCopiedBytes(Plan.ReplicaMove move) {
+    CatalogGroup group = context.getFleet().findGroup(move.groupId());
+    if (group == null || !group.configuration().isVoter(move.outgoing())) {
+      return move.sizeBytes();
+    }
+    Replacement replacement = group.findReplacement(move.outgoing().replicaId());
+    NodeMonitor.Leader leader = context.nodes().findLeader(move.groupId());
+    if (replacement == null || leader == null) {
+      return 0;
+    }
+    NodeReport.Replica replica =
+        context.nodes().findReplica(move.groupId(), replacement.incoming());
+    if (replica == null || replica.remainingCopyBytes() == 0) {
+      // Nothing remains both before the copy has started and after it has finished.
+      return leader.isCurrent(replacement.incoming()) ? move.sizeBytes() : 0;
+    }
+    return Math.max(0, move.sizeBytes() - replica.remainingCopyBytes());
+  }
+
+  private @Nullable String findBlockedReason(CatalogOperation operation) {
+    if (operation.state() == OperationState.PAUSED) {
+      return "Paused; continue with 'flotilla operation resume %d'"
+          .formatted(operation.operationId());
+    }
+    Plan plan = operation.plan();
+    if (plan == null) {
+      return starter.findBlockedReason(operation);
+    }
+    IntSet groupIds = new IntOpenHashSet(plan.droppedGroupIds());
+    plan.newGroups().forEach(group -> groupIds.add(group.groupId()));
+    for (Plan.PartitionMove move : plan.partitionMoves()) {
+      groupIds.add(move.destinationGroupId());
+      groupIds.add(context.getPartitions().getOwner(move.partitionId()));
+    }
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      boolean involved =
+          groupIds.contains(group.groupId())
+              || group.configuration().voters().stream()
+                  .anyMatch(voter -> plan.replacesVoter(group.groupId(), voter));
+      String reason = involved ? findGroupReason(group, plan) : null;
+      if (reason != null) {
+        return "Waiting for %s: %s".formatted(Names.formatGroup(group.groupId()), reason);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findGroupReason(CatalogGroup group, Plan plan) {
+    NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
+    List<Member> downMembers =
+        group.listMembers().stream().filter(m -> context.nodes().isDown(m.nodeId())).toList();
+    String downText =
+        "nodes %s are down".formatted(Names.formatList(CatalogState.listNodeIds(downMembers)));
+    if (leader == null) {
+      return "it has no leader" + (downMembers.isEmpty() ? "" : "; " + downText);
+    }
+    for (Replacement replacement : group.replacements()) {
+      String refusal =
+          downMembers.contains(replacement.incoming())
+              ? "it is down"
+              : membership.findRefusal(replacement);
+      if (refusal != null) {
+        return "node %d cannot replace node %d yet: %s"
+            .formatted(replacement.incoming().nodeId(), replacement.outgoing().nodeId(), refusal);
+      }
+    }
+    for (Member voter : group.configuration().voters()) {
+      if (group.replacements().isEmpty()
+          && group.findSurplusLearner() == null
+          && plan.replacesVoter(group.groupId(), voter)
+          && context.createPlacer().findSuccessor(context.getFleet(), group, voter, List.of())
+              == null) {
+        return "no running node on another host can replace node %d; add a node"
+            .formatted(voter.nodeId());
+      }
+    }
+    boolean needsAllVoters =
+        plan.createsGroup(group.groupId()) || leader.leadership().remoteBytes() > 0;
+    return needsAllVoters && !downMembers.isEmpty()
+        ? "it needs every voter, and " + downText
+        : null;
+  }
+}

@@ -1,0 +1,164 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.PlanSummary;
+import io.flotilla.catalog.planner.Planner;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.OperationTable;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.common.messaging.Messenger;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Serves the admin requests about operations. A null response means that the leadership is lost.
+ */
+final class OperationRequests {
+  private static final int MAX_REQUEST_ID_LENGTH = 200;
+
+  private final ControllerContext context;
+  private final OperationStarter starter;
+  private final OperationReporter reporter;
+
+  OperationRequests(
+      ControllerContext context, OperationStarter starter, OperationReporter reporter) {
+    this.context = context;
+    this.starter = starter;
+    this.reporter = reporter;
+  }
+
+  AdminResponse listOperations() {
+    return new AdminResponse.OperationList(
+        context.getOperations().listAll().stream().map(reporter::describeOperation).toList());
+  }
+
+  AdminResponse describeOperation(long operationId) throws RefusalException {
+    return reporter.describeOperation(getOperation(operationId));
+  }
+
+  void submitOperation(
+      AdminRequest.SubmitOperation request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    if (request.requestId().isEmpty() || request.requestId().length() > MAX_REQUEST_ID_LENGTH) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST,
+          "request_id must have 1 to %d characters: length=%d"
+              .formatted(MAX_REQUEST_ID_LENGTH, request.requestId().length()));
+    }
+    SpecChecks.checkSpec(context.state(), request.spec());
+    long submittedAtMillis = context.scheduler().getWallClockMillis();
+    starter.measureCluster(
+        request.spec(),
+        () -> {
+          try {
+            if (request.dryRun()) {
+              callback.handleResponse(
+                  PlanSummary.summarizePlan(context.state(), createPlan(request.spec())));
+            } else {
+              commitSubmission(request, submittedAtMillis, callback);
+            }
+          } catch (RefusalException e) {
+            callback.handleResponse(context.steps().isStopped() ? null : e.toFailure());
+          }
+        });
+  }
+
+  private Plan createPlan(OperationSpec spec) throws RefusalException {
+    return Planner.createPlan(context.state(), context, spec);
+  }
+
+  private void commitSubmission(
+      AdminRequest.SubmitOperation request,
+      long atMillis,
+      Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    if (context.getOperations().findByRequestId(request.requestId()) == null
+        && canPlanNow(request.spec())) {
+      createPlan(request.spec());
+    }
+    context
+        .steps()
+        .commitCommand(
+            new CatalogCommand.SubmitOperation(request.requestId(), request.spec(), atMillis),
+            applied ->
+                callback.handleResponse(applied ? describeSubmission(request.requestId()) : null));
+  }
+
+  /** Returns whether a refusal now would still hold when the operation's turn has come. */
+  private boolean canPlanNow(OperationSpec spec) {
+    List<CatalogOperation> earlier = context.getOperations().listUnfinished();
+    return OperationOrder.findPredecessor(earlier, spec) == null
+        || (spec instanceof OperationSpec.Move
+            && earlier.stream().noneMatch(o -> o.spec() instanceof OperationSpec.Resize));
+  }
+
+  private AdminResponse describeSubmission(String requestId) {
+    CatalogOperation operation = context.getOperations().findByRequestId(requestId);
+    if (operation == null) {
+      return new AdminResponse.Failure(
+          AdminResponse.FailureKind.REFUSED,
+          "Too many unfinished operations: limit=%d; wait for or cancel some"
+              .formatted(OperationTable.MAX_UNFINISHED_COUNT));
+    }
+    return new AdminResponse.Submitted(operation.operationId());
+  }
+
+  void controlOperation(
+      AdminRequest.ControlOperation request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    long operationId = request.operationId();
+    CatalogOperation operation = getOperation(operationId);
+    CatalogCommand command =
+        switch (request.action()) {
+          case PAUSE -> new CatalogCommand.SetPaused(operationId, true);
+          case RESUME -> new CatalogCommand.SetPaused(operationId, false);
+          case CANCEL ->
+              new CatalogCommand.FinishOperation(
+                  operationId,
+                  new CatalogOperation.Outcome(
+                      OperationState.CANCELLED,
+                      context.scheduler().getWallClockMillis(),
+                      reporter.measureProgress(operation),
+                      null));
+        };
+    context
+        .steps()
+        .commitCommand(
+            command, applied -> callback.handleResponse(applied ? describeControl(request) : null));
+  }
+
+  private AdminResponse describeControl(AdminRequest.ControlOperation request) {
+    try {
+      CatalogOperation operation = getOperation(request.operationId());
+      OperationState state = operation.state();
+      boolean cancelled =
+          request.action() == AdminRequest.Action.CANCEL && state == OperationState.CANCELLED;
+      if (state.isFinished() && !cancelled) {
+        return new AdminResponse.Failure(
+            AdminResponse.FailureKind.REFUSED,
+            "Operation %d has already finished: state=%s"
+                .formatted(request.operationId(), state.name().toLowerCase(Locale.ROOT)));
+      }
+      return reporter.describeOperation(operation);
+    } catch (RefusalException e) {
+      return e.toFailure();
+    }
+  }
+
+  private CatalogOperation getOperation(long operationId) throws RefusalException {
+    CatalogOperation operation = context.getOperations().findOperation(operationId);
+    if (operation == null) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.NOT_FOUND,
+          "Operation %d does not exist; 'flotilla operation list' lists the operations"
+              .formatted(operationId));
+    }
+    return operation;
+  }
+}

@@ -1,0 +1,134 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.Planner;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.OpenMove;
+import io.flotilla.catalog.state.Progress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and starts each pending operation when its turn has come. */
+final class OperationStarter {
+  /** An accepted operation outlasts a restart of a node that its plan needs. */
+  private static final int REFUSAL_TIMEOUT_FACTOR = 3;
+
+  private record Refusal(String reason, long firstNanos, long lastNanos) {}
+
+  private final ControllerContext context;
+  private final Map<Long, Refusal> refusals = new HashMap<>();
+
+  OperationStarter(ControllerContext context) {
+    this.context = context;
+  }
+
+  void reconcile() {
+    refusals.keySet().removeIf(operationId -> !isPending(operationId));
+    for (CatalogOperation operation : context.getOperations().listUnfinished()) {
+      Refusal refusal = refusals.get(operation.operationId());
+      if (canStart(operation)
+          && (refusal == null
+              || context.scheduler().getNanoTime() - refusal.lastNanos()
+                  >= context.tuning().downTimeoutNanos())) {
+        // One key for all operations, so that each plan sees the effect of the previous one.
+        context
+            .steps()
+            .runStep(
+                List.of("start"),
+                onComplete ->
+                    measureCluster(operation.spec(), () -> startOperation(operation, onComplete)));
+      }
+    }
+  }
+
+  /** Runs {@code onComplete} when the planner has what it needs for {@code spec}. */
+  void measureCluster(OperationSpec spec, Runnable onComplete) {
+    if (!context.hasNodeStates()) {
+      context
+          .scheduler()
+          .schedule(
+              context.tuning().reconcileIntervalNanos(), () -> measureCluster(spec, onComplete));
+    } else if (OperationOrder.movesPartitions(spec)) {
+      context.descriptions().surveyGroups(onComplete);
+    } else {
+      onComplete.run();
+    }
+  }
+
+  /** Returns why an operation that has not started waits, or null. */
+  @Nullable String findBlockedReason(CatalogOperation operation) {
+    String reason = findOrderingReason(operation);
+    Refusal refusal = refusals.get(operation.operationId());
+    return reason == null && refusal != null ? refusal.reason() : reason;
+  }
+
+  private boolean isPending(long operationId) {
+    CatalogOperation operation = context.getOperations().findUnfinished(operationId);
+    return operation != null && operation.state() == OperationState.PENDING;
+  }
+
+  private boolean canStart(CatalogOperation operation) {
+    return isPending(operation.operationId()) && findOrderingReason(operation) == null;
+  }
+
+  private @Nullable String findOrderingReason(CatalogOperation operation) {
+    List<CatalogOperation> earlier =
+        context.getOperations().listUnfinished().stream()
+            .filter(other -> other.operationId() < operation.operationId())
+            .toList();
+    CatalogOperation predecessor = OperationOrder.findPredecessor(earlier, operation.spec());
+    if (predecessor != null) {
+      return "Waiting for operation %d, which is %s"
+          .formatted(
+              predecessor.operationId(), predecessor.state().name().toLowerCase(Locale.ROOT));
+    }
+    List<OpenMove> openMoves = context.getPartitions().listOpenMoves();
+    if (OperationOrder.movesPartitions(operation.spec()) && !openMoves.isEmpty()) {
+      OpenMove move = openMoves.getFirst();
+      return "Waiting for the outcome of a cancelled move from group %d to group %d"
+          .formatted(move.sourceGroupId(), move.destinationGroupId());
+    }
+    return null;
+  }
+
+  private void startOperation(CatalogOperation operation, Runnable onComplete) {
+    CatalogCommand command = canStart(operation) ? createCommand(operation) : null;
+    if (command == null) {
+      onComplete.run();
+    } else {
+      context.steps().commitCommand(command, _ -> onComplete.run());
+    }
+  }
+
+  private @Nullable CatalogCommand createCommand(CatalogOperation operation) {
+    long operationId = operation.operationId();
+    try {
+      return new CatalogCommand.StartOperation(
+          operationId, Planner.createPlan(context.state(), context, operation.spec()));
+    } catch (RefusalException e) {
+      AdminResponse.Failure failure = e.toFailure();
+      long now = context.scheduler().getNanoTime();
+      Refusal last = refusals.get(operationId);
+      long firstNanos = last == null ? now : last.firstNanos();
+      refusals.put(operationId, new Refusal(failure.message(), firstNanos, now));
+      if (failure.kind() == AdminResponse.FailureKind.REFUSED
+          && now - firstNanos < REFUSAL_TIMEOUT_FACTOR * context.tuning().blockingTimeoutNanos()) {
+        return null;
+      }
+      return new CatalogCommand.FinishOperation(
+          operationId,
+          new CatalogOperation.Outcome(
+              OperationState.FAILED,
+              context.scheduler().getWallClockMillis(),
+              Progress.NONE,
+              failure.message()));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.messaging.Messenger;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The latest description that each group gave of its partitions. Groups are asked on demand. */
+final class PartitionMonitor {
+  /** {@code catalogIndex} is the catalog's applied index when the request was sent. */
+  record Description(
+      long requestedNanos,
+      long catalogIndex,
+      GroupResponse.Partitions response,
+      Int2ObjectMap<GroupResponse.PartitionStatus> statusesById) {}
+
+  private final CatalogState state;
+  private final ControllerEnvironment environment;
+  private final Steps steps;
+  private final Int2ObjectMap<Description> descriptions = new Int2ObjectOpenHashMap<>();
+
+  PartitionMonitor(CatalogState state, ControllerEnvironment environment, Steps steps) {
+    this.state = state;
+    this.environment = environment;
+    this.steps = steps;
+  }
+
+  /** Returns a description that was requested at or after {@code minCatalogIndex}, or null. */
+  @Nullable Description findDescription(int groupId, long minCatalogIndex) {
+    Description description = descriptions.get(groupId);
+    return description != null && description.catalogIndex() >= minCatalogIndex
+        ? description
+        : null;
+  }
+
+  GroupResponse.@Nullable PartitionStatus findStatus(int partitionId, long minCatalogIndex) {
+    Description description =
+        findDescription(state.getPartitions().getOwner(partitionId), minCatalogIndex);
+    return description == null ? null : description.statusesById().get(partitionId);
+  }
+
+  /** Keeps the description of the group fresh for as long as this is called. */
+  void pollGroup(int groupId, long minCatalogIndex) {
+    if (findDescription(groupId, minCatalogIndex) == null || !isFresh(groupId)) {
+      steps.runStep(
+          List.of("describe", groupId),
+          onComplete -> describeGroup(groupId, _ -> onComplete.run()));
+    }
+  }
+
+  /** Runs {@code onComplete} when every data group has a fresh description or has timed out. */
+  void surveyGroups(Runnable onComplete) {
+    describeGroups(
+        state.getFleet().listDataGroups().stream()
+            .map(CatalogGroup::groupId)
+            .filter(groupId -> state.getPartitions().countOwnedBy(groupId) > 0 && !isFresh(groupId))
+            .toList(),
+        _ -> onComplete.run());
+  }
+
+  /** Passes the new descriptions by group ID. Those of groups that timed out are missing. */
+  void describeGroups(
+      Collection<Integer> groupIds, Consumer<SortedMap<Integer, Description>> callback) {
+    SortedMap<Integer, Description> received = new TreeMap<>();
+    IntSet pendingIds = new IntOpenHashSet(groupIds);
+    if (pendingIds.isEmpty()) {
+      callback.accept(received);
+    }
+    for (int groupId : groupIds) {
+      describeGroup(
+          groupId,
+          description -> {
+            if (description != null) {
+              received.put(groupId, description);
+            }
+            if (pendingIds.remove(groupId) && pendingIds.isEmpty()) {
+              callback.accept(received);
+            }
+          });
+    }
+  }
+
+  private boolean isFresh(int groupId) {
+    Description description = descriptions.get(groupId);
+    return description != null
+        && environment.scheduler().getNanoTime() - description.requestedNanos()
+            < environment.tuning().describeIntervalNanos()
+        && description.statusesById().size() == state.getPartitions().countOwnedBy(groupId);
+  }
+
+  private void describeGroup(int groupId, Messenger.Callback<Description> callback) {
+    long requestedNanos = environment.scheduler().getNanoTime();
+    long catalogIndex = state.getAppliedIndex();
+    steps.sendToLeader(
+        new GroupRequest.DescribePartitions(groupId),
+        response -> {
+          Description description = null;
+          if (response instanceof GroupResponse.Partitions partitions) {
+            description =
+                new Description(
+                    requestedNanos, catalogIndex, partitions, new Int2ObjectOpenHashMap<>());
+            for (GroupResponse.PartitionStatus status : partitions.partitions()) {
+              description.statusesById().put(status.partitionId(), status);
+            }
+            descriptions.merge(
+                groupId,
+                description,
+                (a, b) -> a.requestedNanos() - b.requestedNanos() > 0 ? a : b);
+          }
+          callback.handleResponse(description);
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.OpenMove;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Creates partitions in their first owner, and drives moves from their begin to their outcome. */
+final class PartitionReconciler {
+  /** The moves that one request names. */
+  private record Batch(int sourceGroupId, int destinationGroupId, boolean cancelled) {}
+
+  private final ControllerContext context;
+  private final Steps steps;
+
+  PartitionReconciler(ControllerContext context) {
+    this.context = context;
+    this.steps = context.steps();
+  }
+
+  void reconcile() {
+    createPartitions();
+    context.getOperations().listRunning().forEach(this::beginMoves);
+    groupIntoBatches(context.getPartitions().listOpenMoves()).forEach(this::driveMoves);
+    groupIntoBatches(context.getPartitions().listCancelledMoves()).forEach(this::discardPrepared);
+  }
+
+  private void createPartitions() {
+    SortedMap<Integer, IntList> idsByOwner = new TreeMap<>();
+    for (int partitionId : context.getPartitions().listUnconfirmedIds()) {
+      idsByOwner
+          .computeIfAbsent(context.getPartitions().getOwner(partitionId), _ -> new IntArrayList())
+          .add(partitionId);
+    }
+    idsByOwner.forEach(
+        (groupId, ids) -> {
+          int[] partitionIds = ids.toIntArray();
+          steps.callLeader(
+              List.of("create-partitions", partitionIds[0]),
+              new GroupRequest.CreatePartitions(groupId, partitionIds),
+              response ->
+                  response instanceof GroupResponse.Accepted
+                      ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)
+                      : null);
+        });
+  }
+
+  private void beginMoves(CatalogOperation operation) {
+    if (operation.handoff() != null) {
+      return;
+    }
+    int[] partitionIds =
+        operation.getPlanOrEmpty().partitionMoves().stream()
+            .filter(
+                move ->
+                    context
+                            .getPartitions()
+                            .canBeginMove(move.partitionId(), move.destinationGroupId())
+                        && context.getFleet().getGroup(move.destinationGroupId()).isCreated())
+            .mapToInt(Plan.PartitionMove::partitionId)
+            .toArray();
+    if (partitionIds.length > 0) {
+      steps.propose(
+          List.of("begin-moves", operation.operationId()),
+          new CatalogCommand.BeginMoves(operation.operationId(), partitionIds));
+    }
+  }
+
+  /** The open moves of a paused operation finish, because they may already refuse appends. */
+  private Map<Batch, List<GroupRequest.Move>> groupIntoBatches(List<OpenMove> moves) {
+    Map<Batch, List<GroupRequest.Move>> batches = new LinkedHashMap<>();
+    for (OpenMove move : moves) {
+      boolean cancelled = context.getOperations().findUnfinished(move.operationId()) == null;
+      batches
+          .computeIfAbsent(
+              new Batch(move.sourceGroupId(), move.destinationGroupId(), cancelled),
+              _ -> new ArrayList<>())
+          .add(move.toRequest());
+    }
+    return batches;
+  }
+
+  private void driveMoves(Batch batch, List<GroupRequest.Move> moves) {
+    GroupRequest request =
+        batch.cancelled()
+            ? new GroupRequest.CancelMoves(batch.sourceGroupId(), moves)
+            : new GroupRequest.StartMoves(batch.sourceGroupId(), batch.destinationGroupId(), moves);
+    steps.callLeader(
+        batch,
+        request,
+        response ->
+            response instanceof GroupResponse.Moves(List<GroupResponse.MoveState> states)
+                ? collectOutcomes(moves, states)
+                : null);
+  }
+
+  private static @Nullable CatalogCommand collectOutcomes(
+      List<GroupRequest.Move> moves, List<GroupResponse.MoveState> states) {
+    List<GroupRequest.Move> activated = new ArrayList<>();
+    List<GroupRequest.Move> cancelled = new ArrayList<>();
+    for (int i = 0; i < moves.size(); i++) {
+      switch (states.get(i)) {
+        case ACTIVATED -> activated.add(moves.get(i));
+        case CANCELLED -> cancelled.add(moves.get(i));
+        case PENDING, SEALED -> {}
+      }
+    }
+    return activated.isEmpty() && cancelled.isEmpty()
+        ? null
+        : new CatalogCommand.EndMoves(activated, cancelled);
+  }
+
+  private void discardPrepared(Batch batch, List<GroupRequest.Move> moves) {
+    steps.callLeader(
+        List.of("discard", batch),
+        new GroupRequest.DiscardPrepared(batch.destinationGroupId(), moves),
+        response ->
+            response instanceof GroupResponse.Accepted
+                ? new CatalogCommand.ForgetMoves(moves)
+                : null);
+  }
+}

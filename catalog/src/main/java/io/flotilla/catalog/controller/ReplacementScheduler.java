@@ -1,0 +1,181 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.planner.ReplicaPlacer;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.catalog.state.Replacement;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.raft.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which voters are replaced and by which nodes, for repairs and for operations. */
+final class ReplacementScheduler {
+  /** With more of the fleet down, the cause is likely an outage that copying would not cure. */
+  private static final double MAX_DOWN_FRACTION = 0.2;
+
+  private final ControllerContext context;
+  private final NodeMonitor nodes;
+
+  /** Created when a pass first needs it, and shared by the choices of that pass. */
+  private @Nullable ReplicaPlacer placer;
+
+  ReplacementScheduler(ControllerContext context) {
+    this.context = context;
+    this.nodes = context.nodes();
+  }
+
+  void reconcile() {
+    placer = null;
+    if (!context.hasNodeStates()) {
+      return;
+    }
+    List<CatalogOperation> running = context.getOperations().listRunning();
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+      if (leader == null || !group.isCreated()) {
+        continue;
+      }
+      for (Replacement replacement : group.replacements()) {
+        if (isObsolete(replacement, leader, running)) {
+          context
+              .steps()
+              .propose(
+                  new CatalogCommand.AbandonReplacement(
+                      group.groupId(), replacement.incoming().replicaId()));
+        }
+      }
+      if (group.findSurplusLearner() == null) {
+        beginNextReplacement(group, leader, running);
+      }
+    }
+  }
+
+  private boolean isObsolete(
+      Replacement replacement, NodeMonitor.Leader leader, List<CatalogOperation> running) {
+    Member incoming = replacement.incoming();
+    return hasLostData(incoming, leader)
+        || context.hasTimedOut(incoming.nodeId())
+        || !context.state().acceptsReplicas(incoming.nodeId())
+        || (replacement.operationId() == Replacement.REPAIR
+            && running.stream().anyMatch(operation -> namesOtherSuccessor(operation, replacement)));
+  }
+
+  private static boolean namesOtherSuccessor(CatalogOperation operation, Replacement replacement) {
+    return operation.spec() instanceof OperationSpec.ReplaceNode(int nodeId, int withNodeId)
+        && nodeId == replacement.outgoing().nodeId()
+        && withNodeId != replacement.incoming().nodeId();
+  }
+
+  private boolean hasLostData(Member member, NodeMonitor.Leader leader) {
+    return context.getFleet().hasLostDirectory(member) || leader.isRegressed(member);
+  }
+
+  /** Failed voters go first and at once. Working ones go one at a time, to bound the copying. */
+  private void beginNextReplacement(
+      CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
+    for (Member voter : group.configuration().voters()) {
+      boolean failed = hasLostData(voter, leader) || nodes.isDown(voter.nodeId());
+      if (failed
+          && group.findReplacement(voter.replicaId()) == null
+          && (beginPlanned(group, voter, running) || beginRepair(group, leader, voter, running))) {
+        return;
+      }
+    }
+    for (Member voter : group.configuration().voters()) {
+      if (!group.replacements().isEmpty() || beginPlanned(group, voter, running)) {
+        return;
+      }
+    }
+  }
+
+  private boolean beginPlanned(CatalogGroup group, Member voter, List<CatalogOperation> running) {
+    for (CatalogOperation operation : running) {
+      Plan plan = operation.getPlanOrEmpty();
+      if (plan.replacesVoter(group.groupId(), voter)) {
+        Plan.ReplicaMove move = plan.findReplicaMove(voter);
+        return (move != null && isEligible(group, voter, move.targetNodeId()))
+            ? beginOnNode(group, voter, move.targetNodeId(), operation.operationId())
+            : beginOnBestNode(group, voter, operation.operationId());
+      }
+    }
+    return false;
+  }
+
+  private boolean beginRepair(
+      CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
+    int nodeId = voter.nodeId();
+    if (nodes.isUp(nodeId)) {
+      return isEligible(group, voter, nodeId)
+          ? beginOnNode(group, voter, nodeId, Replacement.REPAIR)
+          : beginOnBestNode(group, voter, Replacement.REPAIR);
+    }
+    boolean blocking = context.hasTimedOut(nodeId) && needsAllVoters(group, leader, running);
+    boolean dead = nodes.isSilentFor(nodeId, context.tuning().deadTimeoutNanos()) && !isOutage();
+    return (blocking || dead)
+        && !leader.isResponsive(voter)
+        && beginOnBestNode(group, voter, Replacement.REPAIR);
+  }
+
+  /** Adoption, promotion and the completion of a new group each wait for every voter. */
+  private boolean needsAllVoters(
+      CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
+    if (!group.replacements().isEmpty()) {
+      return true;
+    }
+    int groupId = group.groupId();
+    for (CatalogOperation operation : running) {
+      Plan plan = operation.getPlanOrEmpty();
+      boolean awaitsAdoption =
+          !plan.partitionMoves().isEmpty() || !plan.droppedGroupIds().isEmpty();
+      if (plan.createsGroup(groupId) || (awaitsAdoption && leader.leadership().remoteBytes() > 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isOutage() {
+    List<Integer> memberNodeIds =
+        context.getFleet().listGroups().stream()
+            .flatMap(group -> group.configuration().voters().stream())
+            .map(Member::nodeId)
+            .distinct()
+            .toList();
+    return memberNodeIds.stream().filter(nodes::isDown).count()
+        > Math.max(1, MAX_DOWN_FRACTION * memberNodeIds.size());
+  }
+
+  private boolean isEligible(CatalogGroup group, Member outgoing, int nodeId) {
+    Fleet fleet = context.getFleet();
+    return context.state().acceptsReplicas(nodeId)
+        && !context.hasTimedOut(nodeId)
+        && !fleet.listOccupiedHosts(group, outgoing).contains(fleet.getNode(nodeId).info().host());
+  }
+
+  private boolean beginOnBestNode(CatalogGroup group, Member outgoing, long operationId) {
+    if (placer == null) {
+      placer = context.createPlacer();
+    }
+    NodeInfo target = placer.findSuccessor(context.getFleet(), group, outgoing, List.of());
+    if (target == null) {
+      return false;
+    }
+    placer.recordMove(group.groupId(), outgoing.nodeId(), target.nodeId());
+    return beginOnNode(group, outgoing, target.nodeId(), operationId);
+  }
+
+  private boolean beginOnNode(CatalogGroup group, Member outgoing, int nodeId, long operationId) {
+    context
+        .steps()
+        .propose(
+            List.of("replace", group.groupId()),
+            new CatalogCommand.BeginReplacement(
+                group.groupId(), outgoing.replicaId(), nodeId, operationId));
+    return true;
+  }
+}

@@ -1,0 +1,151 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.Fleet;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.Topic;
+import io.flotilla.raft.Configuration;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the cluster and its topics from the state and the reports. */
+final class StatusReporter {
+  private final ControllerContext context;
+  private final NodeMonitor nodes;
+
+  StatusReporter(ControllerContext context) {
+    this.context = context;
+    this.nodes = context.nodes();
+  }
+
+  AdminResponse.Status createStatus() {
+    Fleet fleet = context.getFleet();
+    Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
+    fleet
+        .listGroups()
+        .forEach(
+            group ->
+                group
+                    .configuration()
+                    .listMembers()
+                    .forEach(member -> replicaCounts.addTo(member.nodeId(), 1)));
+    return StatusRecords.createStatus(
+        fleet.listGroups().stream().allMatch(this::isHealthy),
+        /* stale= */ false,
+        fleet.listNodes().stream()
+            .map(
+                node ->
+                    StatusRecords.createNodeStatus(
+                        node.info(), getState(node), replicaCounts.get(node.getNodeId())))
+            .toList(),
+        fleet.listGroups().stream().map(this::describeGroup).toList());
+  }
+
+  AdminResponse.TopicList listTopics() {
+    return new AdminResponse.TopicList(
+        context.state().listTopics().stream()
+            .map(topic -> new AdminResponse.TopicSummary(topic.name(), topic.partitionIds().length))
+            .toList());
+  }
+
+  /** Asks the groups, so the offsets include every append that was acknowledged before the call. */
+  void describeTopic(Topic topic, Consumer<AdminResponse> callback) {
+    SortedSet<Integer> groupIds = new TreeSet<>();
+    Arrays.stream(topic.partitionIds())
+        .forEach(id -> groupIds.add(context.getPartitions().getOwner(id)));
+    context
+        .getPartitions()
+        .listOpenMoves()
+        .forEach(move -> groupIds.add(move.destinationGroupId()));
+    context
+        .descriptions()
+        .describeGroups(
+            groupIds,
+            descriptions -> {
+              Int2ObjectMap<GroupResponse.PartitionStatus> statuses = new Int2ObjectOpenHashMap<>();
+              Int2IntMap owners = new Int2IntOpenHashMap();
+              descriptions.forEach(
+                  (groupId, description) -> {
+                    for (GroupResponse.PartitionStatus status :
+                        description.response().partitions()) {
+                      GroupResponse.PartitionStatus other = statuses.get(status.partitionId());
+                      if (other == null || other.epoch() < status.epoch()) {
+                        statuses.put(status.partitionId(), status);
+                        owners.put(status.partitionId(), groupId.intValue());
+                      }
+                    }
+                  });
+              List<AdminResponse.PartitionStatus> partitions = new ArrayList<>();
+              for (int id : topic.partitionIds()) {
+                int groupId = owners.getOrDefault(id, context.getPartitions().getOwner(id));
+                NodeMonitor.Leader leader = nodes.findLeader(groupId);
+                GroupResponse.PartitionStatus status = statuses.get(id);
+                partitions.add(
+                    new AdminResponse.PartitionStatus(
+                        partitions.size(),
+                        groupId,
+                        leader == null ? null : leader.nodeId(),
+                        status == null ? null : status.startOffset(),
+                        status == null ? null : status.endOffset()));
+              }
+              callback.accept(new AdminResponse.TopicDescription(topic.name(), partitions));
+            });
+  }
+
+  private AdminResponse.NodeState getState(CatalogNode node) {
+    if (node.retired()) {
+      return AdminResponse.NodeState.RETIRED;
+    }
+    if (nodes.isDown(node.getNodeId())) {
+      return AdminResponse.NodeState.DOWN;
+    }
+    return context.getOperations().isRetiring(node.getNodeId())
+        ? AdminResponse.NodeState.RETIRING
+        : AdminResponse.NodeState.UP;
+  }
+
+  /** A group counts as leaderless until it can get partitions. */
+  private NodeMonitor.@Nullable Leader findLeader(CatalogGroup group) {
+    return group.isCreated() ? nodes.findLeader(group.groupId()) : null;
+  }
+
+  private boolean isHealthy(CatalogGroup group) {
+    NodeMonitor.Leader leader = findLeader(group);
+    return leader != null
+        && leader.leadership().configuration().listVoters().stream()
+            .allMatch(
+                voter ->
+                    nodes.isUp(voter.nodeId())
+                        && leader.isCurrent(voter)
+                        && !context.getFleet().hasLostDirectory(voter));
+  }
+
+  private AdminResponse.GroupStatus describeGroup(CatalogGroup group) {
+    NodeMonitor.Leader leader = findLeader(group);
+    Configuration configuration =
+        leader == null
+                || leader.leadership().configuration().index() < group.configuration().index()
+            ? group.configuration()
+            : leader.leadership().configuration();
+    return new AdminResponse.GroupStatus(
+        group.groupId(),
+        leader == null ? null : leader.nodeId(),
+        leader == null ? 0 : leader.term(),
+        CatalogState.listNodeIds(configuration.voters()),
+        CatalogState.listNodeIds(configuration.outgoingVoters()),
+        CatalogState.listNodeIds(configuration.learners()),
+        context.getPartitions().countOwnedBy(group.groupId()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out the steps that reconcilers ask for. A reconciler asks on every pass until the state
+ * shows the effect. A step is skipped while one with an equal key is under way or has just ended.
+ */
+final class Steps {
+  private final ControllerEnvironment environment;
+  private final ReplicatedLog log;
+  private final Runnable onStepEnded;
+  private final Set<Object> busyKeys = new HashSet<>();
+  private boolean stopped;
+
+  Steps(ControllerEnvironment environment, ReplicatedLog log, Runnable onStepEnded) {
+    this.environment = environment;
+    this.log = log;
+    this.onStepEnded = onStepEnded;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** {@code step} runs its argument once when it has ended. */
+  void runStep(Object key, Consumer<Runnable> step) {
+    if (!stopped && busyKeys.add(key)) {
+      step.accept(
+          () -> {
+            environment
+                .scheduler()
+                .schedule(
+                    environment.tuning().reconcileIntervalNanos() / 2, () -> busyKeys.remove(key));
+            onStepEnded.run();
+          });
+    }
+  }
+
+  void propose(CatalogCommand command) {
+    propose(command, command);
+  }
+
+  void propose(Object key, CatalogCommand command) {
+    runStep(key, onComplete -> commitCommand(command, _ -> onComplete.run()));
+  }
+
+  /** Proposes without a key. {@code callback} gets true once the command is applied. */
+  void commitCommand(CatalogCommand command, Consumer<Boolean> callback) {
+    if (stopped) {
+      callback.accept(false);
+    } else {
+      log.propose(CatalogCommand.CODEC.encode(command), callback);
+    }
+  }
+
+  void callLeader(GroupRequest request) {
+    runStep(request, onComplete -> sendToLeader(request, _ -> onComplete.run()));
+  }
+
+  /** Calls a group's leader, and commits the command that {@code handler} returns, if any. */
+  void callLeader(
+      Object key, GroupRequest request, Function<GroupResponse, @Nullable CatalogCommand> handler) {
+    runStep(
+        key,
+        onComplete ->
+            sendToLeader(
+                request,
+                response -> {
+                  CatalogCommand command = response == null ? null : handler.apply(response);
+                  if (command == null) {
+                    onComplete.run();
+                  } else {
+                    commitCommand(command, _ -> onComplete.run());
+                  }
+                }));
+  }
+
+  /** Calls a group's leader without a key. */
+  void sendToLeader(GroupRequest request, Messenger.Callback<GroupResponse> callback) {
+    environment
+        .groupClient()
+        .call(
+            request.groupId(),
+            ControlEndpoints.GROUP,
+            request,
+            environment.tuning().callTimeoutNanos(),
+            callback);
+  }
+
+  /** The effect shows in the node's next report, so the response is not needed. */
+  <Q> void callNode(int nodeId, Endpoint<Q, GroupResponse> endpoint, Q request) {
+    runStep(
+        request,
+        onComplete ->
+            environment
+                .messenger()
+                .call(
+                    nodeId,
+                    endpoint,
+                    request,
+                    environment.tuning().callTimeoutNanos(),
+                    _ -> onComplete.run()));
+  }
+}

@@ -1,0 +1,90 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.TopicRules;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.common.messaging.Messenger;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The request for new topics and its handling on the catalog's leader. */
+public final class TopicCreation {
+  /** Asks for {@code command} to be committed, or only checked. */
+  public record Request(CatalogCommand.CreateTopics command, boolean validateOnly) {}
+
+  /** {@code results} are in request order. A topology of {@code topicsVersion} has the topics. */
+  public record Response(long topicsVersion, List<TopicService.CreationResult> results) {}
+
+  private TopicCreation() {}
+
+  static void createTopics(
+      ControllerContext context, Request request, Messenger.Callback<Response> callback) {
+    CatalogState state = context.state();
+    List<CatalogCommand.TopicDefinition> topics = request.command().topics();
+    Response expected = evaluateTopics(state, topics, TopicService.Outcome.CREATED);
+    long validCount =
+        expected.results().stream()
+            .filter(r -> r.outcome() == TopicService.Outcome.CREATED)
+            .count();
+    if (request.validateOnly()
+        || validCount == 0
+        || (request.command().atomic() && validCount < topics.size())) {
+      callback.handleResponse(expected);
+    } else {
+      context
+          .steps()
+          .commitCommand(
+              request.command(),
+              applied ->
+                  callback.handleResponse(
+                      applied
+                          ? evaluateTopics(state, topics, TopicService.Outcome.UNAVAILABLE)
+                          : null));
+    }
+  }
+
+  /** {@code absentOutcome} is the outcome of a topic that is valid and does not exist. */
+  private static Response evaluateTopics(
+      CatalogState state,
+      List<CatalogCommand.TopicDefinition> topics,
+      TopicService.Outcome absentOutcome) {
+    List<TopicService.CreationResult> results = new ArrayList<>();
+    int existingCount = state.getPartitions().getPartitionCount();
+    for (CatalogCommand.TopicDefinition definition : topics) {
+      String name = definition.name();
+      Topic topic = state.findTopic(name);
+      String nameError = TopicRules.findNameError(name);
+      String countError = TopicRules.findCountError(definition.partitionCount(), existingCount);
+      if (topic != null && topic.topicId().equals(definition.topicId())) {
+        results.add(new TopicService.CreationResult(name, TopicService.Outcome.CREATED, "", topic));
+      } else if (topic != null) {
+        results.add(
+            createResult(
+                name,
+                TopicService.Outcome.ALREADY_EXISTS,
+                "Topic '%s' already exists".formatted(name)));
+      } else if (nameError != null) {
+        results.add(createResult(name, TopicService.Outcome.INVALID_NAME, nameError));
+      } else if (countError != null) {
+        results.add(createResult(name, TopicService.Outcome.INVALID_PARTITION_COUNT, countError));
+      } else {
+        existingCount += definition.partitionCount();
+        results.add(
+            createResult(
+                name,
+                absentOutcome,
+                absentOutcome == TopicService.Outcome.CREATED
+                    ? ""
+                    : "No group can take partitions yet; try again"));
+      }
+    }
+    return new Response(state.getTopicsVersion(), results);
+  }
+
+  public static TopicService.CreationResult createResult(
+      String name, TopicService.Outcome outcome, String message) {
+    return new TopicService.CreationResult(name, outcome, message, null);
+  }
+}
