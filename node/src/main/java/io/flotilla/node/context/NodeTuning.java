@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.cluster.ClusterTuning;
 import io.flotilla.raft.RaftOptions;
 import io.flotilla.storage.segment.SegmentStoreOptions;
@@ -31,6 +32,7 @@ public record NodeTuning(
     SegmentStoreOptions store,
     TransferOptions transfer,
     ClusterTuning cluster,
+    CatalogTuning catalog,
     long tickIntervalNanos,
     long holdTimeoutNanos,
     int maxEntryBytes,
@@ -53,6 +55,7 @@ public record NodeTuning(
         SegmentStoreOptions.createDefault(maxHeapBytes),
         TransferOptions.createDefault(),
         ClusterTuning.createDefault(),
+        CatalogTuning.createDefault(),
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(10),
         /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
         /* maxEntryBytes= */ 256 << 10,
@@ -77,6 +80,7 @@ public record NodeTuning(
         SegmentStoreOptions.createSmall(random),
         TransferOptions.createSmall(random),
         ClusterTuning.createSmall(random),
+        CatalogTuning.createSmall(random),
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(25),
         /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
         /* maxEntryBytes= */ 256 << random.nextInt(5),

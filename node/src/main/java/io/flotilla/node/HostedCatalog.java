@@ -5,7 +5,7 @@ import io.flotilla.node.replica.HostedGroup;
 import java.util.function.Supplier;
 
 /** Hosts the catalog's state machine, which has no segments. */
-record CatalogGroup(StateMachine catalog) implements HostedGroup {
+record HostedCatalog(StateMachine catalog) implements HostedGroup {
   @Override
   public void applyCommand(long index, long term, byte[] command) {
     catalog.applyCommand(index, term, command);

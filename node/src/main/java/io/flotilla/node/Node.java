@@ -1,0 +1,211 @@
+package io.flotilla.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.catalog.AdminClient;
+import io.flotilla.catalog.CatalogHost;
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.data.DataRequestHandler;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.ProducerIdAllocator;
+import io.flotilla.node.read.ReadService;
+import io.flotilla.node.replica.HostedGroup;
+import io.flotilla.node.replica.MembershipHandler;
+import io.flotilla.node.replica.RecoveredStorage;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.node.replica.ReplicaHost;
+import io.flotilla.raft.Member;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The deterministic core of a node. Confined to the node thread, except for its cluster view. */
+public final class Node {
+  private static final long SHUTDOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long SHUTDOWN_POLL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** After the last leadership has left, held requests get this long for their redirects. */
+  private static final long SHUTDOWN_REDIRECT_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NodeContext context;
+  private final Cluster cluster;
+  private final ReplicaHost host;
+  private final PartitionRouter router;
+  private final MembershipHandler membership;
+  private final NodeReporter reporter;
+  private final LogService logService;
+  private final CatalogHost catalog;
+
+  private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
+    this.context = context;
+    this.cluster = cluster;
+    host = new ReplicaHost(context, storage);
+    router = new PartitionRouter(context, host::findReplica);
+    membership = new MembershipHandler(context, host);
+    reporter = new NodeReporter(context, host, cluster.getProcessId());
+    logService =
+        new NodeLogService(
+            router, ReadService.create(context, router), new ProducerIdAllocator(context));
+    catalog =
+        CatalogHost.create(
+            cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
+  }
+
+  /**
+   * Recovers the node from its disks, which blocks, and starts it. Called on the node thread. If
+   * the cluster later refuses the node, a task of that thread throws {@link NodeRefusedException}.
+   *
+   * @throws IOException with a message for the operator
+   */
+  public static Node start(NodeOptions options, NodeRuntime runtime) throws IOException {
+    NodeTuning tuning = options.tuning();
+    Messenger messenger = Messenger.create(options.nodeId(), options.peerAddress(), runtime);
+    Cluster cluster = Cluster.recover(options.createClusterOptions(), runtime, messenger);
+    SegmentStore store = SegmentStore.open(runtime, tuning.store(), cluster::getClusterId);
+    RecoveredStorage storage = RecoveredStorage.recover(runtime, tuning.wal(), cluster, store);
+
+    NodeContext context =
+        new NodeContext(tuning, runtime, messenger, cluster, store, storage.getWal());
+    context.monitorDiskSpace();
+    Node node = new Node(context, cluster, storage);
+    node.startServices(storage);
+    return node;
+  }
+
+  public LogService getLogService() {
+    return logService;
+  }
+
+  public TopicService getTopicService() {
+    return getAdminClient();
+  }
+
+  public AdminClient getAdminClient() {
+    return catalog.getAdminClient();
+  }
+
+  /** Callable from any thread. */
+  public ClusterView getClusterView() {
+    return cluster.getView();
+  }
+
+  /** Returns the local replicas, for inspection. */
+  public List<Replica> listReplicas() {
+    return host.listReplicas();
+  }
+
+  /** Transfers all leaderships, or gives up after a timeout, and then runs {@code onComplete}. */
+  public void shutDown(Runnable onComplete) {
+    reporter.reportStopping();
+    resignLeaderships(context.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS, onComplete);
+  }
+
+  private void startServices(RecoveredStorage storage) {
+    Messenger messenger = context.getMessenger();
+    messenger.serve(
+        ControlEndpoints.GROUP, (_, request, responder) -> handleGroupRequest(request, responder));
+    messenger.serve(
+        ControlEndpoints.CREATE_REPLICA,
+        (_, request, responder) -> host.createReplica(request, responder));
+    messenger.serve(
+        ControlEndpoints.DELETE_REPLICA,
+        (_, request, responder) ->
+            host.deleteReplica(
+                request.groupId(),
+                request.replicaId(),
+                () -> responder.accept(new GroupResponse.Accepted())));
+    DataRequestHandler.serveEndpoints(context, host::findReplica);
+    context
+        .getRoutes()
+        .addListener(
+            routes -> routes.forEach(route -> router.handleRouteChange(route.partitionId())));
+    context.getStore().setCorruptionListener(this::repairSegment);
+    host.start(storage, this::createGroup, reporter::requestReport);
+    cluster.start(
+        new Cluster.Listener() {
+          @Override
+          public void handleJoined(Founding founding, @Nullable Member catalogMember) {
+            if (catalogMember != null) {
+              host.createReplica(
+                  new ControlEndpoints.CreateReplica(
+                      Topology.CATALOG_GROUP_ID, catalogMember, founding.catalogVoters()),
+                  _ -> {});
+            }
+            reporter.start();
+          }
+
+          @Override
+          public void handleFatalError(String message) {
+            throw new NodeRefusedException(message);
+          }
+        });
+  }
+
+  private HostedGroup createGroup(Replica replica) {
+    return replica.getGroupId() == Topology.CATALOG_GROUP_ID
+        ? new HostedCatalog(catalog.createService(replica))
+        : new DataGroup(context, replica, router);
+  }
+
+  private void handleGroupRequest(GroupRequest request, Consumer<GroupResponse> responder) {
+    Replica replica = host.findReplica(request.groupId());
+    if (replica == null) {
+      responder.accept(new GroupResponse.NotLeader(GroupResponse.NO_LEADER));
+    } else if (!replica.isLeading()) {
+      responder.accept(replica.createRedirect());
+    } else {
+      switch (request) {
+        case GroupRequest.MembershipRequest change ->
+            membership.handleRequest(replica, change, responder);
+        case GroupRequest.PartitionRequest step ->
+            DataRequestHandler.handlePartitionRequest(
+                (DataGroup) replica.getGroup(), step, responder);
+      }
+    }
+  }
+
+  private void repairSegment(SegmentExtent segment) {
+    context
+        .getTransfer()
+        .repair(
+            segment,
+            () ->
+                host.listReplicas().stream()
+                    .flatMap(replica -> replica.listPeerNodes().stream())
+                    .distinct()
+                    .toList());
+  }
+
+  private void resignLeaderships(long deadlineNanos, Runnable onComplete) {
+    List<Replica> leaders =
+        host.listReplicas().stream()
+            .filter(replica -> replica.getLeaderNodeId() == context.getNodeId())
+            .filter(replica -> replica.getAppliedConfiguration().voters().size() > 1)
+            .toList();
+    if (leaders.isEmpty() || context.getNanoTime() - deadlineNanos >= 0) {
+      context.getScheduler().schedule(SHUTDOWN_REDIRECT_NANOS, onComplete);
+    } else {
+      leaders.forEach(MembershipHandler::resignLeadership);
+      context
+          .getScheduler()
+          .schedule(SHUTDOWN_POLL_NANOS, () -> resignLeaderships(deadlineNanos, onComplete));
+    }
+  }
+}
