@@ -1,0 +1,179 @@
+package io.flotilla.server;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.kafka.KafkaServer;
+import io.flotilla.kafka.KafkaServerOptions;
+import io.flotilla.node.Node;
+import io.flotilla.node.NodeOptions;
+import io.flotilla.node.NodeRefusedException;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.server.admin.AdminServer;
+import io.flotilla.server.disk.FileDisk;
+import io.flotilla.server.runtime.NodeThread;
+import io.flotilla.server.runtime.ProcessRuntime;
+import io.flotilla.server.transport.PeerTransport;
+import io.flotilla.server.transport.TransportOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node with its directories, threads and three ports. */
+public final class Server implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  private record AdminBackend(NodeThread nodeThread, Node node) implements AdminServer.Backend {
+    @Override
+    public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+      nodeThread.execute(() -> node.getAdminClient().execute(request, callback));
+    }
+
+    @Override
+    public boolean isReady() {
+      return node.getClusterView().getClusterId() != 0;
+    }
+  }
+
+  private final ServerOptions options;
+  private final long maxHeapBytes = Runtime.getRuntime().maxMemory();
+
+  /** In the order of their start, which is the reverse of the order in which they close. */
+  private final ArrayDeque<AutoCloseable> components = new ArrayDeque<>();
+
+  private Server(ServerOptions options) {
+    this.options = options;
+  }
+
+  /**
+   * Recovers the node, and returns when all ports listen. A later fatal error, such as a failed
+   * fsync or a broken invariant, halts the JVM with exit status 1.
+   *
+   * @throws IOException with a message for the operator
+   */
+  public static Server start(ServerOptions options) throws IOException {
+    return start(options, Server::haltProcess);
+  }
+
+  /**
+   * Like {@link #start(ServerOptions)}, for a server that shares its JVM. After a fatal error the
+   * node does no more work, and the caller must close the server, but not from within the handler.
+   */
+  public static Server start(ServerOptions options, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    Server server = new Server(options);
+    try {
+      server.startComponents(fatalErrorHandler);
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** Transfers the node's leaderships, within a timeout, and stops it. Idempotent. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      try {
+        components.removeLast().close();
+      } catch (Exception e) {
+        LOGGER.warn("Cannot close a component: nodeId={}", options.nodeId(), e);
+      }
+    }
+  }
+
+  private void startComponents(Consumer<Throwable> fatalErrorHandler) throws IOException {
+    var dataDisk =
+        addComponent(FileDisk.lockDirectory(options.dataDirectory(), "--data-directory"));
+    var stateDisk =
+        addComponent(FileDisk.lockDirectory(options.stateDirectory(), "--state-directory"));
+    var nodeThread = addComponent(new NodeThread("node-" + options.nodeId(), fatalErrorHandler));
+    var transport =
+        addComponent(
+            PeerTransport.start(
+                nodeThread,
+                getListenAddress(options.peerPort()),
+                options.getPeerAddress(),
+                TransportOptions.createDefault(maxHeapBytes)));
+    var runtime = addComponent(new ProcessRuntime(nodeThread, transport, dataDisk, stateDisk));
+    Node node = nodeThread.callAndWait(() -> Node.start(createNodeOptions(), runtime));
+    components.add(startKafkaServer(nodeThread, node));
+    components.add(
+        AdminServer.start(
+            getListenAddress(options.adminPort()), new AdminBackend(nodeThread, node)));
+    // Closed first, so that clients are still redirected while the leaderships move.
+    components.add(() -> shutDownNode(nodeThread, node));
+    LOGGER.info(
+        "Node {} is listening: kafkaAddress={} peerAddress={} adminAddress={}",
+        options.nodeId(),
+        options.getKafkaAddress(),
+        options.getPeerAddress(),
+        options.getAdminAddress());
+  }
+
+  private NodeOptions createNodeOptions() {
+    return new NodeOptions(
+        options.nodeId(),
+        options.getPeerAddress(),
+        options.advertisedHost(),
+        options.kafkaPort(),
+        options.getAdminAddress(),
+        options.host(),
+        options.zone(),
+        options.joinAddresses(),
+        NodeTuning.createDefault(maxHeapBytes));
+  }
+
+  private KafkaServer startKafkaServer(NodeThread nodeThread, Node node) throws IOException {
+    return KafkaServer.start(
+        getListenAddress(options.kafkaPort()),
+        nodeThread::execute,
+        node.getLogService(),
+        node.getTopicService(),
+        node::getClusterView,
+        options.nodeId(),
+        KafkaServerOptions.createDefault(maxHeapBytes, Runtime.getRuntime().availableProcessors()));
+  }
+
+  private void shutDownNode(NodeThread nodeThread, Node node) {
+    if (nodeThread.isStopped()) {
+      return;
+    }
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    nodeThread.execute(() -> node.shutDown(() -> completion.complete(true)));
+    if (!completion.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      LOGGER.warn(
+          "Stopping before all leaderships are transferred: nodeId={} timeoutSeconds={}",
+          options.nodeId(),
+          SHUTDOWN_TIMEOUT_SECONDS);
+    }
+  }
+
+  private InetSocketAddress getListenAddress(int port) {
+    return new InetSocketAddress(options.listenHost(), port);
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.add(component);
+    return component;
+  }
+
+  /** Skips shutdown hooks, which would wait for the stopped node. */
+  private static void haltProcess(Throwable cause) {
+    try {
+      if (cause instanceof NodeRefusedException) {
+        LOGGER.error("{}", cause.getMessage());
+      } else {
+        LOGGER.error("Stopping the node after a fatal error", cause);
+      }
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
