@@ -16,6 +16,7 @@ import io.flotilla.cli.data.AppendCommand;
 import io.flotilla.cli.data.ReadCommand;
 import io.flotilla.cli.demo.DemoCommand;
 import io.flotilla.cli.local.LocalCommand;
+import io.flotilla.cli.server.ServerCommand;
 import io.flotilla.client.ClientException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,6 +43,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           LocalCommand.class,
+          ServerCommand.class,
           InitCommand.class,
           StatusCommand.class,
           TopicCommand.class,

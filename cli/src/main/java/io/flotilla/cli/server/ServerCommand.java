@@ -1,0 +1,47 @@
+package io.flotilla.cli.server;
+
+import io.flotilla.server.Server;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code flotilla server}. */
+@Command(
+    name = "server",
+    sortOptions = false,
+    description = "Run one node. SIGTERM transfers its leaderships and then stops it.")
+public final class ServerCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+  @Mixin private final ServerFlags flags = new ServerFlags();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A properties file with these flags as keys. The command line overrides it.")
+  private @Nullable Path configFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    System.setProperty("flotilla.log.default", "INFO"); // Read by logback.xml.
+    if (configFile != null) {
+      flags.applyConfigFile(configFile, spec.commandLine().getParseResult()::hasMatchedOption);
+    }
+    Server server = Server.start(flags.createOptions());
+    Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));
+    Thread.currentThread().join(); // Until a signal or a fatal error ends the process.
+    return ExitCode.OK;
+  }
+
+  /** Halts, because the exit status after SIGTERM would otherwise be 143. */
+  private static void stopServer(Server server) {
+    server.close();
+    Runtime.getRuntime().halt(ExitCode.OK);
+  }
+}

@@ -1,0 +1,37 @@
+# The launcher and local clusters
+
+## Running from a checkout that changes
+
+A local cluster outlives the command that started it, and the next command may rebuild. A JVM opens
+jars lazily, so replacing one under a running node can crash it minutes later.
+
+- **Run from `target/`:** rejected for that reason, without trying it.
+- **Build in the checkout and copy the jars:** the integration tests call the launcher during
+  `mvn verify`, so two Maven runs would write the same `target/` directories.
+- **Chosen:** copy `pom.xml` and `src/main` to a workspace, build there, and publish the jars as
+  `.build/CHECKSUM`. A process holds a shared `flock` on its build, and the next build deletes the
+  unlocked ones. The checksum is of contents, so it needs no `.git` and ignores modification times.
+
+The cost is that every rebuild is a full one: 17 to 20 s on 32 shared cores, with the training run.
+
+## Start-up time
+
+`flotilla status` against a closed port takes 0.44 to 0.55 s (32 cores, load average 7 to 10) with
+C1, the serial collector and an ahead-of-time cache. I expected about 0.2 s. The class loading log
+shows the JVM in `Main` at 0.1 s and picocli busy until 0.46 s: its classes load from the jar and
+not from the cache, probably because of their old class file version. Another parser would save
+that time; it is not on a critical path, so picocli stays.
+
+## Skipping a frozen address
+
+A short timeout for each address would skip a frozen node within a second, but would also fail on a
+node that is only slow. Instead, liveness probes overlap: the second starts after 200 ms, the others
+25 ms apart, and the first answer wins. The request goes only to the winner, and the probes repeat
+every 400 ms while it is unanswered. Requests carry an ID, so sending one again is safe.
+
+## Is that process still our node?
+
+A PID file is not enough: PIDs are reused, a killed process stays as a zombie where PID 1 does not
+reap it, and for a moment after `kill -9` it still holds its ports. The PID file therefore has the
+start time from `/proc/PID/stat`, and a process with a pending SIGKILL is reported as stopped but is
+waited for before its ports are used again.
