@@ -85,7 +85,7 @@ final class Timeline {
   }
 
   String getCurrentPhase() {
-    return findPhase(getNowMicros()).name;
+    return isRunning() ? findPhase(getNowMicros()).name : "draining";
   }
 
   LatencyStatistics getStatistics(long scheduledMicros) {
