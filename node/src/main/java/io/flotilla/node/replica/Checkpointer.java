@@ -7,6 +7,7 @@ import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
+import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -97,10 +98,6 @@ final class Checkpointer {
     trackedReplicas.put(replica, tracked);
   }
 
-  void retainSegments(Replica replica) {
-    retainLostSegments(listSegmentIds(replica));
-  }
-
   boolean isOverdue() {
     return log.getAppendedBytes() - releasedBytes
         > MAX_WAL_INTERVALS * context.getTuning().checkpointWalBytes();
@@ -124,6 +121,9 @@ final class Checkpointer {
       Map<Integer, Long> tombstones, @Nullable Replica replica, Runnable callback) {
     if (replica != null) {
       requireNonNull(trackedReplicas.get(replica)).deleted = true;
+      if (replica.getStatus().lifecycle() == Lifecycle.REGRESSED) {
+        retainLostSegments(listSegmentIds(replica));
+      }
     }
     long clusterId = context.getClusterId();
     executor.submit(

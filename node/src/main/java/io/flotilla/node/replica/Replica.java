@@ -360,12 +360,13 @@ public final class Replica implements ReplicatedLog {
     @Override
     public void handleStop(Lifecycle lifecycle) {
       LOGGER.info("Replica stopped: groupId={} member={} lifecycle={}", groupId, member, lifecycle);
-      if (lifecycle == Lifecycle.REGRESSED) {
-        host.retainSegments(Replica.this);
+      // A regressed replica stays, and reports itself to each leader, until the controller has
+      // chosen its replacement. Otherwise the group would keep a silent voter on a healthy node.
+      if (lifecycle == Lifecycle.REMOVED) {
+        context
+            .getScheduler()
+            .execute(() -> host.deleteReplica(groupId, member.replicaId(), () -> {}));
       }
-      context
-          .getScheduler()
-          .execute(() -> host.deleteReplica(groupId, member.replicaId(), () -> {}));
     }
 
     @Override

@@ -151,11 +151,6 @@ public final class ReplicaHost {
     return network;
   }
 
-  /** Keeps the segments of {@code replica}, which has lost synced writes, for its replacement. */
-  void retainSegments(Replica replica) {
-    checkpointer.retainSegments(replica);
-  }
-
   void notifyChange() {
     changeListener.run();
   }
