@@ -107,11 +107,20 @@ final class OperationStarter {
     }
   }
 
+  /** As after the start, other nodes stand in for a successor that has timed out. */
+  private OperationSpec adaptSpec(OperationSpec spec) {
+    if (spec instanceof OperationSpec.ReplaceNode replace
+        && context.hasTimedOut(replace.withNode())) {
+      return new OperationSpec.RetireNodes(List.of(replace.node()));
+    }
+    return spec;
+  }
+
   private @Nullable CatalogCommand createCommand(CatalogOperation operation) {
     long operationId = operation.operationId();
     try {
       return new CatalogCommand.StartOperation(
-          operationId, Planner.createPlan(context.state(), context, operation.spec()));
+          operationId, Planner.createPlan(context.state(), context, adaptSpec(operation.spec())));
     } catch (RefusalException e) {
       AdminResponse.Failure failure = e.toFailure();
       long now = context.scheduler().getNanoTime();

@@ -24,12 +24,17 @@ final class ExchangePass {
   private final int[] assignment;
   private final Dimension dimension;
   private final Dimension other;
+  private final double maxOtherTotal;
   private final double[] totals;
   private final double[] otherTotals;
   private final List<TreeSet<Key>> itemsByGroup = new ArrayList<>();
 
-  /** The pass changes {@code assignment} in place. It tries not to unbalance {@code other}. */
-  ExchangePass(int[] assignment, Dimension dimension, Dimension other) {
+  /**
+   * The pass changes {@code assignment} in place. It tries not to unbalance {@code other}, and
+   * gives nothing to a group whose total there exceeds {@code maxOtherTotal}.
+   */
+  ExchangePass(int[] assignment, Dimension dimension, Dimension other, double maxOtherTotal) {
+    this.maxOtherTotal = maxOtherTotal;
     this.assignment = assignment;
     this.dimension = dimension;
     this.other = other;
@@ -64,9 +69,11 @@ final class ExchangePass {
 
   /** Moves one item to the lightest group, in exchange for a much lighter one if that has any. */
   private boolean relieveGroup(int group) {
-    int receiver = 0;
-    for (int candidate = 1; candidate < totals.length; candidate++) {
-      receiver = totals[candidate] < totals[receiver] ? candidate : receiver;
+    int receiver = group;
+    for (int candidate = 0; candidate < totals.length; candidate++) {
+      if (totals[candidate] < totals[receiver] && otherTotals[candidate] <= maxOtherTotal) {
+        receiver = candidate;
+      }
     }
     TreeSet<Key> items = itemsByGroup.get(group);
     double gap = totals[group] - totals[receiver];

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * Assigns partitions to groups so that counts, sizes and loads are even, with few moves.
  *
  * <p>The first pass makes only the moves that even counts require, and chooses them so that load
- * and size even out too. Two more passes exchange partitions while a group's size, then its load,
- * exceeds {@link #TOLERANCE} times the larger of the mean and its own largest partition.
+ * and size even out too. Further passes exchange partitions while the load or size of a group
+ * exceeds {@link #TOLERANCE} times the larger of the mean and its own largest partition. Load has
+ * priority over size, and size over count.
  */
 public final class PartitionBalancer {
   static final double TOLERANCE = 1.1;
@@ -25,6 +26,9 @@ public final class PartitionBalancer {
   private static final double LOAD_PRIORITY = 100;
 
   private static final double SIZE_PRIORITY = 10;
+
+  /** Unless a group is overloaded, a plan must leave less than this fraction of the cost. */
+  private static final double MAX_REMAINING_COST = 0.5;
 
   /** A partition and its present owner. */
   public record Item(int partitionId, int groupId, double load, long sizeBytes) {}
@@ -51,11 +55,15 @@ public final class PartitionBalancer {
   public static List<Plan.PartitionMove> planMoves(List<Item> items, List<Integer> groupIds) {
     PartitionBalancer balancer = new PartitionBalancer(items, groupIds);
     double initialCost = balancer.computeCost();
+    boolean overloaded =
+        initialCost == Double.POSITIVE_INFINITY
+            || balancer.load.computeExcess(balancer.assignment) > 0;
     balancer.evenOutCounts();
-    new ExchangePass(balancer.assignment, balancer.size, balancer.load).exchangeItems();
-    new ExchangePass(balancer.assignment, balancer.load, balancer.size).exchangeItems();
+    balancer.evenOutLoads();
+    balancer.evenOutSizes();
+    balancer.evenOutLoads();
     // Counts that a hot partition forces to be uneven would otherwise cause moves on every call.
-    if (balancer.computeCost() > initialCost - 1e-9) {
+    if (balancer.computeCost() >= (overloaded ? 1 : MAX_REMAINING_COST) * initialCost) {
       return List.of();
     }
     List<Plan.PartitionMove> moves = new ArrayList<>();
@@ -67,6 +75,15 @@ public final class PartitionBalancer {
       }
     }
     return moves;
+  }
+
+  private void evenOutLoads() {
+    new ExchangePass(assignment, load, size, Double.POSITIVE_INFINITY).exchangeItems();
+  }
+
+  /** A group with a hot partition receives nothing here, because it would have to give it back. */
+  private void evenOutSizes() {
+    new ExchangePass(assignment, size, load, TOLERANCE).exchangeItems();
   }
 
   private double computeCost() {

@@ -1,0 +1,85 @@
+package io.flotilla.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.TopicService.CreationResult;
+import io.flotilla.common.log.TopicService.NewTopic;
+import io.flotilla.common.log.TopicService.Outcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TopicTest {
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = FakeCluster.create(/* seed= */ 1, /* nodeCount= */ 6, /* groupCount= */ 4);
+  }
+
+  @Test
+  void singlePartitionTopicsAreSpreadAndARetrySucceeds() {
+    var request =
+        new AdminRequest.CreateTopics(
+            "many", IntStream.range(0, 4000).mapToObj(i -> "p" + i).toList(), 1);
+    assertThat(cluster.execute(request, AdminResponse.TopicList.class).topics()).hasSize(4000);
+    assertThat(cluster.execute(request, AdminResponse.TopicList.class).topics()).hasSize(4000);
+    assertThat(cluster.checkOwnership()).containsExactly(1030, 1030, 1030, 1030);
+  }
+
+  @Test
+  void adminRequestCreatesNothingIfOneNameExists() {
+    var failure =
+        cluster.execute(
+            new AdminRequest.CreateTopics("second", List.of("u", "t"), 1),
+            AdminResponse.Failure.class);
+    assertThat(failure.message()).isEqualTo("Topic 't' already exists");
+    assertThat(listTopicNames()).containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientRequestHasAnOutcomeForEachTopic(boolean validateOnly) {
+    List<NewTopic> topics =
+        List.of(
+            new NewTopic("u", 2),
+            new NewTopic("t", 1),
+            new NewTopic("a b", 1),
+            new NewTopic("..", 1),
+            new NewTopic("v", 0),
+            new NewTopic("w", Integer.MAX_VALUE));
+    List<CreationResult> results =
+        cluster.waitForResult(
+            callback -> cluster.getAdminClient().createTopics(topics, validateOnly, callback));
+    assertThat(results)
+        .extracting(CreationResult::outcome)
+        .containsExactly(
+            Outcome.CREATED,
+            Outcome.ALREADY_EXISTS,
+            Outcome.INVALID_NAME,
+            Outcome.INVALID_NAME,
+            Outcome.INVALID_PARTITION_COUNT,
+            Outcome.INVALID_PARTITION_COUNT);
+    assertThat(listTopicNames()).isEqualTo(validateOnly ? List.of("t") : List.of("t", "u"));
+
+    FakeNode other = cluster.getNode(6);
+    assertThat(cluster.<Boolean>waitForResult(other.catalogHost.getAdminClient()::refreshTopics))
+        .isTrue();
+    assertThat(other.membership.getView().getTopics().containsKey("u")).isEqualTo(!validateOnly);
+  }
+
+  private List<String> listTopicNames() {
+    return cluster
+        .execute(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
+        .topics()
+        .stream()
+        .map(AdminResponse.TopicSummary::name)
+        .toList();
+  }
+}

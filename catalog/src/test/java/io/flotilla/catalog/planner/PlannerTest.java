@@ -1,0 +1,112 @@
+package io.flotilla.catalog.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.catalog.state.StateBuilder;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+  /** Every node is up and has space, and nothing is measured. */
+  private static final class IdleMeasurements implements Measurements {
+    @Override
+    public boolean isUp(int nodeId) {
+      return true;
+    }
+
+    @Override
+    public long getFreeDiskBytes(int nodeId) {
+      return 1L << 40;
+    }
+
+    @Override
+    public long getStoredBytes(int groupId) {
+      return 0;
+    }
+
+    @Override
+    public GroupResponse.PartitionStatus findPartition(int partitionId) {
+      return null;
+    }
+  }
+
+  private static Plan createPlan(StateBuilder builder, OperationSpec spec) throws RefusalException {
+    return Planner.createPlan(builder.state, new IdleMeasurements(), spec);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12, 1, 1, 4",
+    "12, 3, 1, 4",
+    "12, 4, 3, 4",
+    "120, 1, 3, 40",
+    "6, 1, 3, 20",
+    "999, 9, 3, 333"
+  })
+  void foundingFillsNodesEvenlyOnDistinctHostsAndZones(
+      int nodeCount, int nodesPerHost, int zoneCount, int groupCount) {
+    List<NodeInfo> nodes = StateBuilder.createNodes(nodeCount, nodesPerHost, zoneCount);
+    int[] replicaCounts = new int[nodeCount];
+    for (CatalogGroup group :
+        new StateBuilder(nodes, groupCount).state.getFleet().listDataGroups()) {
+      List<NodeInfo> members =
+          group.initialVoters().stream().map(voter -> nodes.get(voter.nodeId() - 1)).toList();
+      assertThat(members.stream().map(NodeInfo::host).distinct()).hasSize(3);
+      assertThat(members.stream().map(NodeInfo::zone).distinct()).hasSize(zoneCount);
+      members.forEach(node -> replicaCounts[node.nodeId() - 1]++);
+    }
+    assertThat(replicaCounts).containsOnly(3 * groupCount / nodeCount);
+  }
+
+  @Test
+  void successorKeepsTheZonesOfTheGroupEvenIfAnotherNodeIsEmptier() throws RefusalException {
+    StateBuilder builder = new StateBuilder(StateBuilder.createNodes(7, 1, 3), 2);
+    assertThat(createPlan(builder, new OperationSpec.RetireNodes(List.of(4))).replicaMoves())
+        .extracting(Plan.ReplicaMove::targetNodeId)
+        .containsExactly(7);
+    assertThat(createPlan(builder, new OperationSpec.RetireNodes(List.of(5))).replicaMoves())
+        .extracting(Plan.ReplicaMove::targetNodeId)
+        .containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rebalanceSpreadsReplicasOverNewNodes(int zoneCount) throws RefusalException {
+    List<NodeInfo> nodes = StateBuilder.createNodes(6, 1, zoneCount);
+    StateBuilder builder = new StateBuilder(nodes.subList(0, 3), 4);
+    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node)));
+    List<Plan.ReplicaMove> moves =
+        createPlan(builder, new OperationSpec.Rebalance()).replicaMoves();
+    assertThat(moves)
+        .extracting(Plan.ReplicaMove::targetNodeId)
+        .containsExactlyInAnyOrder(4, 4, 5, 5, 6, 6);
+    assertThat(moves)
+        .extracting(move -> move.outgoing().nodeId())
+        .containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  @Test
+  void growsAThousandNodesByATenth() throws RefusalException {
+    List<NodeInfo> nodes = StateBuilder.createNodes(1098, 1, 3);
+    StateBuilder builder = new StateBuilder(nodes.subList(0, 999), 333);
+    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node)));
+    builder.createTopic("t", 100_000);
+    Plan plan = createPlan(builder, new OperationSpec.Resize(366, List.of()));
+    assertThat(plan.newGroups().stream().flatMap(group -> group.nodeIds().stream()))
+        .hasSize(99)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id > 999);
+    assertThat(plan.partitionMoves())
+        .hasSize(33 * (100_000 / 366))
+        .allMatch(move -> move.destinationGroupId() > 333);
+  }
+}

@@ -1,0 +1,104 @@
+package io.flotilla.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class CatalogStateTest {
+  private final StateBuilder builder = new StateBuilder(StateBuilder.createNodes(7, 1, 1), 2);
+  private final CatalogState state = builder.state;
+  private final Fleet fleet = state.getFleet();
+  private final PartitionTable partitions = state.getPartitions();
+
+  @Test
+  void outcomeOfAnEarlierEpochDoesNotEndALaterMove() {
+    builder.createTopic("t", 1);
+    long operationId =
+        builder.startOperation(
+            Plan.EMPTY.withPartitionMoves(List.of(new Plan.PartitionMove(0, 2, 0))));
+    var begin = new CatalogCommand.BeginMoves(operationId, new int[] {0});
+    List<GroupRequest.Move> firstAttempt = List.of(new GroupRequest.Move(0, 2));
+    builder.apply(begin);
+    builder.apply(begin);
+    builder.apply(new CatalogCommand.EndMoves(List.of(), firstAttempt));
+    builder.apply(begin);
+    builder.apply(new CatalogCommand.EndMoves(firstAttempt, List.of()));
+    assertThat(partitions.getOwner(0)).isEqualTo(1);
+    assertThat(partitions.listOpenMoves()).containsExactly(new OpenMove(0, 3, 1, 2, operationId));
+    assertThat(partitions.listCancelledMoves())
+        .containsExactly(new OpenMove(0, 2, 1, 2, operationId));
+
+    CatalogState restored = CatalogState.decodeSnapshot(state.captureSnapshot().get());
+    assertThat(restored.getPartitions().listOpenMoves()).isEqualTo(partitions.listOpenMoves());
+    assertThat(restored.captureSnapshot().get()).isEqualTo(state.captureSnapshot().get());
+  }
+
+  @Test
+  void capturedSnapshotIgnoresLaterCommands() {
+    Supplier<byte[]> captured = state.captureSnapshot();
+    byte[] expected = captured.get();
+    builder.createTopic("t", 4);
+    builder.startOperation(Plan.EMPTY);
+    assertThat(captured.get()).isEqualTo(expected);
+  }
+
+  @Test
+  void droppedGroupGivesUpUnplannedPartitionsAndGetsNoNewOnes() {
+    builder.createTopic("t", 2);
+    long operationId =
+        builder.startOperation(new Plan(List.of(), List.of(2), List.of(), List.of(), List.of()));
+    builder.createTopic("u", 2);
+    builder.apply(new CatalogCommand.DeleteGroup(2));
+    assertThat(state.getOperations().findOperation(operationId).plan().partitionMoves())
+        .containsExactly(new Plan.PartitionMove(1, 1, 0));
+    assertThat(partitions.countOwnedBy(2)).isEqualTo(1);
+    assertThat(fleet.findGroup(2)).isNotNull();
+  }
+
+  @Test
+  void nodeIsNotRetiredWhileItHasAMember() {
+    long operationId =
+        builder.startOperation(new Plan(List.of(), List.of(), List.of(4), List.of(), List.of()));
+    builder.apply(new CatalogCommand.RecordHandoff(operationId, 0));
+    builder.apply(
+        new CatalogCommand.FinishOperation(
+            operationId,
+            new CatalogOperation.Outcome(OperationState.SUCCEEDED, 0, Progress.NONE, null)));
+    assertThat(state.getOperations().isRunning(operationId)).isTrue();
+    assertThat(fleet.getNode(4).retired()).isFalse();
+  }
+
+  @Test
+  void replicaIsRemovedOnlyOnRecordedEvidence() {
+    List<Member> voters = fleet.getGroup(2).initialVoters();
+    Member outgoing = voters.getFirst();
+    builder.apply(
+        new CatalogCommand.BeginReplacement(2, outgoing.replicaId(), 5, Replacement.REPAIR));
+    assertThat(fleet.getGroup(2).replacements()).as("replacement onto an occupied host").isEmpty();
+
+    builder.apply(
+        new CatalogCommand.BeginReplacement(2, outgoing.replicaId(), 7, Replacement.REPAIR));
+    Member incoming = fleet.getGroup(2).replacements().getFirst().incoming();
+    assertThat(fleet.isRemoved(2, incoming.replicaId())).isFalse();
+    assertThat(fleet.isRemoved(2, incoming.replicaId() + 1)).as("unissued replica ID").isFalse();
+    assertThat(fleet.isRemoved(3, 1)).as("unissued group ID").isFalse();
+
+    List<Member> newVoters = List.of(incoming, voters.get(1), voters.get(2));
+    var demoted =
+        new CatalogCommand.RecordConfiguration(
+            2, new Configuration(5, newVoters, List.of(), List.of(outgoing)));
+    builder.apply(demoted);
+    assertThat(fleet.isRemoved(2, outgoing.replicaId())).isFalse();
+    builder.apply(
+        new CatalogCommand.RecordConfiguration(
+            2, new Configuration(6, newVoters, List.of(), List.of())));
+    builder.apply(demoted);
+    assertThat(fleet.isRemoved(2, outgoing.replicaId())).isTrue();
+  }
+}

@@ -1,0 +1,73 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.planner.Planner;
+import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Applies commands to a founded catalog whose groups all have had a leader. */
+public final class StateBuilder {
+  public final CatalogState state = CatalogState.createEmpty();
+
+  public StateBuilder(List<NodeInfo> nodes, int groupCount) {
+    List<Member> voters =
+        IntStream.rangeClosed(1, 3).mapToObj(id -> new Member(id, id, id)).toList();
+    apply(Planner.planFounding(new Founding(1, nodes, voters, groupCount, 3)));
+    for (CatalogGroup group : state.getFleet().listGroups()) {
+      apply(
+          new CatalogCommand.RecordConfiguration(
+              group.groupId(), new Configuration(0, group.initialVoters(), List.of(), List.of())));
+    }
+  }
+
+  /** Consecutive nodes share a host, and consecutive hosts are in different zones. */
+  public static List<NodeInfo> createNodes(int nodeCount, int nodesPerHost, int zoneCount) {
+    return IntStream.rangeClosed(1, nodeCount)
+        .mapToObj(
+            id -> {
+              int host = (id - 1) / nodesPerHost;
+              return new NodeInfo(
+                  id,
+                  id,
+                  "peer" + id,
+                  "kafka" + id,
+                  9092,
+                  "admin" + id,
+                  "host" + host,
+                  "zone" + host % zoneCount);
+            })
+        .toList();
+  }
+
+  public void apply(CatalogCommand command) {
+    state.applyCommand(
+        state.getAppliedIndex() + 1,
+        CatalogCommand.CODEC.decode(CatalogCommand.CODEC.encode(command)));
+  }
+
+  public void createTopic(String name, int partitionCount) {
+    apply(
+        new CatalogCommand.CreateTopics(
+            List.of(
+                new CatalogCommand.TopicDefinition(
+                    name, new UUID(1, name.hashCode()), partitionCount)),
+            true));
+    for (int groupId : state.listOpenGroupIds()) {
+      apply(new CatalogCommand.ConfirmPartitions(groupId, state.findTopic(name).partitionIds()));
+    }
+  }
+
+  /** Starts an operation with {@code plan}, and returns its ID. */
+  long startOperation(Plan plan) {
+    String requestId = "request-" + state.getAppliedIndex();
+    apply(new CatalogCommand.SubmitOperation(requestId, new OperationSpec.Rebalance(), 0));
+    long operationId = state.getOperations().findByRequestId(requestId).operationId();
+    apply(new CatalogCommand.StartOperation(operationId, plan));
+    return operationId;
+  }
+}
