@@ -114,6 +114,14 @@ final class ReplicationTest extends ScenarioBase {
   }
 
   @Test
+  void abandonedReadFailsWithoutAnotherFlush() {
+    List<Boolean> results = leader.requestRead();
+    assertThat(results).isEmpty();
+    leader.replica.abandonReads();
+    assertThat(results).containsExactly(false);
+  }
+
+  @Test
   void delayedResponsesDoNotConfirmReadOnDeposedLeader() {
     var responses = network.capturePackets(true, packet -> packet.recipient().equals(leader));
     leader.requestRead();
