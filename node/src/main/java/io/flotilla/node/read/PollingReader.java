@@ -238,7 +238,9 @@ final class PollingReader implements LogReader {
       return;
     }
     long remainingNanos = poll.deadlineNanos - context.getNanoTime();
-    if (remainingNanos <= 0 || response.isSufficient(poll.minBytes)) {
+    // An empty response would tell the client that a held partition has no new records.
+    boolean mustWait = response.hasHeldCursor() && !response.hasRecords();
+    if ((remainingNanos <= 0 && !mustWait) || response.isSufficient(poll.minBytes)) {
       currentPoll = null;
       poll.callback.accept(response.collectPartitions());
       return;
@@ -249,7 +251,7 @@ final class PollingReader implements LogReader {
         context
             .getScheduler()
             .schedule(
-                recheck ? Math.min(RECHECK_NANOS, remainingNanos) : remainingNanos,
+                recheck && (mustWait || remainingNanos > RECHECK_NANOS) ? RECHECK_NANOS : remainingNanos,
                 () -> {
                   poll.idle = false;
                   advancePoll(poll);
