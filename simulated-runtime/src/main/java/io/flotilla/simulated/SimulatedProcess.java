@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   private long wallClockOriginMillis = INITIAL_WALL_CLOCK_MILLIS;
   private @Nullable Listener listener;
   private @Nullable DiskFaultException diskFault;
+  private Consumer<RuntimeException> exceptionHandler =
+      e -> {
+        throw e;
+      };
   private boolean alive = true;
   private boolean paused;
   private boolean ioStalled;
@@ -61,6 +66,11 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
     paused = false;
     deferredEvents.forEach(simulation::enqueue);
     deferredEvents.clear();
+  }
+
+  /** Handles the exceptions that leave a task. By default they leave the simulation. */
+  public void setExceptionHandler(Consumer<RuntimeException> exceptionHandler) {
+    this.exceptionHandler = exceptionHandler;
   }
 
   public void shiftWallClock(long deltaMillis) {
@@ -200,6 +210,8 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
       if (alive) {
         throw e; // The disk belongs to another machine.
       }
+    } catch (RuntimeException e) {
+      exceptionHandler.accept(e);
     }
   }
 

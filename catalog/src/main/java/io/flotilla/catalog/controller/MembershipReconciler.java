@@ -62,9 +62,9 @@ final class MembershipReconciler {
   }
 
   /**
- * Once the group has had a leader, a missing voter starts empty and waits for a snapshot: its node
- * may have been restored from a backup that predates the replica and its acknowledgments.
- */
+   * Once the group has had a leader, a missing voter starts empty and waits for a snapshot: its
+   * node may have been restored from a backup that predates the replica and its acknowledgments.
+   */
   private void createInitialReplicas(CatalogGroup group) {
     for (Member voter : group.initialVoters()) {
       if (group.configuration().isVoter(voter)

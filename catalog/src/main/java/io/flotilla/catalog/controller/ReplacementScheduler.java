@@ -10,9 +10,9 @@ import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which voters are replaced and by which nodes, for repairs and for operations. */
@@ -26,8 +26,8 @@ final class ReplacementScheduler {
   /** Created when a pass first needs it, and shared by the choices of that pass. */
   private @Nullable ReplicaPlacer placer;
 
-/** Since when each member has been absent from the reports of its running node. */
-private Map<Member, Long> missingSinceNanos = new HashMap<>();
+  /** Since when each member has been absent from the reports of its running node. */
+  private Map<Member, Long> missingSinceNanos = new HashMap<>();
 
   ReplacementScheduler(ControllerContext context) {
     this.context = context;
@@ -40,7 +40,8 @@ private Map<Member, Long> missingSinceNanos = new HashMap<>();
       return;
     }
     trackMissingReplicas();
-List<CatalogOperation> running = context.getOperations().listRunning(); for (CatalogGroup group : context.getFleet().listGroups()) {
+    List<CatalogOperation> running = context.getOperations().listRunning();
+    for (CatalogGroup group : context.getFleet().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       if (leader == null || !group.isCreated()) {
         continue;
@@ -77,28 +78,33 @@ List<CatalogOperation> running = context.getOperations().listRunning(); for (Cat
   }
 
   private boolean hasLostData(Member member, NodeMonitor.Leader leader) {
-    return context.getFleet().hasLostDirectory(member) || leader.isRegressed(member) || isMissing(member); }
-
-/**
- * A replica that finds itself regressed is deleted, and only the leader of that moment knows why. The
- * delay leaves time for the creation of a new replica to show in a report.
- */
-private boolean isMissing(Member member) {
- Long sinceNanos = missingSinceNanos.get(member);
- return sinceNanos != null && context.scheduler().getNanoTime() - sinceNanos >= context.tuning().downTimeoutNanos();
-}
-
-private void trackMissingReplicas() {
- Map<Member, Long> missing = new HashMap<>();
- for (CatalogGroup group : context.getFleet().listGroups()) {
-  for (Member member : group.configuration().listMembers()) {
-   if (nodes.isUp(member.nodeId()) && nodes.findReplica(group.groupId(), member) == null) {
-    missing.put(member, missingSinceNanos.getOrDefault(member, context.scheduler().getNanoTime()));
-   }
+    return context.getFleet().hasLostDirectory(member)
+        || leader.isRegressed(member)
+        || isMissing(member);
   }
- }
- missingSinceNanos = missing;
-}
+
+  /**
+   * A replica that finds itself regressed is deleted, and only the leader of that moment knows why.
+   * The delay leaves time for the creation of a new replica to show in a report.
+   */
+  private boolean isMissing(Member member) {
+    Long sinceNanos = missingSinceNanos.get(member);
+    return sinceNanos != null
+        && context.scheduler().getNanoTime() - sinceNanos >= context.tuning().downTimeoutNanos();
+  }
+
+  private void trackMissingReplicas() {
+    Map<Member, Long> missing = new HashMap<>();
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      for (Member member : group.configuration().listMembers()) {
+        if (nodes.isUp(member.nodeId()) && nodes.findReplica(group.groupId(), member) == null) {
+          missing.put(
+              member, missingSinceNanos.getOrDefault(member, context.scheduler().getNanoTime()));
+        }
+      }
+    }
+    missingSinceNanos = missing;
+  }
 
   /** Failed voters go first and at once. Working ones go one at a time, to bound the copying. */
   private void beginNextReplacement(

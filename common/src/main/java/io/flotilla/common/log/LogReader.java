@@ -31,9 +31,9 @@ public interface LogReader {
    * Waits until {@code minBytes} are available, a partition has an error or {@code maxWaitNanos}
    * have passed. Reports the partitions with data or an error, and those added since the last poll.
    * The first batch is returned even if it exceeds both byte limits. End offsets include every
-   * append acknowledged before this call. A poll without records
-   * outlasts {@code maxWaitNanos} while the leader of a partition is in doubt, so that an empty
-   * response means that every position is at its end. Until the callback, only {@link #close} may be called.
+   * append acknowledged before this call. A poll without records outlasts {@code maxWaitNanos}
+   * while the leader of a partition is in doubt, so that an empty response means that every
+   * position is at its end. Until the callback, only {@link #close} may be called.
    */
   void poll(int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback);
 

@@ -251,7 +251,9 @@ final class PollingReader implements LogReader {
         context
             .getScheduler()
             .schedule(
-                recheck && (mustWait || remainingNanos > RECHECK_NANOS) ? RECHECK_NANOS : remainingNanos,
+                recheck && (mustWait || remainingNanos > RECHECK_NANOS)
+                    ? RECHECK_NANOS
+                    : remainingNanos,
                 () -> {
                   poll.idle = false;
                   advancePoll(poll);

@@ -1,0 +1,146 @@
+package io.flotilla.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.Topic;
+import io.flotilla.simulated.Simulation;
+import io.flotilla.simulator.checker.Checkers;
+import io.flotilla.simulator.checker.PromiseViolation;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulationLog;
+import io.flotilla.simulator.fault.FaultInjector;
+import io.flotilla.simulator.workload.AdminCaller;
+import io.flotilla.simulator.workload.OperatorWorkload;
+import io.flotilla.simulator.workload.ProducerWorkload;
+import io.flotilla.simulator.workload.ReaderWorkload;
+import io.flotilla.simulator.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a whole cluster on the calling thread: initialization, workloads under faults, and a
+ * liveness phase in which all work must finish and all history is read back.
+ */
+public final class ClusterRun {
+  private static final String TOPIC_NAME = "events";
+  private static final int REPLICATION_FACTOR = 3;
+  private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Longer than a node keeps a request, so that no append is in progress during the final read. */
+  private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private final Simulation simulation;
+  private final SimulationLog log;
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final boolean faultFree;
+  private final Checkers checkers;
+
+  private ClusterRun(long seed, @Nullable Consumer<String> printer) {
+    simulation = new Simulation(seed);
+    log = new SimulationLog(simulation, printer);
+    cluster = new SimulatedCluster(simulation, log);
+    random = simulation.getRandom();
+    faultFree = random.nextInt(8) == 0;
+    checkers = new Checkers(cluster, faultFree);
+  }
+
+  /** Runs {@code seed}. {@code printer} gets the log, which does not affect the run. */
+  public static RunResult runSeed(long seed, @Nullable Consumer<String> printer) {
+    var run = new ClusterRun(seed, printer);
+    Throwable failure = null;
+    try {
+      run.log.captureNodeLogs(run::runPhases);
+    } catch (RuntimeException | Error e) {
+      failure = e;
+      run.log.recordEvent("Failure: replicas={}", run.cluster.describeReplicas());
+    }
+    return new RunResult(seed, run.simulation.getEventCount(), run.log.getCounters(), failure);
+  }
+
+  private void runPhases() {
+    Topic topic = initializeCluster();
+    List<Workload> workloads = createWorkloads(topic);
+    workloads.forEach(Workload::start);
+    var faults = new FaultInjector(cluster);
+    if (!faultFree) {
+      faults.start();
+    }
+    simulation.runFor(TimeUnit.SECONDS.toNanos(random.nextInt(5, 30)));
+
+    log.recordEvent("Liveness phase");
+    faults.stop();
+    finishWorkloads(workloads);
+    waitUntilDone(
+        () -> cluster.isFullyReplicated() ? null : "Replication: a voter is missing or lagging");
+    simulation.runFor(DRAIN_NANOS);
+    readBackHistory(topic);
+  }
+
+  private Topic initializeCluster() {
+    int nodeCount = random.nextInt(3, 7);
+    cluster.addNodes(nodeCount);
+    var admin = new AdminCaller(cluster);
+    admin.executeAndWait(
+        new AdminRequest.Init(random.nextInt(1, 4), nodeCount, REPLICATION_FACTOR),
+        AdminResponse.Initialized.class);
+    admin.executeAndWait(
+        new AdminRequest.CreateTopics("setup", List.of(TOPIC_NAME), random.nextInt(1, 7)),
+        AdminResponse.TopicList.class);
+    waitUntilDone(() -> findTopic() == null ? "Topic: not known on node 1" : null);
+    return requireNonNull(findTopic());
+  }
+
+  private @Nullable Topic findTopic() {
+    return requireNonNull(cluster.getNode(1).findNode())
+        .getClusterView()
+        .getTopics()
+        .get(TOPIC_NAME);
+  }
+
+  private List<Workload> createWorkloads(Topic topic) {
+    List<Workload> workloads = new ArrayList<>();
+    workloads.add(new OperatorWorkload(cluster, topic));
+    for (int partitionId : topic.partitionIds()) {
+      for (int count = random.nextInt(1, 3); count > 0; count--) {
+        workloads.add(
+            new ProducerWorkload(cluster, checkers, partitionId, 40 << random.nextInt(6)));
+      }
+      workloads.add(new ReaderWorkload(cluster, checkers, partitionId));
+    }
+    return workloads;
+  }
+
+  private void readBackHistory(Topic topic) {
+    log.recordEvent("Final read");
+    for (int partitionId : topic.partitionIds()) {
+      var reader = new ReaderWorkload(cluster, checkers, partitionId);
+      reader.start();
+      finishWorkloads(List.of(reader));
+      checkers.checkFinalLog(partitionId, reader.getBatches());
+    }
+  }
+
+  private void finishWorkloads(List<Workload> workloads) {
+    workloads.forEach(Workload::stop);
+    workloads.forEach(workload -> waitUntilDone(workload::findPendingWork));
+  }
+
+  private void waitUntilDone(Supplier<@Nullable String> pendingWork) {
+    long deadlineNanos = simulation.getNanoTime() + LIVENESS_TIMEOUT_NANOS;
+    for (String pending = pendingWork.get(); pending != null; pending = pendingWork.get()) {
+      if (simulation.getNanoTime() > deadlineNanos) {
+        throw new PromiseViolation("No progress without faults", pending);
+      }
+      simulation.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.flotilla.simulator.checker;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.Route;
+import java.util.List;
+
+/** Observes a run and throws {@link PromiseViolation}. */
+public interface Checker {
+  default void handleNewBatch(ProducedBatch batch) {}
+
+  /** Called on the node thread before the node gets the append. */
+  default void handleAttemptStart(AppendAttempt attempt) {}
+
+  /** Called on the node thread when the node answers, whether or not the client gets the answer. */
+  default void handleAttemptEnd(AppendAttempt attempt, LogError error, long baseOffset) {}
+
+  default void handleRoute(Route route) {}
+
+  default void handleRead(ReadResult read) {}
+
+  /** Called for each partition after all appends have ended, with its history from offset 0. */
+  default void checkFinalLog(int partitionId, List<StoredBatch> batches) {}
+}

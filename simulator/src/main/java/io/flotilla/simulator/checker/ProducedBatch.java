@@ -1,0 +1,54 @@
+package io.flotilla.simulator.checker;
+
+import io.flotilla.common.log.RecordBatches;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+
+/**
+ * A record batch as its producer sent it. The records are opaque to a node, so they are random
+ * bytes.
+ *
+ * @param firstSendNanos when the first attempt started
+ */
+public record ProducedBatch(
+    int partitionId,
+    long producerId,
+    int baseSequence,
+    int recordCount,
+    long firstSendNanos,
+    byte[] bytes) {
+  private static final int CRC_POSITION = 17;
+  private static final int ATTRIBUTES_POSITION = 21;
+  private static final int LENGTH_END_POSITION = 12;
+
+  public static ProducedBatch create(
+      int partitionId, long producerId, int baseSequence, long nowNanos, RandomGenerator random) {
+    int recordCount = random.nextInt(1, 4);
+    byte[] bytes =
+        new byte
+            [RecordBatches.HEADER_BYTES + random.nextInt(8, random.nextInt(50) == 0 ? 3_000 : 120)];
+    random.nextBytes(bytes);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    buffer.putLong(0).putInt(bytes.length - LENGTH_END_POSITION).putInt(-1).put((byte) 2).putInt(0);
+    buffer.putShort((short) 0).putInt(recordCount - 1).putLong(nowNanos).putLong(nowNanos);
+    buffer.putLong(producerId).putShort((short) 0).putInt(baseSequence).putInt(recordCount);
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, ATTRIBUTES_POSITION, bytes.length - ATTRIBUTES_POSITION);
+    buffer.putInt(CRC_POSITION, (int) crc.getValue());
+    return new ProducedBatch(partitionId, producerId, baseSequence, recordCount, nowNanos, bytes);
+  }
+
+  BatchId getId() {
+    return new BatchId(partitionId, producerId, baseSequence);
+  }
+
+  /**
+   * Returns whether {@code stored} has the same bytes, apart from the fields that a node assigns.
+   */
+  boolean hasContentOf(StoredBatch stored) {
+    return Arrays.equals(
+        bytes, CRC_POSITION, bytes.length, stored.bytes(), CRC_POSITION, stored.bytes().length);
+  }
+}

@@ -1,0 +1,142 @@
+package io.flotilla.simulator.cluster;
+
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.raft.MemberStatus;
+import io.flotilla.raft.RaftStatus;
+import io.flotilla.raft.Role;
+import io.flotilla.simulated.Simulation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** All machines of one run. */
+public final class SimulatedCluster {
+  private final Simulation simulation;
+  private final SimulationLog log;
+  private final NodeTuning tuning;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private double clientLossProbability;
+
+  public SimulatedCluster(Simulation simulation, SimulationLog log) {
+    this.simulation = simulation;
+    this.log = log;
+    this.tuning = NodeTuning.createSmall(simulation.getRandom());
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public SimulationLog getLog() {
+    return log;
+  }
+
+  public RandomGenerator getRandom() {
+    return simulation.getRandom();
+  }
+
+  public long getNanoTime() {
+    return simulation.getNanoTime();
+  }
+
+  /** Runs {@code task} after a random delay in {@code [minMillis, maxMillis)}. */
+  public void scheduleWithin(long minMillis, long maxMillis, Runnable task) {
+    simulation.schedule(getRandom().nextLong(minMillis * 1_000_000, maxMillis * 1_000_000), task);
+  }
+
+  public <T> T pickElement(List<T> elements) {
+    return elements.get(getRandom().nextInt(elements.size()));
+  }
+
+  /** Adds {@code count} machines, and then starts their nodes. */
+  public List<SimulatedNode> addNodes(int count) {
+    List<SimulatedNode> added = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      added.add(new SimulatedNode(this, nodes.size() + 1));
+      nodes.add(added.getLast());
+    }
+    added.forEach(SimulatedNode::start);
+    return added;
+  }
+
+  public SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  /** Returns the machines that are not decommissioned. */
+  public List<SimulatedNode> listNodes() {
+    return nodes.stream().filter(node -> !node.isDecommissioned()).toList();
+  }
+
+  public SimulatedNode pickNode() {
+    return pickElement(listNodes());
+  }
+
+  /** Returns, for each group with a running replica, the leader's status or else a follower's. */
+  public Map<Integer, RaftStatus> getGroupStatuses() {
+    Comparator<RaftStatus> authority =
+        Comparator.comparingLong(RaftStatus::term)
+            .thenComparing(status -> status.role() == Role.LEADER);
+    Map<Integer, RaftStatus> statuses = new TreeMap<>();
+    for (SimulatedNode node : nodes) {
+      node.getReplicaStatuses()
+          .forEach(
+              (groupId, status) ->
+                  statuses.merge(groupId, status, (a, b) -> authority.compare(a, b) >= 0 ? a : b));
+    }
+    return statuses;
+  }
+
+  /** Returns whether every group has a leader and a committed set of voters that all keep up. */
+  public boolean isFullyReplicated() {
+    return getGroupStatuses().values().stream()
+        .allMatch(
+            status ->
+                status.role() == Role.LEADER
+                    && status.configurationCommitted()
+                    && !status.configuration().isJoint()
+                    && status.members().stream()
+                        .filter(member -> status.configuration().isVoter(member.member()))
+                        .allMatch(this::isKeepingUp));
+  }
+
+  /** Describes every replica, for the report of a failure. */
+  public String describeReplicas() {
+    StringBuilder text = new StringBuilder();
+    for (SimulatedNode node : listNodes()) {
+      node.getReplicaStatuses()
+          .forEach(
+              (groupId, status) ->
+                  text.append(
+                      "\nnodeId=%d groupId=%d %s".formatted(node.getNodeId(), groupId, status)));
+    }
+    return text.toString();
+  }
+
+  /** Sets the probability that a message breaks its client connection. */
+  public void setClientLossProbability(double probability) {
+    clientLossProbability = probability;
+  }
+
+  double getClientLossProbability() {
+    return clientLossProbability;
+  }
+
+  NodeTuning getTuning() {
+    return tuning;
+  }
+
+  List<String> listSeedAddresses() {
+    return listNodes().stream().limit(3).map(node -> node.getMachine().getAddress()).toList();
+  }
+
+  private boolean isKeepingUp(MemberStatus member) {
+    return member.responsive()
+        && member.matchIndex() > 0
+        && !member.snapshotNeeded()
+        && member.lagNanos() < tuning.raft().maxPromotionLagNanos();
+  }
+}

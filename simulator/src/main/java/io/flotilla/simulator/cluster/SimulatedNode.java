@@ -1,0 +1,119 @@
+package io.flotilla.simulator.cluster;
+
+import io.flotilla.node.Node;
+import io.flotilla.node.NodeOptions;
+import io.flotilla.node.NodeRefusedException;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.RaftStatus;
+import io.flotilla.simulated.SimulatedMachine;
+import io.flotilla.simulated.SimulatedProcess;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A machine and the production {@link Node} that runs on it. */
+public final class SimulatedNode {
+  private final SimulatedCluster cluster;
+  private final int nodeId;
+  private final SimulatedMachine machine;
+  private @Nullable Node node;
+  private long startNanos;
+  private boolean decommissioned;
+
+  SimulatedNode(SimulatedCluster cluster, int nodeId) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.machine = cluster.getSimulation().createMachine("node" + nodeId + ":9440");
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  /** Returns the node of the live process, which may be paused, or null. */
+  public @Nullable Node findNode() {
+    return machine.findProcess() == null ? null : node;
+  }
+
+  /** Returns when the latest process started. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns the status of each local replica by group ID. */
+  public Map<Integer, RaftStatus> getReplicaStatuses() {
+    Node running = findNode();
+    Map<Integer, RaftStatus> statuses = new TreeMap<>();
+    if (running != null) {
+      running
+          .listReplicas()
+          .forEach(replica -> statuses.put(replica.getGroupId(), replica.getStatus()));
+    }
+    return statuses;
+  }
+
+  /** Returns the status of {@code member} of {@code groupId}, or null if it is not running here. */
+  public @Nullable RaftStatus findStatus(int groupId, Member member) {
+    Node running = findNode();
+    return running == null
+        ? null
+        : running.listReplicas().stream()
+            .filter(
+                replica -> replica.getGroupId() == groupId && replica.getMember().equals(member))
+            .findFirst()
+            .map(Replica::getStatus)
+            .orElse(null);
+  }
+
+  public boolean isDecommissioned() {
+    return decommissioned;
+  }
+
+  /** Switches the machine off for good. */
+  public void decommission() {
+    decommissioned = true;
+    machine.losePower();
+  }
+
+  /** Starts a process unless one is running or the machine is decommissioned. */
+  public void start() {
+    if (decommissioned || machine.findProcess() != null) {
+      return;
+    }
+    cluster.getLog().recordEvent("Node start: nodeId={}", nodeId);
+    node = null;
+    startNanos = cluster.getSimulation().getNanoTime();
+    SimulatedProcess process = machine.startProcess();
+    String host = "node" + nodeId;
+    var options =
+        new NodeOptions(
+            nodeId,
+            machine.getAddress(),
+            host,
+            9092,
+            host + ":9640",
+            host,
+            "",
+            cluster.listSeedAddresses(),
+            cluster.getTuning());
+    process.setExceptionHandler(this::handleException);
+    node = process.runBlocking(() -> Node.start(options, process));
+  }
+
+  /**
+   * A refused node exits, and its service manager starts it again. Any other exception is a bug.
+   */
+  private void handleException(RuntimeException exception) {
+    if (!(exception instanceof NodeRefusedException)) {
+      throw exception;
+    }
+    cluster.getLog().recordEvent("Node refused: nodeId={} {}", nodeId, exception.getMessage());
+    machine.crashProcess();
+    cluster.scheduleWithin(500, 1_500, this::start);
+  }
+}

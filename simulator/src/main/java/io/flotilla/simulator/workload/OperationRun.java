@@ -1,0 +1,110 @@
+package io.flotilla.simulator.workload;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.simulator.checker.PromiseViolation;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits one operation and follows it to its end. It may pause, resume or cancel it on the way.
+ */
+final class OperationRun {
+  private final SimulatedCluster cluster;
+  private final AdminCaller admin;
+  private final OperationSpec spec;
+  private final boolean cancellable;
+  private AdminResponse.@Nullable Operation latest;
+  private boolean overlapped;
+  private boolean finished;
+
+  OperationRun(SimulatedCluster cluster, OperationSpec spec, boolean cancellable) {
+    this.cluster = cluster;
+    this.admin = new AdminCaller(cluster);
+    this.spec = spec;
+    this.cancellable = cancellable;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Notes a concurrent operation or machine loss, which can make the goal unreachable. */
+  void markOverlapped() {
+    overlapped = true;
+  }
+
+  void start() {
+    String requestId = Long.toHexString(cluster.getRandom().nextLong());
+    cluster.getLog().recordEvent("Operation requested: spec={}", spec);
+    admin.execute(
+        new AdminRequest.SubmitOperation(requestId, spec, false),
+        response -> {
+          if (response instanceof AdminResponse.Submitted submitted) {
+            pollOperation(submitted.operationId());
+          } else {
+            cluster.getLog().recordEvent("Operation refused: spec={} response={}", spec, response);
+            finished = true;
+          }
+        });
+  }
+
+  @Override
+  public String toString() {
+    return "Operation: spec=%s latest=%s".formatted(spec, latest);
+  }
+
+  private void pollOperation(long operationId) {
+    admin.execute(
+        new AdminRequest.GetOperation(operationId),
+        response ->
+            handleProgress(AdminCaller.requireType(response, AdminResponse.Operation.class)));
+  }
+
+  private void handleProgress(AdminResponse.Operation operation) {
+    latest = operation;
+    if (operation.state().isFinished()) {
+      finish(operation);
+      return;
+    }
+    Runnable pollLater =
+        () -> cluster.scheduleWithin(10, 400, () -> pollOperation(operation.operationId()));
+    AdminRequest.Action action = drawAction(operation.state());
+    if (action == null) {
+      pollLater.run();
+    } else {
+      cluster
+          .getLog()
+          .recordEvent("Operation " + action + ": operationId={}", operation.operationId());
+      admin.execute(
+          new AdminRequest.ControlOperation(operation.operationId(), action), _ -> pollLater.run());
+    }
+  }
+
+  private AdminRequest.@Nullable Action drawAction(OperationState state) {
+    int draw = cluster.getRandom().nextInt(40);
+    if (draw == 0 && cancellable) {
+      return AdminRequest.Action.CANCEL;
+    }
+    if (state == OperationState.PAUSED) {
+      return AdminRequest.Action.RESUME;
+    }
+    return draw == 1 ? AdminRequest.Action.PAUSE : null;
+  }
+
+  private void finish(AdminResponse.Operation operation) {
+    finished = true;
+    cluster
+        .getLog()
+        .recordEvent(spec.getClass().getSimpleName() + " " + operation.state() + ": {}", operation);
+    if (operation.state() == OperationState.FAILED && !overlapped) {
+      throw new PromiseViolation("Operation failed", "operation=" + operation);
+    }
+    if (operation.state() == OperationState.SUCCEEDED) {
+      OperatorWorkload.listRetiredNodes(spec)
+          .forEach(nodeId -> cluster.getNode(nodeId).decommission());
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.flotilla.simulator.workload;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.Topic;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grows, shrinks and rebalances the cluster, replaces and retires nodes, and moves partitions. A
+ * third of the moves return to an earlier owner. Operations can overlap.
+ */
+public final class OperatorWorkload implements Workload {
+  private static final int MAX_GROUP_COUNT = 4;
+  private static final int MIN_NODE_COUNT = 4;
+  private static final int MAX_NODE_COUNT = 8;
+  private static final int MAX_CONCURRENT_OPERATIONS = 2;
+
+  private final SimulatedCluster cluster;
+  private final AdminCaller admin;
+  private final Topic topic;
+  private final List<OperationRun> runs = new ArrayList<>();
+  private final List<OperationSpec.Move> earlierMoves = new ArrayList<>();
+
+  /** Nodes that some operation has been asked to retire. */
+  private final Set<Integer> leavingNodeIds = new HashSet<>();
+
+  private boolean stopping;
+
+  public OperatorWorkload(SimulatedCluster cluster, Topic topic) {
+    this.cluster = cluster;
+    this.admin = new AdminCaller(cluster);
+    this.topic = topic;
+  }
+
+  @Override
+  public void start() {
+    cluster.scheduleWithin(
+        0, 1_500, () -> admin.execute(new AdminRequest.GetStatus(), this::handleStatus));
+  }
+
+  @Override
+  public void stop() {
+    stopping = true;
+  }
+
+  @Override
+  public @Nullable String findPendingWork() {
+    runs.removeIf(OperationRun::isFinished);
+    return runs.isEmpty() ? null : runs.toString();
+  }
+
+  static List<Integer> listRetiredNodes(OperationSpec spec) {
+    return switch (spec) {
+      case OperationSpec.Resize resize -> resize.retireNodes();
+      case OperationSpec.ReplaceNode replace -> List.of(replace.node());
+      case OperationSpec.RetireNodes retire -> retire.nodes();
+      case OperationSpec.Move _, OperationSpec.Rebalance _ -> List.of();
+    };
+  }
+
+  private void handleStatus(AdminResponse response) {
+    if (stopping) {
+      return;
+    }
+    runs.removeIf(OperationRun::isFinished);
+    if (runs.isEmpty()) {
+      leavingNodeIds.clear();
+    }
+    if (runs.isEmpty()
+        || (runs.size() < MAX_CONCURRENT_OPERATIONS && cluster.getRandom().nextInt(3) == 0)) {
+      OperationSpec spec =
+          drawOperation(AdminCaller.requireType(response, AdminResponse.Status.class));
+      leavingNodeIds.addAll(listRetiredNodes(spec));
+      runs.add(new OperationRun(cluster, spec, true));
+      if (runs.size() > 1) {
+        runs.forEach(OperationRun::markOverlapped);
+      }
+      runs.getLast().start();
+    }
+    start();
+  }
+
+  private OperationSpec drawOperation(AdminResponse.Status status) {
+    RandomGenerator random = cluster.getRandom();
+    List<Integer> nodeIds =
+        cluster.listNodes().stream()
+            .map(SimulatedNode::getNodeId)
+            .filter(id -> !leavingNodeIds.contains(id))
+            .toList();
+    if (cluster.listNodes().size() < MAX_NODE_COUNT && random.nextInt(3) == 0) {
+      cluster.addNodes(1);
+    }
+    boolean canRetire = nodeIds.size() > MIN_NODE_COUNT;
+    int nodeId = cluster.pickElement(nodeIds);
+    return switch (random.nextInt(10)) {
+      case 0, 1 ->
+          new OperationSpec.Resize(
+              random.nextInt(1, MAX_GROUP_COUNT + 1),
+              canRetire && random.nextInt(4) == 0 ? List.of(nodeId) : List.of());
+      case 2, 3 ->
+          canRetire ? drawReplacement(status, nodeIds, nodeId) : new OperationSpec.Rebalance();
+      case 4 -> new OperationSpec.Rebalance();
+      default -> drawMove(status);
+    };
+  }
+
+  private OperationSpec drawReplacement(
+      AdminResponse.Status status, List<Integer> nodeIds, int nodeId) {
+    return status.nodes().stream()
+        .filter(
+            node -> node.replicaCount() == 0 && node.id() != nodeId && nodeIds.contains(node.id()))
+        .findFirst()
+        .<OperationSpec>map(spare -> new OperationSpec.ReplaceNode(nodeId, spare.id()))
+        .orElseGet(() -> new OperationSpec.RetireNodes(List.of(nodeId)));
+  }
+
+  private OperationSpec drawMove(AdminResponse.Status status) {
+    RandomGenerator random = cluster.getRandom();
+    if (!earlierMoves.isEmpty() && random.nextInt(3) == 0) {
+      return cluster.pickElement(earlierMoves);
+    }
+    int firstIndex = random.nextInt(topic.partitionIds().length);
+    List<String> partitions =
+        IntStream.range(firstIndex, topic.partitionIds().length)
+            .filter(index -> index == firstIndex || random.nextBoolean())
+            .mapToObj(index -> topic.name() + ":" + index)
+            .toList();
+    earlierMoves.add(new OperationSpec.Move(partitions, cluster.pickElement(status.groups()).id()));
+    return earlierMoves.getLast();
+  }
+}

@@ -1,0 +1,74 @@
+package io.flotilla.simulator.workload;
+
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Route;
+import io.flotilla.simulator.checker.Checker;
+import io.flotilla.simulator.cluster.ClientConnection;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's route and connection for one partition. It changes the route only after an error, so
+ * after every election and move it first reaches the previous leader.
+ */
+final class PartitionClient {
+  private static final long METADATA_TIMEOUT_MILLIS = 500;
+
+  private final SimulatedCluster cluster;
+  private final Checker checker;
+  private final int partitionId;
+  private @Nullable Route route;
+  private @Nullable ClientConnection connection;
+
+  PartitionClient(SimulatedCluster cluster, Checker checker, int partitionId) {
+    this.cluster = cluster;
+    this.checker = checker;
+    this.partitionId = partitionId;
+  }
+
+  ClientConnection getConnection() {
+    if (connection == null) {
+      connection =
+          new ClientConnection(
+              cluster, route == null ? cluster.pickNode() : cluster.getNode(route.leaderNodeId()));
+    }
+    return connection;
+  }
+
+  int getLeaderEpoch() {
+    return route == null ? LogService.ANY_LEADER_EPOCH : route.leaderEpoch();
+  }
+
+  /** Runs {@code retry} on a new connection: at once after a newer hint, or after a refresh. */
+  void reconnect(@Nullable Route hint, Runnable retry) {
+    connection = null;
+    if (mergeRoute(hint)) {
+      retry.run();
+      return;
+    }
+    Runnable backOff = () -> cluster.scheduleWithin(5, 60, retry);
+    new ClientConnection(cluster, cluster.pickNode())
+        .<Optional<Route>>call(
+            METADATA_TIMEOUT_MILLIS,
+            (node, responder) ->
+                responder.accept(Optional.ofNullable(node.getClusterView().findRoute(partitionId))),
+            answer -> {
+              mergeRoute(answer.orElse(null));
+              backOff.run();
+            },
+            backOff);
+  }
+
+  private boolean mergeRoute(@Nullable Route candidate) {
+    if (candidate == null) {
+      return false;
+    }
+    checker.handleRoute(candidate);
+    boolean newer = route == null || candidate.leaderEpoch() > route.leaderEpoch();
+    if (newer) {
+      route = candidate;
+    }
+    return newer;
+  }
+}

@@ -1,0 +1,186 @@
+package io.flotilla.simulator.workload;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.Node;
+import io.flotilla.simulator.checker.AppendAttempt;
+import io.flotilla.simulator.checker.Checkers;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.checker.PromiseViolation;
+import io.flotilla.simulator.cluster.ClientConnection;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent producer of one partition. It pipelines batches, and after an error or a timeout
+ * resends all unacknowledged ones in order. Now and then it continues under a new producer ID.
+ */
+public final class ProducerWorkload implements Workload {
+  /** The number of batches for which a node retains offsets. */
+  private static final int MAX_IN_FLIGHT_BATCHES = 5;
+
+  private static final long REQUEST_TIMEOUT_MILLIS = 1_200;
+  private static final int MEAN_BATCHES_PER_PRODUCER_ID = 200;
+
+  private record AppendResult(LogError error, @Nullable Route route) {}
+
+  private final SimulatedCluster cluster;
+  private final Checkers checkers;
+  private final int partitionId;
+  private final int maxIntervalMillis;
+  private final PartitionClient client;
+
+  /** From the oldest unacknowledged batch on. */
+  private final Deque<ProducedBatch> window = new ArrayDeque<>();
+
+  private final Set<Integer> acknowledgedSequences = new HashSet<>();
+  private long producerId = RecordBatches.NO_PRODUCER_ID;
+  private int nextSequence;
+
+  /** Rises with each reconnection, so that one failure causes one round of retries. */
+  private int connectionNumber;
+
+  private boolean connected;
+  private boolean stopping;
+  private boolean finalBatchSent;
+
+  public ProducerWorkload(
+      SimulatedCluster cluster, Checkers checkers, int partitionId, int maxIntervalMillis) {
+    this.cluster = cluster;
+    this.checkers = checkers;
+    this.partitionId = partitionId;
+    this.maxIntervalMillis = maxIntervalMillis;
+    this.client = new PartitionClient(cluster, checkers, partitionId);
+  }
+
+  @Override
+  public void start() {
+    client.reconnect(null, this::resendWindow);
+    allocateProducerId();
+  }
+
+  /** One more batch follows, which shows that the partition still takes writes. */
+  @Override
+  public void stop() {
+    stopping = true;
+  }
+
+  @Override
+  public @Nullable String findPendingWork() {
+    return finalBatchSent && window.isEmpty()
+        ? null
+        : "Producer: partitionId=%d producerId=%d batchCount=%d"
+            .formatted(partitionId, producerId, window.size());
+  }
+
+  private void allocateProducerId() {
+    producerId = RecordBatches.NO_PRODUCER_ID;
+    Runnable retry = () -> cluster.scheduleWithin(10, 100, this::allocateProducerId);
+    new ClientConnection(cluster, cluster.pickNode())
+        .<OptionalLong>call(
+            REQUEST_TIMEOUT_MILLIS,
+            (node, responder) -> node.getLogService().allocateProducerId(responder),
+            answer -> answer.ifPresentOrElse(this::useProducerId, retry),
+            retry);
+  }
+
+  private void useProducerId(long newProducerId) {
+    producerId = newProducerId;
+    nextSequence = 0;
+    produceBatches();
+  }
+
+  private void produceBatches() {
+    RandomGenerator random = cluster.getRandom();
+    if (window.isEmpty() && random.nextInt(MEAN_BATCHES_PER_PRODUCER_ID) == 0) {
+      allocateProducerId();
+      return;
+    }
+    for (int count = random.nextInt(10) == 0 ? MAX_IN_FLIGHT_BATCHES : 1;
+        count > 0 && window.size() < MAX_IN_FLIGHT_BATCHES;
+        count--) {
+      ProducedBatch batch =
+          ProducedBatch.create(
+              partitionId, producerId, nextSequence, cluster.getNanoTime(), random);
+      nextSequence += batch.recordCount();
+      checkers.handleNewBatch(batch);
+      window.addLast(batch);
+      finalBatchSent = stopping;
+      if (connected) {
+        sendBatch(batch);
+      }
+    }
+    if (!finalBatchSent) {
+      cluster.scheduleWithin(0, maxIntervalMillis, this::produceBatches);
+    }
+  }
+
+  private void resendWindow() {
+    connected = true;
+    window.forEach(this::sendBatch);
+  }
+
+  private void sendBatch(ProducedBatch batch) {
+    ClientConnection connection = client.getConnection();
+    int number = connectionNumber;
+    connection.<AppendResult>call(
+        REQUEST_TIMEOUT_MILLIS,
+        (node, responder) -> appendBatch(node, connection.getTarget(), batch, responder),
+        result -> handleResult(batch, number, result),
+        () -> handleFailure(number, null));
+  }
+
+  private void appendBatch(
+      Node node, SimulatedNode target, ProducedBatch batch, Consumer<AppendResult> responder) {
+    AppendAttempt attempt = checkers.createAttempt(batch, target, cluster.getNanoTime());
+    checkers.handleAttemptStart(attempt);
+    node.getLogService()
+        .append(
+            partitionId,
+            batch.bytes().clone(),
+            (error, baseOffset, _, route) -> {
+              cluster.getLog().incrementCounter("Append result " + error);
+              checkers.handleAttemptEnd(attempt, error, baseOffset);
+              responder.accept(new AppendResult(error, route));
+            });
+  }
+
+  private void handleResult(ProducedBatch batch, int number, AppendResult result) {
+    if (!window.contains(batch)) {
+      return;
+    }
+    switch (result.error) {
+      case NONE -> {
+        acknowledgedSequences.add(batch.baseSequence());
+        while (!window.isEmpty()
+            && acknowledgedSequences.remove(window.getFirst().baseSequence())) {
+          window.removeFirst();
+        }
+      }
+      case NOT_LEADER, UNAVAILABLE, OUTCOME_UNKNOWN, SEQUENCE_GAP ->
+          handleFailure(number, result.route);
+      default ->
+          throw new PromiseViolation(
+              "Append gets a fatal error",
+              "error=%s partitionId=%d producerId=%d baseSequence=%d"
+                  .formatted(result.error, partitionId, producerId, batch.baseSequence()));
+    }
+  }
+
+  private void handleFailure(int number, @Nullable Route hint) {
+    if (number == connectionNumber) {
+      connectionNumber++;
+      connected = false;
+      client.reconnect(hint, this::resendWindow);
+    }
+  }
+}

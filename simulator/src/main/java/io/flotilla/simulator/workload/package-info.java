@@ -1,0 +1,5 @@
+/** Simulated clients and operators. */
+@NullMarked
+package io.flotilla.simulator.workload;
+
+import org.jspecify.annotations.NullMarked;
