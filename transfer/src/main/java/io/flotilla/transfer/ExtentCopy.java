@@ -29,6 +29,20 @@ final class ExtentCopy {
     this.index = extent instanceof ActiveSegment.State state ? state.getIndex() : null;
   }
 
+  /** Starts again at the sink's length. A verified footer is kept: the next source may lack it. */
+  ExtentCopy createSuccessor() {
+    ExtentCopy successor = new ExtentCopy(extent, sink);
+    if (extent instanceof SegmentInfo info && index != null) {
+      successor.index = index;
+      successor.heldChunks.put(info.getFooterPosition(), index.encodeFooter());
+    }
+    return successor;
+  }
+
+  SegmentExtent getExtent() {
+    return extent;
+  }
+
   boolean isComplete() {
     return sink.getLength(extent.id()) >= extent.sizeBytes();
   }

@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 final class Pacer {
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double STARTUP_GROWTH = 1.15;
-  private static final double GROWTH = 1.03;
-  private static final double REDUCTION = 0.92;
+  private static final double GROWTH = 1.02;
+  private static final double REDUCTION = 0.96;
 
   /** A chunk occupies the link for about this long, and a late timer is made up for this long. */
   private static final long BURST_NANOS = 2_000_000;

@@ -26,7 +26,7 @@ final class SegmentDownload implements PacedDownload {
 
   /** The chunks of one extent up to the first failure. Its successor avoids the failed sources. */
   private static final class Attempt {
-    final SegmentExtent extent;
+
     final ExtentCopy copy;
     final List<Integer> failedNodeIds;
 
@@ -37,11 +37,10 @@ final class SegmentDownload implements PacedDownload {
     boolean queued = true;
     boolean ended;
 
-    Attempt(
-        SegmentExtent extent, SegmentSink sink, List<Integer> failedNodeIds, boolean afterFailure) {
+    Attempt(ExtentCopy copy, List<Integer> failedNodeIds, boolean afterFailure) {
       this.afterFailure = afterFailure;
-      this.extent = extent;
-      this.copy = new ExtentCopy(extent, sink);
+
+      this.copy = copy;
       this.failedNodeIds = failedNodeIds;
     }
   }
@@ -49,7 +48,7 @@ final class SegmentDownload implements PacedDownload {
   private record PendingChunk(Attempt attempt, Chunk chunk) {}
 
   /** An extent that no source could deliver. */
-  private record Retry(SegmentExtent extent, long dueNanos) {}
+  private record Retry(ExtentCopy copy, long dueNanos) {}
 
   private final TransferContext context;
   private final List<SegmentExtent> extents;
@@ -98,7 +97,7 @@ final class SegmentDownload implements PacedDownload {
   public boolean sendRequest(int chunkBytes) {
     while (!retries.isEmpty()
         && retries.element().dueNanos - context.scheduler().getNanoTime() <= 0) {
-      attempts.add(new Attempt(retries.remove().extent, sink, List.of(), true));
+      attempts.add(new Attempt(retries.remove().copy, List.of(), true));
     }
     if (attempts.isEmpty() || isBackpressured()) {
       return false;
@@ -129,7 +128,7 @@ final class SegmentDownload implements PacedDownload {
   private void enqueueExtents(List<SegmentExtent> candidates) {
     for (SegmentExtent extent : candidates) {
       if (getMissingBytes(extent) > 0) {
-        attempts.add(new Attempt(extent, sink, List.of(), false));
+        attempts.add(new Attempt(new ExtentCopy(extent, sink), List.of(), false));
         incompleteExtentCount++;
       }
     }
@@ -151,7 +150,7 @@ final class SegmentDownload implements PacedDownload {
       if (ready) {
         attempt.ended = true;
         long dueNanos = context.scheduler().getNanoTime() + context.options().retryDelayNanos();
-        retries.add(new Retry(attempt.extent, dueNanos));
+        retries.add(new Retry(attempt.copy.createSuccessor(), dueNanos));
       } else {
         advanceAttempt(attempt);
       }
@@ -237,7 +236,7 @@ final class SegmentDownload implements PacedDownload {
     }
     // The chunks of an ended attempt are still valid, and those before its failure are progress.
     unsyncedBytes += attempt.copy.acceptChunk(pending.chunk, bytes);
-    unsyncedIds.add(attempt.extent.id());
+    unsyncedIds.add(pending.chunk.extent().id());
     attempt.pendingChunkCount--;
     advanceAttempt(attempt);
     syncIfDue();
@@ -253,7 +252,7 @@ final class SegmentDownload implements PacedDownload {
       attempt.ended = true;
       List<Integer> failedNodeIds = new ArrayList<>(attempt.failedNodeIds);
       failedNodeIds.add(nodeId);
-      attempts.addFirst(new Attempt(attempt.extent, sink, failedNodeIds, true));
+      attempts.addFirst(new Attempt(attempt.copy.createSuccessor(), failedNodeIds, true));
     }
   }
 
@@ -272,7 +271,8 @@ final class SegmentDownload implements PacedDownload {
     } else if (attempt.pendingChunkCount == 0) {
       // Another writer or a deletion has changed the length that the attempt relied on.
       attempt.ended = true;
-      attempts.addFirst(new Attempt(attempt.extent, sink, List.of(), false));
+      attempts.addFirst(
+          new Attempt(new ExtentCopy(attempt.copy.getExtent(), sink), List.of(), false));
     }
   }
 

@@ -72,6 +72,11 @@ public final class ActiveSegment {
   private long maxTimestamp;
   private boolean closed;
 
+  /** The start of a recent batch, or of the segment. Not part of the replicated state. */
+  private long lastBatchOffset;
+
+  private long lastBatchPosition;
+
   /** The latest capture, until the next append. */
   private @Nullable State state;
 
@@ -86,6 +91,7 @@ public final class ActiveSegment {
   public ActiveSegment(State state) {
     this.state = state;
     id = state.id();
+    lastBatchOffset = id.baseOffset();
     blocks = state.blocks().clone();
     endOffset = state.endOffset();
     sizeBytes = state.sizeBytes();
@@ -137,6 +143,8 @@ public final class ActiveSegment {
     }
     store.writeStored(stored, sizeBytes, bytes, position, batchBytes);
     state = null;
+    lastBatchOffset = baseOffset;
+    lastBatchPosition = sizeBytes;
     sizeBytes += batchBytes;
     endOffset += RecordBatches.getRecordCount(bytes, position);
     maxTimestamp = Math.max(maxTimestamp, RecordBatches.getMaxTimestamp(bytes, position));
@@ -169,9 +177,11 @@ public final class ActiveSegment {
     return state;
   }
 
-  /** Returns the position of the block that contains {@code offset}. */
-  long findBlockPosition(long offset) {
-    return getBlockPosition(BlockIndex.findFirstAbove(blocks, fullBlockCount, END_OFFSET, offset));
+  /** Returns a batch boundary in the block of {@code offset}, at or before its batch. */
+  long findScanPosition(long offset) {
+    long position =
+        getBlockPosition(BlockIndex.findFirstAbove(blocks, fullBlockCount, END_OFFSET, offset));
+    return offset >= lastBatchOffset ? Math.max(position, lastBatchPosition) : position;
   }
 
   private long getBlockPosition(int block) {

@@ -68,7 +68,7 @@ final class SegmentReader {
         && limit - position <= Math.min(maxBytes, MAX_READ_BYTES)) {
       selection = new Selection(position, limit, active.getEndOffset());
     } else {
-      position = position == PositionHints.UNKNOWN ? active.findBlockPosition(offset) : position;
+      position = position == PositionHints.UNKNOWN ? active.findScanPosition(offset) : position;
       if (position < segment.tail.getStartPosition()) {
         return null;
       }

@@ -1,0 +1,154 @@
+package io.flotilla.transfer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.simulated.Latency;
+import io.flotilla.simulated.NetworkConditions;
+import io.flotilla.simulated.Simulation;
+import io.flotilla.storage.segment.SegmentStoreOptions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs endless blob downloads with the default options. All times are simulated. */
+class PacingTest {
+  private static final long MEGABYTE = 1_000_000;
+  private static final byte[] BLOB = new byte[4 << 20];
+  private static final Endpoint<Endpoint.Empty, Endpoint.Empty> HEARTBEAT =
+      Endpoint.create("test.heartbeat", Lane.CONTROL, Endpoint.Empty.class, Endpoint.Empty.class);
+
+  private final Simulation simulation = new Simulation(1);
+  private final TestNode source = createNode(1, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void receiversUseASlowLinkWithoutDelayingHeartbeats(int receiverCount) {
+    simulation
+        .getNetwork()
+        .setConditions(
+            NetworkConditions.HEALTHY
+                .withBandwidth(50 * MEGABYTE)
+                .withLatency(new Latency(1_000_000, 2_000_000)));
+    List<TestNode> receivers = new ArrayList<>();
+    for (int i = 0; i < receiverCount; i++) {
+      receivers.add(createNode(2 + i, 0));
+      downloadEndlessly(receivers.getLast());
+      simulation.runFor(SECONDS.toNanos(2));
+    }
+    List<Long> roundTrips = measureHeartbeats(receivers.getFirst());
+    long rate = measureRate(receivers, 10);
+    assertThat(rate).isGreaterThan(35 * MEGABYTE);
+    assertThat(Collections.max(roundTrips)).isLessThan(MILLISECONDS.toNanos(50));
+  }
+
+  @Test
+  void noisyButUnaffectedDelaysDoNotHoldTheRateBack() {
+    TestNode receiver = createNode(2, 150 * MEGABYTE);
+    receiver.fsyncLatencyNanos =
+        () -> 500_000 + (long) (700_000 * simulation.getRandom().nextExponential());
+    downloadEndlessly(receiver);
+    simulation.runFor(SECONDS.toNanos(1));
+    long rate = measureRate(List.of(receiver), 5);
+    assertThat(rate).isBetween(100 * MEGABYTE, 150 * MEGABYTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fsyncLatencyAtEitherEndLimitsTheRate(boolean atSource) {
+    TestNode receiver = createNode(2, 0);
+    (atSource ? source : receiver).fsyncLatencyNanos = modelDisk(receiver, 30 * MEGABYTE);
+    downloadEndlessly(receiver);
+    simulation.runFor(SECONDS.toNanos(2));
+    long rate = measureRate(List.of(receiver), 5);
+    assertThat(rate).isBetween(21 * MEGABYTE, 31 * MEGABYTE);
+  }
+
+  @Test
+  void lastingRiseOfTheForegroundDelayBecomesTheBaseline() {
+    TestNode receiver = createNode(2, 20 * MEGABYTE);
+    receiver.fsyncLatencyNanos = () -> 500_000;
+    downloadEndlessly(receiver);
+    simulation.runFor(SECONDS.toNanos(2));
+    receiver.fsyncLatencyNanos = () -> 5_000_000;
+    simulation.runFor(SECONDS.toNanos(1));
+    assertThat(measureRate(List.of(receiver), 1)).isLessThan(3 * MEGABYTE);
+    simulation.runFor(SECONDS.toNanos(11));
+    assertThat(measureRate(List.of(receiver), 5)).isGreaterThan(18 * MEGABYTE);
+  }
+
+  @Test
+  void capAppliesOnTopOfTheLiveAppendRate() {
+    TestNode receiver = createNode(2, MEGABYTE);
+    receiver.liveBytesPerSecond = 10 * MEGABYTE;
+    downloadEndlessly(receiver);
+    assertThat(measureRate(List.of(receiver), 5)).isBetween(10_500_000L, 11_100_000L);
+  }
+
+  private TestNode createNode(int nodeId, long maxBytesPerSecond) {
+    return new TestNode(
+        simulation,
+        nodeId,
+        TransferOptions.createDefault().withMaxBytesPerSecond(maxBytesPerSecond),
+        SegmentStoreOptions.createDefault(0));
+  }
+
+  /** Keeps two downloads running, so that the end of one leaves no gap. */
+  private void downloadEndlessly(TestNode receiver) {
+    long blobId = source.transfer.offerBlob(BLOB);
+    fetchRepeatedly(receiver, blobId, BLOB.length);
+    fetchRepeatedly(receiver, blobId, BLOB.length * 3 / 4);
+  }
+
+  private void fetchRepeatedly(TestNode receiver, long blobId, int sizeBytes) {
+    receiver.transfer.fetchBlob(
+        source.nodeId, blobId, sizeBytes, _ -> fetchRepeatedly(receiver, blobId, sizeBytes));
+  }
+
+  private long measureRate(List<TestNode> receivers, int seconds) {
+    LongSupplier totalBytes =
+        () -> receivers.stream().mapToLong(node -> node.transfer.getReceivedBytes()).sum();
+    long startBytes = totalBytes.getAsLong();
+    simulation.runFor(SECONDS.toNanos(seconds));
+    return (totalBytes.getAsLong() - startBytes) / seconds;
+  }
+
+  private List<Long> measureHeartbeats(TestNode sender) {
+    List<Long> roundTrips = new ArrayList<>();
+    source.messenger.serve(HEARTBEAT, (_, request, responder) -> responder.accept(request));
+    sender.process.scheduleRepeatedly(
+        MILLISECONDS.toNanos(7),
+        () -> {
+          long startNanos = simulation.getNanoTime();
+          sender.messenger.call(
+              source.nodeId,
+              HEARTBEAT,
+              new Endpoint.Empty(),
+              SECONDS.toNanos(1),
+              _ -> roundTrips.add(simulation.getNanoTime() - startNanos));
+        });
+    return roundTrips;
+  }
+
+  /** Returns the fsync latency of a disk whose queue holds the bytes that {@code receiver} gets. */
+  private LongSupplier modelDisk(TestNode receiver, long bytesPerSecond) {
+    long[] drainedBytes = {0};
+    receiver.process.scheduleRepeatedly(
+        MILLISECONDS.toNanos(1),
+        () ->
+            drainedBytes[0] =
+                Math.min(
+                    receiver.transfer.getReceivedBytes(), drainedBytes[0] + bytesPerSecond / 1000));
+    return () ->
+        500_000
+            + SECONDS.toNanos(receiver.transfer.getReceivedBytes() - drainedBytes[0])
+                / bytesPerSecond;
+  }
+}
