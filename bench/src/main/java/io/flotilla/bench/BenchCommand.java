@@ -118,7 +118,7 @@ public final class BenchCommand extends MeasurementCommand {
                 progress.pendingCount(),
                 progress.errorCount()));
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
   }
 

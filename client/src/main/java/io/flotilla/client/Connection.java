@@ -33,9 +33,15 @@ final class Connection extends ByteToMessageDecoder {
   private static final byte[] CLIENT_ID = "flotilla".getBytes(StandardCharsets.UTF_8);
   private static final int REQUEST_HEADER_BYTES = 15 + CLIENT_ID.length;
 
+  /** Longer than a server holds a request for a partition that moves. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final EventLoop eventLoop;
   private final Broker broker;
   private final long timeoutNanos;
+  private final Runnable requestRefresh;
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>(4);
   private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
   private final Runnable flushTask = this::flushWrites;
@@ -51,7 +57,8 @@ final class Connection extends ByteToMessageDecoder {
   private boolean timeoutScheduled;
   private boolean closed;
 
-  Connection(EventLoop eventLoop, Broker broker, Duration timeout) {
+  Connection(EventLoop eventLoop, Broker broker, Duration timeout, Runnable requestRefresh) {
+    this.requestRefresh = requestRefresh;
     this.eventLoop = eventLoop;
     this.broker = broker;
     this.timeoutNanos = timeout.toNanos();
@@ -90,6 +97,7 @@ final class Connection extends ByteToMessageDecoder {
     if (channel != null) {
       writeRequest(channel, request);
     }
+    scheduleTimeoutCheck(Math.min(STALL_NANOS, timeoutNanos));
   }
 
   void close(String reason) {
@@ -139,7 +147,6 @@ final class Connection extends ByteToMessageDecoder {
       flushScheduled = true;
       eventLoop.execute(flushTask);
     }
-    scheduleTimeoutCheck(timeoutNanos);
   }
 
   private void flushWrites() {
@@ -161,14 +168,28 @@ final class Connection extends ByteToMessageDecoder {
     if (oldest == null) {
       return;
     }
-    long limitNanos = timeoutNanos + oldest.getServerWaitNanos();
-    long remainingNanos = lastProgressNanos + limitNanos - System.nanoTime();
-    if (remainingNanos > 0) {
-      scheduleTimeoutCheck(Math.min(remainingNanos, timeoutNanos));
-    } else {
+    long silentNanos = System.nanoTime() - lastProgressNanos - oldest.getServerWaitNanos();
+    long stallNanos = Math.min(STALL_NANOS, timeoutNanos);
+    if (silentNanos < stallNanos) {
+      scheduleTimeoutCheck(Math.min(stallNanos - silentNanos, stallNanos));
+    } else if (silentNanos >= timeoutNanos || checkLeaderReplaced(oldest)) {
       closeAfterFailure(
-          "no response within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(limitNanos)));
+          "no response for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(silentNanos)));
+    } else {
+      scheduleTimeoutCheck(STALL_CHECK_INTERVAL_NANOS);
     }
+  }
+
+  /** Lets a stalled request leave a silent node as soon as another leader has been elected. */
+  private boolean checkLeaderReplaced(Request request) {
+    Partition partition = request.getRoutingPartition();
+    Partition.Route route = partition == null ? null : partition.getRoute();
+    if (route == null) {
+      return false;
+    }
+    broker.recordFailure();
+    requestRefresh.run();
+    return !route.leader().equals(broker);
   }
 
   @Override

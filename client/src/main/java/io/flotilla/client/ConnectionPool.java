@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private final EventLoop eventLoop;
   private final Duration requestTimeout;
+  private final MetadataCache metadata;
   private final Map<Broker, Connection> connections = new HashMap<>();
   private boolean closed;
 
-  ConnectionPool(EventLoop eventLoop, Duration requestTimeout) {
+  ConnectionPool(EventLoop eventLoop, Duration requestTimeout, MetadataCache metadata) {
+    this.metadata = metadata;
     this.eventLoop = eventLoop;
     this.requestTimeout = requestTimeout;
   }
@@ -29,7 +31,7 @@ final class ConnectionPool {
     if (closed || !broker.isConnectAllowed()) {
       return null;
     }
-    connection = new Connection(eventLoop, broker, requestTimeout);
+    connection = new Connection(eventLoop, broker, requestTimeout, metadata::requestRefresh);
     connections.put(broker, connection);
     connection.connect();
     return connection;

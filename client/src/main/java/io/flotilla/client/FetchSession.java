@@ -68,6 +68,7 @@ final class FetchSession {
     }
     var request =
         new MessageRequest<>(createRequest(), FETCH_VERSION, FetchResponseData.class, MAX_WAIT);
+    request.setRoutingPartition(cursors.iterator().next().partition);
     connections
         .sendRequest(leader, request)
         .whenComplete(

@@ -42,8 +42,8 @@ public final class FlotillaClient implements AutoCloseable {
     runner = new OperationRunner(eventLoop, options.operationTimeout());
     operations =
         new ClusterOperations(
-            metadata, runner, new ConnectionPool(eventLoop, options.requestTimeout()));
-    offsetConnections = new ConnectionPool(eventLoop, options.requestTimeout());
+            metadata, runner, new ConnectionPool(eventLoop, options.requestTimeout(), metadata));
+    offsetConnections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     bufferBytes = new Semaphore(options.maxBufferedBytes());
   }
 

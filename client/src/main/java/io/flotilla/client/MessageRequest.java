@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A request that is encoded by a generated class of kafka-clients. */
 final class MessageRequest<T extends ApiMessage> implements Request {
@@ -16,6 +17,7 @@ final class MessageRequest<T extends ApiMessage> implements Request {
   private final Class<T> responseType;
   private final long serverWaitNanos;
   private final CompletableFuture<T> future = new CompletableFuture<>();
+  private @Nullable Partition routingPartition;
 
   MessageRequest(ApiMessage message, int version, Class<T> responseType, Duration serverWait) {
     this.apiKey = ApiKeys.forId(message.apiKey());
@@ -37,6 +39,15 @@ final class MessageRequest<T extends ApiMessage> implements Request {
   @Override
   public short getVersion() {
     return version;
+  }
+
+  void setRoutingPartition(Partition partition) {
+    routingPartition = partition;
+  }
+
+  @Override
+  public @Nullable Partition getRoutingPartition() {
+    return routingPartition;
   }
 
   @Override

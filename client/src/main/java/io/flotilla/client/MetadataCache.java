@@ -54,7 +54,7 @@ final class MetadataCache {
 
   MetadataCache(EventLoop eventLoop, List<Broker> bootstrapBrokers, Duration requestTimeout) {
     this.eventLoop = eventLoop;
-    this.connections = new ConnectionPool(eventLoop, requestTimeout);
+    this.connections = new ConnectionPool(eventLoop, requestTimeout, this);
     this.bootstrapBrokers = bootstrapBrokers;
   }
 

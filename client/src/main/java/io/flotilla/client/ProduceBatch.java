@@ -71,6 +71,11 @@ final class ProduceBatch implements Request {
   }
 
   @Override
+  public Partition getRoutingPartition() {
+    return contents.getPartition();
+  }
+
+  @Override
   public int estimateBodyBytes() {
     return ProduceEncoder.computeMaxOverheadBytes(contents) + recordBytes;
   }

@@ -58,7 +58,7 @@ public final class Producer implements AutoCloseable {
       Consumer<Producer> closeListener) {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
-    this.connections = new ConnectionPool(eventLoop, options.requestTimeout());
+    this.connections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     this.operationTimeoutNanos = options.operationTimeout().toNanos();
     this.operations = operations;
     this.bufferBytes = bufferBytes;

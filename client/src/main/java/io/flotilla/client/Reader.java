@@ -52,7 +52,7 @@ public final class Reader implements AutoCloseable {
     this.eventLoopGroup = FlotillaClient.createEventLoops("flotilla-reader", 1);
     this.eventLoop = eventLoopGroup.next();
     this.metadata = metadata;
-    this.connections = new ConnectionPool(eventLoop, options.requestTimeout());
+    this.connections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     this.operationTimeout = options.operationTimeout();
     this.listener = listener;
     this.closeListener = closeListener;

@@ -3,6 +3,7 @@ package io.flotilla.client;
 import io.netty.buffer.ByteBuf;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt on a {@link Connection}. Exactly one of the two handlers is called. */
 interface Request {
@@ -17,6 +18,11 @@ interface Request {
   /** Returns how long the server may delay the response on purpose. */
   default long getServerWaitNanos() {
     return 0;
+  }
+
+  /** Returns a partition whose leader this request was sent to, if there is one. */
+  default @Nullable Partition getRoutingPartition() {
+    return null;
   }
 
   /** {@code response} may refer to a buffer that is valid only during the call. */

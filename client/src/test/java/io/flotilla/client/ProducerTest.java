@@ -98,10 +98,11 @@ final class ProducerTest extends ClientFixture {
   }
 
   @Test
-  void failsOverFromAFrozenLeaderAndSkipsItAtBootstrap() {
+  void failsOverFromAFrozenLeaderBeforeTheRequestTimeoutAndSkipsItAtBootstrap() {
+    openClient(options -> options.withRequestTimeout(Duration.ofHours(1)));
     cluster.nodes.getFirst().frozen = true;
     cluster.moveLeaders(1);
-    assertAppendedAt(0, "after the timeout");
+    assertAppendedAt(0, "at the new leader");
     openClient(UnaryOperator.identity());
     assertAppendedAt(1, "from a new client");
   }
@@ -130,6 +131,13 @@ final class ProducerTest extends ClientFixture {
     cluster.produceFaults = faults::next;
     assertThat(appendValue(0, "stored").join()).isInstanceOf(AppendResult.OutcomeUnknown.class);
     assertAppendedAt(1, "not taken for a duplicate");
+  }
+
+  @Test
+  void reportsUnknownIfTheLeaderNeverAnswers() {
+    openClient(options -> options.withOperationTimeout(Duration.ofMillis(500)));
+    cluster.nodes.getFirst().frozen = true;
+    assertThat(appendValue(0, "unanswered").join()).isInstanceOf(AppendResult.OutcomeUnknown.class);
   }
 
   @Test
