@@ -3,6 +3,7 @@ package io.flotilla.catalog.controller;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.Replacement;
@@ -95,7 +96,9 @@ final class MembershipReconciler {
       return;
     }
     try {
-      List<Integer> nodeIds = context.createPlacer().placeGroup(group.initialVoters().size());
+      List<Integer> nodeIds =
+          ReplicaPlacer.create(context.state(), nodes::isServing, List.of(group.groupId()))
+              .placeGroup(group.initialVoters().size());
       steps.propose(
           List.of("recreate"), new CatalogCommand.RecreateGroup(group.groupId(), nodeIds));
     } catch (RefusalException e) {
