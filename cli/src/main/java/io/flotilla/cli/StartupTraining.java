@@ -1,47 +1,48 @@
 package io.flotilla.cli;
 
-import io.flotilla.catalog.admin.AdminRequest;
-import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.admin.AdminResponse.CatalogStatus;
-import io.flotilla.server.admin.AdminServer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.cli.local.FreePorts;
+import io.flotilla.cli.local.LocalNode;
+import io.flotilla.server.Server;
+import io.flotilla.server.ServerOptions;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * The training run for the JVM's ahead-of-time cache, which bin/flotilla creates after a build. It
- * runs typical commands against an admin port of its own, so that their classes are in the cache.
+ * The training run for the JVM's ahead-of-time caches, which bin/flotilla creates after a build. It
+ * runs typical commands against a node of its own, so that their classes are in the cache.
  */
 public final class StartupTraining {
-  private static final class EmptyCluster implements AdminServer.Backend {
-    @Override
-    public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
-      var catalog = new CatalogStatus(1, 1, List.of(1), List.of());
-      callback.accept(
-          request instanceof AdminRequest.GetStatus
-              ? new AdminResponse.Status(true, false, catalog, List.of(), List.of())
-              : new AdminResponse.Submitted(1));
-    }
-
-    @Override
-    public boolean isReady() {
-      return true;
-    }
-  }
-
   private StartupTraining() {}
 
+  /** The only argument is an empty directory for the node. */
   public static void main(String[] arguments) throws IOException {
-    try (var server =
-        AdminServer.start(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new EmptyCluster())) {
-      String adminFlag = "--admin=127.0.0.1:" + server.getPort();
-      Main.executeCommand("--help");
-      Main.executeCommand("status", adminFlag);
-      Main.executeCommand("status", adminFlag, "--json");
-      Main.executeCommand("rebalance", adminFlag, "--json");
+    var node = new LocalNode(Path.of(arguments[0]), FreePorts.findBasePort(1), 1);
+    ServerOptions options =
+        ServerOptions.createBuilder(node.id(), node.getDataDirectory())
+            .setPorts(
+                node.getKafkaAddress().port(),
+                node.getPeerAddress().port(),
+                node.getAdminAddress().port())
+            .build();
+    String admin = " --admin " + node.getAdminAddress();
+    String bootstrap = " --bootstrap " + node.getKafkaAddress();
+    System.setIn(new ByteArrayInputStream("record\n".getBytes(UTF_8)));
+    try (Server _ = Server.start(options)) {
+      List.of(
+              "--help",
+              "init --groups 2 --expected-nodes 1 --replication-factor 1" + admin,
+              "topic create training --partitions 2" + admin,
+              "append training:0" + bootstrap,
+              "move training:0 training:1 --to-group 2 --wait --json" + admin,
+              "read training:0" + bootstrap,
+              "topic describe training --json" + admin,
+              "status" + admin)
+          .forEach(command -> Main.executeCommand(command.split(" ")));
     }
+    System.exit(0);
   }
 }

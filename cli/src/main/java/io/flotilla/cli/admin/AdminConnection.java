@@ -15,9 +15,7 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -32,10 +30,13 @@ public final class AdminConnection {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 400;
+  private static final long FIRST_LIVENESS_CHECK_MILLIS = 400;
 
   /** The address that answered last is first. */
   private final List<HostAndPort> addresses;
+
+  /** Doubles with each abandoned request, so that nodes that are all slow still get to answer. */
+  private long livenessCheckIntervalMillis;
 
   public AdminConnection(Collection<HostAndPort> addresses) {
     this.addresses = new ArrayList<>(addresses);
@@ -77,6 +78,7 @@ public final class AdminConnection {
       Progress progress)
       throws InterruptedException {
     Deadline deadline = Deadline.createAfter(timeout);
+    livenessCheckIntervalMillis = FIRST_LIVENESS_CHECK_MILLIS;
     while (true) {
       String problem;
       boolean retriable;
@@ -103,43 +105,48 @@ public final class AdminConnection {
     }
   }
 
-  /** Returns the first conclusive response, or else the most informative failure. */
+  /**
+   * Returns the first conclusive response, or else the most informative failure.
+   *
+   * @throws IOException if no address answers a probe
+   */
   private AdminResponse tryAllAddresses(
       AdminRequest request, Class<? extends AdminResponse> responseType, Deadline deadline)
       throws IOException, InterruptedException {
-    Set<HostAndPort> triedAddresses = new HashSet<>();
+    List<HostAndPort> candidates = new ArrayList<>(addresses);
     Failure bestFailure = null;
-    IOException lastError = new IOException("no address");
     do {
-      List<HostAndPort> candidates =
-          addresses.stream().filter(address -> !triedAddresses.contains(address)).toList();
       HostAndPort address;
       try {
         address = AddressSelector.selectAddress(candidates);
       } catch (IOException e) {
-        lastError = e;
+        if (bestFailure == null) {
+          throw e;
+        }
         break;
       }
-      triedAddresses.add(address);
-      try {
-        AdminResponse response =
-            decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
-        if (!(response instanceof Failure failure) || isConclusive(request, failure)) {
-          addresses.remove(address);
-          addresses.addFirst(address);
-          return response;
-        }
-        if (bestFailure == null || failure.kind() == FailureKind.UNAVAILABLE) {
-          bestFailure = failure;
-        }
-      } catch (IOException e) {
-        lastError = new IOException(address + ": " + e.getMessage(), e);
+      candidates.remove(address);
+      AdminResponse response = sendRequest(address, request, responseType);
+      if (!(response instanceof Failure failure) || isConclusive(request, failure)) {
+        addresses.remove(address);
+        addresses.addFirst(address);
+        return response;
       }
-    } while (triedAddresses.size() < addresses.size() && !deadline.isExpired());
-    if (bestFailure == null) {
-      throw lastError;
-    }
+      if (bestFailure == null || failure.kind() == FailureKind.UNAVAILABLE) {
+        bestFailure = failure;
+      }
+    } while (!candidates.isEmpty() && !deadline.isExpired());
     return bestFailure;
+  }
+
+  private AdminResponse sendRequest(
+      HostAndPort address, AdminRequest request, Class<? extends AdminResponse> responseType)
+      throws InterruptedException {
+    try {
+      return decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
+    } catch (IOException e) {
+      return new Failure(FailureKind.UNAVAILABLE, address + ": " + e.getMessage());
+    }
   }
 
   /** Init stays with one node for as long as it answers, because that node coordinates it. */
@@ -159,11 +166,12 @@ public final class AdminConnection {
     probeOrder.addFirst(address);
     while (true) {
       try {
-        return reply.get(LIVENESS_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return reply.get(livenessCheckIntervalMillis, TimeUnit.MILLISECONDS);
       } catch (ExecutionException e) {
         throw new IOException(e.getMessage(), e);
       } catch (TimeoutException e) {
         if (!AddressSelector.selectAddress(probeOrder).equals(address) && !reply.isDone()) {
+          livenessCheckIntervalMillis *= 2;
           throw new IOException("stopped answering", e);
         }
       }

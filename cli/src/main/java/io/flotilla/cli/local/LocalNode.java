@@ -194,7 +194,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     return clusterDirectory.resolve("node-" + id + ".pid");
   }
 
-  private HostAndPort getPeerAddress() {
+  public HostAndPort getPeerAddress() {
     return getAddress(LocalSettings.PEER_PORT_OFFSET);
   }
 

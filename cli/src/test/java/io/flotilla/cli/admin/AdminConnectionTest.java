@@ -19,8 +19,10 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +66,19 @@ class AdminConnectionTest {
 
     assertThat(submitOperation(freezingAddress, healthyAddress)).isEqualTo(7);
     assertThat(receivedRequests).containsOnly(receivedRequests.getFirst());
+  }
+
+  @Test
+  void getsResponseAlthoughEveryNodeIsTooBusyForProbes() throws Exception {
+    Supplier<AdminResponse> slowResponse =
+        () ->
+            new CompletableFuture<AdminResponse>()
+                .completeOnTimeout(SUBMITTED, 1, TimeUnit.SECONDS)
+                .join();
+
+    assertThat(
+            submitOperation(startNode(slowResponse), startNode(slowResponse), createDeadAddress()))
+        .isEqualTo(7);
   }
 
   @Test
