@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * @param maxWindowBytes the bytes that are requested and not stored yet, over all downloads
  * @param syncBytes the bytes that a download stores between two syncs, which make it resumable
  * @param minBytesPerSecond the rate that delay feedback never goes below
- * @param maxBytesPerSecond the operator's cap on the rate above the live append rate, or 0 for none
+ * @param maxBytesPerSecond the cap on the rate above the live append rate, or 0 for none
  * @param targetDelayNanos the foreground delay above the baseline that transfers may cause
  * @param probeIntervalNanos the interval of delay probes and rate adjustments
  * @param baselineIntervalNanos the interval of the pauses in which the baseline is measured again
@@ -38,7 +38,9 @@ public record TransferOptions(
         4 << 20,
         64 << 20,
         2 << 20,
-        0,
+        // Delay feedback sees medians, and the tail of WAL latency grew above this rate while the
+        // median hardly did. See journal/transfer-pacing.md.
+        200_000_000,
         TimeUnit.MILLISECONDS.toNanos(1),
         TimeUnit.MILLISECONDS.toNanos(10),
         TimeUnit.SECONDS.toNanos(5),

@@ -20,7 +20,7 @@ final class FileAppender {
     this.files = files;
     this.maxOpenFiles = options.maxOpenFiles();
     this.staging =
-        ByteBuffer.allocate(
+        ByteBuffer.allocateDirect(
             SegmentFiles.HEADER_BYTES + options.pageBytes() + options.flushBytes() / 4 * 5);
   }
 
@@ -33,12 +33,14 @@ final class FileAppender {
     }
     int pagePosition = view.firstPagePosition();
     int remainingBytes = view.lengthBytes();
-    for (byte[] page : view.pages()) {
-      int count = Math.min(remainingBytes, page.length - pagePosition);
+    for (ByteBuffer page : view.pages()) {
+      int count = Math.min(remainingBytes, page.capacity() - pagePosition);
       if (count > staging.remaining()) {
         filePosition += writeStaging(file, filePosition);
       }
-      staging.put(page, pagePosition, count);
+      staging
+          .put(staging.position(), page, pagePosition, count)
+          .position(staging.position() + count);
       remainingBytes -= count;
       pagePosition = 0;
     }

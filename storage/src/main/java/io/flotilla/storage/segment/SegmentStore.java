@@ -125,6 +125,15 @@ public final class SegmentStore {
   }
 
   /**
+   * Returns whether the file of {@code id} has a full burst of dirty pages. A bulk writer waits
+   * until it has not, because a larger fsync would delay those of the WAL for longer.
+   */
+  public boolean isAwaitingWriteback(SegmentId id) {
+    StoredSegment segment = segments.get(id);
+    return segment != null && syncer.needsWriteback(segment);
+  }
+
+  /**
    * Copies verified bytes to {@code position}, which is at most the segment's length. Bytes below
    * that length are skipped, because every writer has the same ones.
    */

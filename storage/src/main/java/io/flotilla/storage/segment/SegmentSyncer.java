@@ -85,7 +85,7 @@ final class SegmentSyncer {
     startNextStep();
   }
 
-  private boolean needsWriteback(StoredSegment segment) {
+  boolean needsWriteback(StoredSegment segment) {
     return !segment.deleted
         && segment.writtenLength - segment.syncedLength >= options.writebackBytes();
   }

@@ -1,6 +1,7 @@
 package io.flotilla.storage.segment;
 
 import io.flotilla.common.runtime.IoExecutor;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +20,7 @@ final class SegmentWriter {
   private final FileAppender appender;
   private final LongSupplier clusterId;
   private final PagePool pool;
-  private final Supplier<byte[]> pageAllocator;
+  private final Supplier<ByteBuffer> pageAllocator;
   private final Consumer<StoredSegment> writeListener;
 
   /** The segments with unsubmitted bytes. */

@@ -1,22 +1,24 @@
 package io.flotilla.storage.segment;
 
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The last bytes of a segment, in a ring of pooled pages. A byte never changes while it is
- * buffered, so the write thread can read a page while the node thread appends to it.
+ * buffered, so the write thread can read a page while the node thread appends to it. All access is
+ * absolute.
  */
 final class TailBuffer {
-  private static final byte[][] NO_PAGES = {};
+  private static final ByteBuffer[] NO_PAGES = {};
 
   /** A range of the buffer that stays readable, on any thread, until its pages are released. */
-  record View(byte[][] pages, int firstPagePosition, long position, int lengthBytes) {}
+  record View(ByteBuffer[] pages, int firstPagePosition, long position, int lengthBytes) {}
 
   private final int pageBytes;
 
   /** A ring whose length is 0 or a power of two. */
-  private byte[][] pages = NO_PAGES;
+  private ByteBuffer[] pages = NO_PAGES;
 
   private int firstPageIndex;
   private int pageCount;
@@ -42,15 +44,14 @@ final class TailBuffer {
   }
 
   /** {@code allocator} can release pages of this buffer. */
-  void append(byte[] source, int sourcePosition, int lengthBytes, Supplier<byte[]> allocator) {
+  void append(byte[] source, int sourcePosition, int lengthBytes, Supplier<ByteBuffer> allocator) {
     for (int copiedBytes = 0; copiedBytes < lengthBytes; ) {
       if (lastPageFreeBytes == 0) {
         addPage(allocator.get());
       }
       int count = Math.min(lengthBytes - copiedBytes, lastPageFreeBytes);
-      byte[] page = getPage(pageCount - 1);
-      System.arraycopy(
-          source, sourcePosition + copiedBytes, page, pageBytes - lastPageFreeBytes, count);
+      ByteBuffer page = getPage(pageCount - 1);
+      page.put(pageBytes - lastPageFreeBytes, source, sourcePosition + copiedBytes, count);
       copiedBytes += count;
       lastPageFreeBytes -= count;
       endPosition += count;
@@ -63,7 +64,7 @@ final class TailBuffer {
     int pagePosition = (int) ((position - startPosition) % pageBytes);
     for (int copiedBytes = 0; copiedBytes < target.length; pagePosition = 0) {
       int count = Math.min(target.length - copiedBytes, pageBytes - pagePosition);
-      System.arraycopy(getPage(pageNumber++), pagePosition, target, copiedBytes, count);
+      getPage(pageNumber++).get(pagePosition, target, copiedBytes, count);
       copiedBytes += count;
     }
   }
@@ -71,7 +72,7 @@ final class TailBuffer {
   /** Returns the bytes from {@code position} to the end. */
   View createView(long position) {
     int firstPageNumber = (int) ((position - startPosition) / pageBytes);
-    byte[][] viewPages = new byte[pageCount - firstPageNumber][];
+    ByteBuffer[] viewPages = new ByteBuffer[pageCount - firstPageNumber];
     for (int i = 0; i < viewPages.length; i++) {
       viewPages[i] = getPage(firstPageNumber + i);
     }
@@ -81,7 +82,7 @@ final class TailBuffer {
 
   /** Passes each page that has no byte at or above {@code position} to {@code pool}. */
   @SuppressWarnings("NullAway") // Slots outside the occupied part of the ring are never read.
-  void releasePagesBelow(long position, Consumer<byte[]> pool) {
+  void releasePagesBelow(long position, Consumer<ByteBuffer> pool) {
     while (pageCount > 0 && Math.min(startPosition + pageBytes, endPosition) <= position) {
       pool.accept(pages[firstPageIndex]);
       pages[firstPageIndex] = null;
@@ -96,13 +97,13 @@ final class TailBuffer {
     }
   }
 
-  private byte[] getPage(int pageNumber) {
+  private ByteBuffer getPage(int pageNumber) {
     return pages[(firstPageIndex + pageNumber) & (pages.length - 1)];
   }
 
-  private void addPage(byte[] page) {
+  private void addPage(ByteBuffer page) {
     if (pageCount == pages.length) {
-      byte[][] grown = new byte[Math.max(4, 2 * pageCount)][];
+      ByteBuffer[] grown = new ByteBuffer[Math.max(4, 2 * pageCount)];
       for (int i = 0; i < pageCount; i++) {
         grown[i] = getPage(i);
       }
