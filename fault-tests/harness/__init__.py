@@ -1,0 +1,1 @@
+"""Components of the fault tests on real processes. See docs/fault-tests.md."""
