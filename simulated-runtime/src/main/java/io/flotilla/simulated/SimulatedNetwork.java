@@ -102,6 +102,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Sends a frame again, as a duplicate that the network has delayed until now. */
+  public void injectFrame(String senderAddress, String recipientAddress, Lane lane, byte[] frame) {
+    sendFrame(getPort(senderAddress).machine, recipientAddress, lane, frame);
+  }
+
   void addMachine(SimulatedMachine machine) {
     if (ports.putIfAbsent(machine.getAddress(), new Port(machine)) != null) {
       throw new IllegalArgumentException("Duplicate machine: address=" + machine.getAddress());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.Topic;
+import io.flotilla.node.Node;
 import io.flotilla.simulated.Simulation;
 import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.PromiseViolation;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterRun {
   private static final String TOPIC_NAME = "events";
   private static final int REPLICATION_FACTOR = 3;
-  private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+
+  /** Twice the longest time after which the controller replaces a dead node. */
+  private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(240);
+
+  private static final long INITIAL_FAULT_PHASE_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Longer than a node keeps a request, so that no append is in progress during the final read. */
@@ -67,14 +72,14 @@ public final class ClusterRun {
   }
 
   private void runPhases() {
-    Topic topic = initializeCluster();
+    var faults = new FaultInjector(cluster);
+    Topic topic = initializeCluster(faults);
     List<Workload> workloads = createWorkloads(topic);
     workloads.forEach(Workload::start);
-    var faults = new FaultInjector(cluster);
     if (!faultFree) {
       faults.start();
     }
-    simulation.runFor(TimeUnit.SECONDS.toNanos(random.nextInt(5, 30)));
+    simulation.runFor(TimeUnit.SECONDS.toNanos(random.nextInt(5, 40)));
 
     log.recordEvent("Liveness phase");
     faults.stop();
@@ -85,9 +90,15 @@ public final class ClusterRun {
     readBackHistory(topic);
   }
 
-  private Topic initializeCluster() {
+  private Topic initializeCluster(FaultInjector faults) {
     int nodeCount = random.nextInt(3, 7);
     cluster.addNodes(nodeCount);
+    boolean disturbed = !faultFree && random.nextInt(4) == 0;
+    long calmNanos = disturbed ? INITIAL_FAULT_PHASE_NANOS : 0;
+    if (disturbed) {
+      faults.start();
+      simulation.schedule(calmNanos, faults::stop);
+    }
     var admin = new AdminCaller(cluster);
     admin.executeAndWait(
         new AdminRequest.Init(random.nextInt(1, 4), nodeCount, REPLICATION_FACTOR),
@@ -95,15 +106,14 @@ public final class ClusterRun {
     admin.executeAndWait(
         new AdminRequest.CreateTopics("setup", List.of(TOPIC_NAME), random.nextInt(1, 7)),
         AdminResponse.TopicList.class);
-    waitUntilDone(() -> findTopic() == null ? "Topic: not known on node 1" : null);
+    simulation.runFor(Math.max(0, calmNanos - simulation.getNanoTime()));
+    waitUntilDone(() -> findTopic() == null ? "Topic: not known on the first node" : null);
     return requireNonNull(findTopic());
   }
 
   private @Nullable Topic findTopic() {
-    return requireNonNull(cluster.getNode(1).findNode())
-        .getClusterView()
-        .getTopics()
-        .get(TOPIC_NAME);
+    Node node = cluster.listNodes().getFirst().findNode();
+    return node == null ? null : node.getClusterView().getTopics().get(TOPIC_NAME);
   }
 
   private List<Workload> createWorkloads(Topic topic) {
@@ -112,7 +122,11 @@ public final class ClusterRun {
     for (int partitionId : topic.partitionIds()) {
       for (int count = random.nextInt(1, 3); count > 0; count--) {
         workloads.add(
-            new ProducerWorkload(cluster, checkers, partitionId, 40 << random.nextInt(6)));
+            new ProducerWorkload(
+                cluster,
+                checkers,
+                partitionId,
+                random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6)));
       }
       workloads.add(new ReaderWorkload(cluster, checkers, partitionId));
     }

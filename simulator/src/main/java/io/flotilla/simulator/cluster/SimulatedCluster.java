@@ -6,6 +6,7 @@ import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
 import io.flotilla.simulated.Simulation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class SimulatedCluster {
   private final NodeTuning tuning;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private double clientLossProbability;
+  private boolean machineDestroyed;
 
   public SimulatedCluster(Simulation simulation, SimulationLog log) {
     this.simulation = simulation;
@@ -62,6 +64,17 @@ public final class SimulatedCluster {
     return added;
   }
 
+  /** Switches {@code node} off for good without telling the cluster, and adds a spare. */
+  public void destroyNode(SimulatedNode node) {
+    machineDestroyed = true;
+    node.decommission();
+    addNodes(1);
+  }
+
+  public boolean hasDestroyedNode() {
+    return machineDestroyed;
+  }
+
   public SimulatedNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
   }
@@ -92,15 +105,17 @@ public final class SimulatedCluster {
 
   /** Returns whether every group has a leader and a committed set of voters that all keep up. */
   public boolean isFullyReplicated() {
-    return getGroupStatuses().values().stream()
-        .allMatch(
-            status ->
-                status.role() == Role.LEADER
-                    && status.configurationCommitted()
-                    && !status.configuration().isJoint()
-                    && status.members().stream()
-                        .filter(member -> status.configuration().isVoter(member.member()))
-                        .allMatch(this::isKeepingUp));
+    Collection<RaftStatus> statuses = getGroupStatuses().values();
+    return !statuses.isEmpty()
+        && statuses.stream()
+            .allMatch(
+                status ->
+                    status.role() == Role.LEADER
+                        && status.configurationCommitted()
+                        && !status.configuration().isJoint()
+                        && status.members().stream()
+                            .filter(member -> status.configuration().isVoter(member.member()))
+                            .allMatch(this::isKeepingUp));
   }
 
   /** Describes every replica, for the report of a failure. */
@@ -125,7 +140,7 @@ public final class SimulatedCluster {
     return clientLossProbability;
   }
 
-  NodeTuning getTuning() {
+  public NodeTuning getTuning() {
     return tuning;
   }
 

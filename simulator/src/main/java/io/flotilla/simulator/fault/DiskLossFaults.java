@@ -6,15 +6,20 @@ import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
- * Empties a data directory or restores it from a backup, with or without its state directory. To
- * stay within the failure model, a disk is lost only while every group has all its copies.
+ * Destroys a machine, corrupts a file, or empties a data directory or restores it from a backup,
+ * with or without its state directory. To stay within the failure model, a disk is lost only while
+ * every group has all its copies.
  */
 final class DiskLossFaults {
   /** Longer than an election timeout, so that leaders have noticed the previous loss. */
@@ -25,15 +30,79 @@ final class DiskLossFaults {
   private final Map<SimulatedNode, SimulatedDisk> backups = new LinkedHashMap<>();
   private long lastLossNanos;
 
-  DiskLossFaults(SimulatedCluster cluster) {
+  /** Nothing shows when a flipped bit has been repaired, so no other loss follows it. */
+  private boolean corrupted;
+
+  DiskLossFaults(SimulatedCluster cluster, Targets targets) {
     this.cluster = cluster;
-    this.targets = new Targets(cluster);
+    this.targets = targets;
   }
 
   List<Fault> listFaults() {
     return List.of(
         () -> loseDisk("Fault emptied disk", targets.pickNode(), SimulatedDisk::erase),
-        this::rollBackDisk);
+        this::rollBackDisk,
+        this::destroyMachine,
+        this::corruptFile);
+  }
+
+  private Runnable destroyMachine() {
+    SimulatedNode node = targets.pickNode();
+    if (!cluster.hasDestroyedNode() && tryBeginLoss(node)) {
+      cluster.getLog().recordEvent("Fault destroyed machine: nodeId={}", node.getNodeId());
+      cluster.destroyNode(node);
+    }
+    return () -> {};
+  }
+
+  private Runnable corruptFile() {
+    SimulatedNode node = targets.pickNode();
+    SimulatedDisk disk = node.getMachine().getDataDisk();
+    if (disk.listAllFiles().isEmpty()) {
+      return () -> {};
+    }
+    try {
+      String path = cluster.pickElement(pickDirectory(disk));
+      if (disk.getFileSize(path) > 0 && tryBeginLoss(node)) {
+        corrupted = true;
+        long position = cluster.getRandom().nextLong(disk.getFileSize(path));
+        cluster
+            .getLog()
+            .recordEvent(
+                "Fault flipped bit: nodeId={} path={} position={}",
+                node.getNodeId(),
+                path,
+                position);
+        disk.flipBit(path, position, cluster.getRandom().nextInt(Byte.SIZE));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return () -> {};
+  }
+
+  /** Returns the files of one top-level directory, so that segments do not crowd out the rest. */
+  private List<String> pickDirectory(SimulatedDisk disk) {
+    Map<String, List<String>> directories =
+        disk.listAllFiles().stream()
+            .collect(
+                Collectors.groupingBy(
+                    path -> path.substring(0, path.indexOf('/') + 1),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return cluster.pickElement(List.copyOf(directories.values()));
+  }
+
+  private boolean tryBeginLoss(SimulatedNode node) {
+    if (corrupted
+        || node.isDecommissioned()
+        || cluster.getNanoTime() - lastLossNanos < MIN_INTERVAL_NANOS
+        || cluster.listNodes().stream().anyMatch(other -> other.findNode() == null)
+        || !cluster.isFullyReplicated()) {
+      return false;
+    }
+    lastLossNanos = cluster.getNanoTime();
+    return true;
   }
 
   private Runnable rollBackDisk() {
@@ -49,13 +118,9 @@ final class DiskLossFaults {
   }
 
   private Runnable loseDisk(String name, SimulatedNode node, Consumer<SimulatedDisk> damage) {
-    if (node.isDecommissioned()
-        || cluster.getNanoTime() - lastLossNanos < MIN_INTERVAL_NANOS
-        || cluster.listNodes().stream().anyMatch(other -> other.findNode() == null)
-        || !cluster.isFullyReplicated()) {
+    if (!tryBeginLoss(node)) {
       return () -> {};
     }
-    lastLossNanos = cluster.getNanoTime();
     boolean markerLost = cluster.getRandom().nextBoolean();
     cluster.getLog().recordEvent(name + ": nodeId={} markerLost={}", node.getNodeId(), markerLost);
     SimulatedMachine machine = node.getMachine();

@@ -8,52 +8,94 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Injects faults at random times, each for a random duration. A run uses only a random subset of
- * the kinds, because a mix of all of them rarely lets one kind go deep.
+ * Injects faults, each for a random duration: at random times, or within milliseconds of a certain
+ * message and at its sender or recipient. A run uses only a random subset of the kinds, because a
+ * mix of all of them rarely lets one kind go deep.
  */
 public final class FaultInjector {
+  /** One fault in this many outlasts the controller's timeouts. */
+  private static final int LONG_FAULT_PERIOD = 40;
+
+  private static final int MAX_LONG_FAULT_MILLIS = 30_000;
+
   private final SimulatedCluster cluster;
+  private final Targets targets;
+  private final MessageFaults messageFaults;
   private final List<Fault> faults;
   private final int maxIntervalMillis;
   private final int maxDurationMillis;
   private final List<Runnable> endActions = new ArrayList<>();
-  private boolean stopped;
+
+  /** Invalidates the scheduled injections of an earlier start. */
+  private int stopCount;
 
   public FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
+    this.targets = new Targets(cluster);
+    this.messageFaults = MessageFaults.install(cluster);
     RandomGenerator random = cluster.getRandom();
-    List<Fault> all = new ArrayList<>(new NetworkFaults(cluster).listFaults());
-    all.addAll(new ProcessFaults(cluster).listFaults());
-    all.addAll(new DiskLossFaults(cluster).listFaults());
+    List<Fault> all = new ArrayList<>(new NetworkFaults(cluster, targets).listFaults());
+    all.addAll(messageFaults.listFaults());
+    all.addAll(new ProcessFaults(cluster, targets).listFaults());
+    all.addAll(new DiskLossFaults(cluster, targets).listFaults());
     Fault required = cluster.pickElement(all);
-    double inclusionProbability = random.nextDouble(0.1, 1);
+    double inclusionProbability = random.nextDouble(0.05, 1);
     this.faults =
         Stream.concat(
                 Stream.of(required),
                 all.stream().filter(_ -> random.nextDouble() < inclusionProbability))
             .toList();
-    this.maxIntervalMillis = 500 << random.nextInt(4);
-    this.maxDurationMillis = 500 << random.nextInt(4);
+    this.maxIntervalMillis = 250 << random.nextInt(5);
+    this.maxDurationMillis = 250 << random.nextInt(5);
   }
 
   public void start() {
-    cluster.scheduleWithin(0, maxIntervalMillis, this::injectFault);
+    int count = stopCount;
+    scheduleUnlessStopped(
+        count,
+        maxIntervalMillis,
+        () -> {
+          if (cluster.getRandom().nextInt(3) == 0) {
+            injectFault();
+          } else {
+            messageFaults.armTrigger(
+                addresses -> scheduleUnlessStopped(count, 2, () -> injectFaultAt(addresses)));
+          }
+          start();
+        });
   }
 
   /** Ends all faults. */
   public void stop() {
-    stopped = true;
+    stopCount++;
     List.copyOf(endActions).forEach(this::endFault);
     cluster.listNodes().forEach(SimulatedNode::start);
   }
 
+  private void scheduleUnlessStopped(int expectedStopCount, int maxDelayMillis, Runnable task) {
+    cluster.scheduleWithin(
+        0,
+        maxDelayMillis,
+        () -> {
+          if (stopCount == expectedStopCount) {
+            task.run();
+          }
+        });
+  }
+
+  private void injectFaultAt(List<String> addresses) {
+    cluster.getLog().recordEvent("Trigger: addresses={}", addresses);
+    targets.setFocus(addresses);
+    injectFault();
+    targets.setFocus(List.of());
+  }
+
   private void injectFault() {
-    if (!stopped) {
-      Runnable endAction = cluster.pickElement(faults).inject();
-      endActions.add(endAction);
-      cluster.scheduleWithin(0, maxDurationMillis, () -> endFault(endAction));
-      start();
-    }
+    Runnable endAction = cluster.pickElement(faults).inject();
+    endActions.add(endAction);
+    boolean longFault = cluster.getRandom().nextInt(LONG_FAULT_PERIOD) == 0;
+    cluster.scheduleWithin(
+        0, longFault ? MAX_LONG_FAULT_MILLIS : maxDurationMillis, () -> endFault(endAction));
   }
 
   private void endFault(Runnable endAction) {

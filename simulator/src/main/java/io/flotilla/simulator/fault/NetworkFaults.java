@@ -18,9 +18,9 @@ final class NetworkFaults {
   private final SimulatedNetwork network;
   private final List<Cut> cuts = new ArrayList<>();
 
-  NetworkFaults(SimulatedCluster cluster) {
+  NetworkFaults(SimulatedCluster cluster, Targets targets) {
     this.cluster = cluster;
-    this.targets = new Targets(cluster);
+    this.targets = targets;
     this.network = cluster.getSimulation().getNetwork();
   }
 

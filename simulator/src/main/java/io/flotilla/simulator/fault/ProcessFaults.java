@@ -13,16 +13,21 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Crashes, power losses, pauses, slow disks and clock jumps. Any number of nodes can be hit. */
+/**
+ * Crashes, power losses, pauses, slow, full or failing disks, and clock jumps. Any number of nodes
+ * can be hit.
+ */
 final class ProcessFaults {
   private static final long MAX_CLOCK_JUMP_MILLIS = TimeUnit.HOURS.toMillis(2);
+
+  private static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
   private final SimulatedCluster cluster;
   private final Targets targets;
 
-  ProcessFaults(SimulatedCluster cluster) {
+  ProcessFaults(SimulatedCluster cluster, Targets targets) {
     this.cluster = cluster;
-    this.targets = new Targets(cluster);
+    this.targets = targets;
   }
 
   List<Fault> listFaults() {
@@ -31,6 +36,8 @@ final class ProcessFaults {
         () -> stopNodes("Fault power loss", SimulatedMachine::losePower),
         this::armPowerLoss,
         this::interruptRecovery,
+        this::armIoError,
+        this::fillDisk,
         this::shutDownGracefully,
         () -> changeProcesses("Fault pause", SimulatedProcess::pause, SimulatedProcess::resume),
         () ->
@@ -71,6 +78,32 @@ final class ProcessFaults {
     disk.armPowerLoss(operationNumber);
     return () -> {
       disk.disarmFaults();
+      node.start();
+    };
+  }
+
+  private Runnable armIoError() {
+    SimulatedNode node = targets.pickNode();
+    cluster.getLog().recordEvent("Fault I/O error: nodeId={}", node.getNodeId());
+    SimulatedDisk disk = node.getMachine().getDataDisk();
+    disk.armIoError(cluster.getRandom().nextInt(1, 100));
+    return () -> {
+      disk.disarmFaults();
+      node.start();
+    };
+  }
+
+  private Runnable fillDisk() {
+    SimulatedNode node = targets.pickNode();
+    long freeBytes =
+        cluster.getRandom().nextLong(cluster.getTuning().reservedDiskBytes() * 11 / 10);
+    cluster
+        .getLog()
+        .recordEvent("Fault full disk: nodeId={} freeBytes={}", node.getNodeId(), freeBytes);
+    SimulatedDisk disk = node.getMachine().getDataDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    return () -> {
+      disk.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
       node.start();
     };
   }

@@ -8,8 +8,26 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Chooses the nodes that a fault hits. It prefers the members of groups in a membership change. */
-record Targets(SimulatedCluster cluster) {
+final class Targets {
+  private final SimulatedCluster cluster;
+  private List<SimulatedNode> focus = List.of();
+
+  Targets(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Makes the nodes at {@code addresses} the most likely targets. */
+  void setFocus(List<String> addresses) {
+    focus =
+        cluster.listNodes().stream()
+            .filter(node -> addresses.contains(node.getMachine().getAddress()))
+            .toList();
+  }
+
   SimulatedNode pickNode() {
+    if (!focus.isEmpty() && cluster.getRandom().nextInt(4) != 0) {
+      return cluster.pickElement(focus);
+    }
     List<RaftStatus> groups = List.copyOf(cluster.getGroupStatuses().values());
     if (groups.isEmpty() || cluster.getRandom().nextInt(4) == 0) {
       return cluster.pickNode();

@@ -15,23 +15,22 @@ final class OperationRun {
   private final SimulatedCluster cluster;
   private final AdminCaller admin;
   private final OperationSpec spec;
-  private final boolean cancellable;
+
   private AdminResponse.@Nullable Operation latest;
   private boolean overlapped;
   private boolean finished;
 
-  OperationRun(SimulatedCluster cluster, OperationSpec spec, boolean cancellable) {
+  OperationRun(SimulatedCluster cluster, OperationSpec spec) {
     this.cluster = cluster;
     this.admin = new AdminCaller(cluster);
     this.spec = spec;
-    this.cancellable = cancellable;
   }
 
   boolean isFinished() {
     return finished;
   }
 
-  /** Notes a concurrent operation or machine loss, which can make the goal unreachable. */
+  /** Notes a concurrent operation, which can make the goal unreachable. */
   void markOverlapped() {
     overlapped = true;
   }
@@ -85,7 +84,7 @@ final class OperationRun {
 
   private AdminRequest.@Nullable Action drawAction(OperationState state) {
     int draw = cluster.getRandom().nextInt(40);
-    if (draw == 0 && cancellable) {
+    if (draw == 0) {
       return AdminRequest.Action.CANCEL;
     }
     if (state == OperationState.PAUSED) {
@@ -99,7 +98,7 @@ final class OperationRun {
     cluster
         .getLog()
         .recordEvent(spec.getClass().getSimpleName() + " " + operation.state() + ": {}", operation);
-    if (operation.state() == OperationState.FAILED && !overlapped) {
+    if (operation.state() == OperationState.FAILED && !overlapped && !cluster.hasDestroyedNode()) {
       throw new PromiseViolation("Operation failed", "operation=" + operation);
     }
     if (operation.state() == OperationState.SUCCEEDED) {

@@ -80,7 +80,7 @@ public final class OperatorWorkload implements Workload {
       OperationSpec spec =
           drawOperation(AdminCaller.requireType(response, AdminResponse.Status.class));
       leavingNodeIds.addAll(listRetiredNodes(spec));
-      runs.add(new OperationRun(cluster, spec, true));
+      runs.add(new OperationRun(cluster, spec));
       if (runs.size() > 1) {
         runs.forEach(OperationRun::markOverlapped);
       }
@@ -98,6 +98,13 @@ public final class OperatorWorkload implements Workload {
             .toList();
     if (cluster.listNodes().size() < MAX_NODE_COUNT && random.nextInt(3) == 0) {
       cluster.addNodes(1);
+    }
+    for (AdminResponse.NodeStatus node : status.nodes()) {
+      if (node.state() == AdminResponse.NodeState.DOWN
+          && cluster.getNode(node.id()).isDecommissioned()
+          && random.nextBoolean()) {
+        return drawReplacement(status, nodeIds, node.id());
+      }
     }
     boolean canRetire = nodeIds.size() > MIN_NODE_COUNT;
     int nodeId = cluster.pickElement(nodeIds);

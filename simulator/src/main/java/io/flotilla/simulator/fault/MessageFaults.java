@@ -1,0 +1,104 @@
+package io.flotilla.simulator.fault;
+
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.simulated.SimulatedNetwork;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Faults that aim at one kind of peer message. Every kind is equally likely, so the rare ones, such
+ * as the steps of a handoff or a promotion, are hit far more often than at random times.
+ */
+final class MessageFaults {
+  // Positions in the frame header of Messenger.
+  private static final int ENDPOINT_POSITION = 16;
+  private static final int CALL_ID_POSITION = 20;
+
+  private static final int MAX_SAMPLES_PER_KIND = 8;
+
+  private record Kind(int endpointHash, boolean response) {}
+
+  private record Frame(String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {}
+
+  private record Trigger(Kind kind, Consumer<List<String>> action) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final Map<Kind, List<Frame>> samples = new LinkedHashMap<>();
+  private final List<Kind> droppedKinds = new ArrayList<>();
+  private @Nullable Trigger trigger;
+
+  private MessageFaults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.network = cluster.getSimulation().getNetwork();
+  }
+
+  static MessageFaults install(SimulatedCluster cluster) {
+    var faults = new MessageFaults(cluster);
+    faults.network.setFrameFilter(faults::acceptFrame);
+    return faults;
+  }
+
+  List<Fault> listFaults() {
+    return List.of(this::dropKind, this::replayFrames);
+  }
+
+  /**
+   * Passes the two addresses of the next message of a random kind to {@code action}, when that
+   * message is sent. Replaces an earlier trigger that has not fired.
+   */
+  void armTrigger(Consumer<List<String>> action) {
+    if (!samples.isEmpty()) {
+      trigger = new Trigger(pickKind(), action);
+    }
+  }
+
+  private Runnable dropKind() {
+    if (samples.isEmpty()) {
+      return () -> {};
+    }
+    Kind kind = pickKind();
+    cluster.getLog().recordEvent("Fault loss of one kind of message: {}", kind);
+    droppedKinds.add(kind);
+    return () -> droppedKinds.remove(kind);
+  }
+
+  private Runnable replayFrames() {
+    cluster.getLog().recordEvent("Fault replay of old messages");
+    List<Frame> frames = samples.values().stream().map(cluster::pickElement).toList();
+    frames.forEach(
+        frame ->
+            network.injectFrame(
+                frame.senderAddress, frame.recipientAddress, frame.lane, frame.bytes));
+    return () -> {};
+  }
+
+  private Kind pickKind() {
+    return cluster.pickElement(List.copyOf(samples.keySet()));
+  }
+
+  private boolean acceptFrame(
+      String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    var kind = new Kind(header.getInt(ENDPOINT_POSITION), header.getLong(CALL_ID_POSITION) < 0);
+    List<Frame> frames = samples.computeIfAbsent(kind, _ -> new ArrayList<>());
+    var frame = new Frame(senderAddress, recipientAddress, lane, bytes);
+    if (frames.size() < MAX_SAMPLES_PER_KIND) {
+      frames.add(frame);
+    } else if (cluster.getRandom().nextInt(MAX_SAMPLES_PER_KIND) == 0) {
+      frames.set(cluster.getRandom().nextInt(MAX_SAMPLES_PER_KIND), frame);
+    }
+    Trigger armed = trigger;
+    if (armed != null && armed.kind.equals(kind)) {
+      trigger = null;
+      armed.action.accept(List.of(senderAddress, recipientAddress));
+    }
+    return !droppedKinds.contains(kind);
+  }
+}
