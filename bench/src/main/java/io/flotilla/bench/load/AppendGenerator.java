@@ -40,7 +40,10 @@ final class AppendGenerator implements Runnable {
           generatorIndex + generatorCount * random.nextInt(clientCount),
           sequence,
           (long) scheduledMicros);
-      scheduledMicros += random.nextExponential() * meanGapMicros;
+      scheduledMicros +=
+          random.nextExponential()
+              * meanGapMicros
+              / context.timeline.getRateFraction(scheduledMicros);
     }
   }
 

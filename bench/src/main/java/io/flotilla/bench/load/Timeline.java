@@ -70,6 +70,16 @@ final class Timeline {
     endMicros = Math.min(endMicros, getNowMicros() + 1);
   }
 
+  /**
+   * Returns the share of the full rate. It rises during the first three quarters of the warm-up,
+   * because an interpreting JVM builds a backlog at the full rate that outlasts the warm-up.
+   */
+  double getRateFraction(double nowMicros) {
+    return nowMicros >= warmupEndMicros
+        ? 1
+        : Math.clamp(nowMicros / (0.75 * warmupEndMicros), 0.02, 1);
+  }
+
   /** A phase that is begun during the warm-up starts at its end. Repeated names get a number. */
   synchronized void beginPhase(String name) {
     Phase current = phases.getLast();
