@@ -43,6 +43,7 @@ def run_external_faults(arguments):
         deadline = time.monotonic() + arguments.duration
         while time.monotonic() < deadline and not (arguments.stop_file and arguments.stop_file.exists()):
             workload.check_running()
+            operation_task.raise_error()
             time.sleep(0.5)
         report = check_recovery(admin, operation_task, workload, lambda: bootstrap_addresses)
     return report | {"operations": driver.counts}

@@ -62,7 +62,7 @@ class OperationDriver:
             [n for n in range(MIN_GROUP_COUNT, MAX_GROUP_COUNT + 1) if n != len(group_ids)]
         )
         name = "grow" if group_count > len(group_ids) else "shrink"
-        return name, {"type": "resize", "groups": group_count}
+        return name, {"type": "resize", "groups": group_count, "retire_nodes": []}
 
     def _interrupt_operation(self, operation_id):
         """Sometimes pauses or cancels the operation. Returns whether it requested a cancellation."""
