@@ -20,7 +20,7 @@ final class PollResponse {
   private final List<Cursor> cursors = new ArrayList<>();
   private final List<PartitionData> partitions = new ArrayList<>();
 
-  /** The size of the completed reads plus an upper estimate for the pending ones. */
+  /** The size of the completed reads plus an estimate for the pending ones. */
   private long reservedBytes;
 
   private int pendingReadCount;
@@ -74,7 +74,7 @@ final class PollResponse {
     addBounds(cursor, LogError.NONE, partition);
     int limitBytes = (int) Math.max(1, Math.min(cursor.maxBytes, maxBytes - reservedBytes));
     long estimatedBytes =
-        Math.min(limitBytes, SegmentReads.getSegmentBytes(partition, cursor.offset));
+        Math.min(limitBytes, SegmentReads.estimateBytes(partition, cursor.offset));
     reservedBytes += estimatedBytes;
     pendingReadCount++;
     SegmentReads.readBatches(

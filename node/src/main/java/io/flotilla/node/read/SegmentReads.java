@@ -9,6 +9,7 @@ import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +23,16 @@ final class SegmentReads {
   /** A closed segment and the group that must have it, if that is not the owner. */
   private record Location(SegmentInfo segment, @Nullable Integer holderGroupId) {}
 
-  /** Returns the size of the segment that contains {@code offset}. */
-  static long getSegmentBytes(OwnedPartition partition, long offset) {
+  /**
+   * Estimates the bytes from {@code offset} to the end of its segment, from the mean record size.
+   */
+  static long estimateBytes(OwnedPartition partition, long offset) {
     ActiveSegment active = findActiveSegment(partition, offset);
-    return active == null
-        ? locateSegment(partition, offset).segment.sizeBytes()
-        : active.getSizeBytes();
+    if (active != null) {
+      return prorateBytes(active.getId(), active.getEndOffset(), active.getSizeBytes(), offset);
+    }
+    SegmentInfo segment = locateSegment(partition, offset).segment;
+    return prorateBytes(segment.id(), segment.endOffset(), segment.sizeBytes(), offset);
   }
 
   /** {@code offset} must lie between the start offset and the end offset of {@code partition}. */
@@ -61,6 +66,10 @@ final class SegmentReads {
     } else {
       context.getStore().readBatches(location.segment, offset, maxBytes, localCallback);
     }
+  }
+
+  private static long prorateBytes(SegmentId id, long endOffset, long sizeBytes, long offset) {
+    return Math.ceilDiv(sizeBytes, endOffset - id.baseOffset()) * (endOffset - offset);
   }
 
   private static @Nullable ActiveSegment findActiveSegment(OwnedPartition partition, long offset) {
