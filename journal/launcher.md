@@ -12,7 +12,8 @@ jars lazily, so replacing one under a running node can crash it minutes later.
   `.build/CHECKSUM`. A process holds a shared `flock` on its build, and the next build deletes the
   unlocked ones. The checksum is of contents, so it needs no `.git` and ignores modification times.
 
-The cost is that every rebuild is a full one: 17 to 20 s on 32 shared cores, with the training run.
+The cost is that every rebuild is a full one: 17 to 20 s on 32 shared cores. Training the
+caches on a real node, which came later, adds to that (47 s in all, at a load average of 67).
 
 ## Start-up time
 
@@ -22,12 +23,35 @@ shows the JVM in `Main` at 0.1 s and picocli busy until 0.46 s: its classes load
 not from the cache, probably because of their old class file version. Another parser would save
 that time; it is not on a critical path, so picocli stays.
 
+The server has a second cache, because a cache depends on the collector. A node used 5.0 to 5.8 s of
+CPU until its cluster was writable, against 6.5 to 8.2 s with `-XX:AOTMode=off` (two alternating
+runs of three nodes, load average near 67). That flag also disables the JDK's default archive, so
+the gain of our cache alone is smaller. Another 1.4 s is kernel time before `main`, probably ZGC
+committing the initial heap.
+
+## The demo on two cores
+
+Two demos ran at once, each pinned to two cores of a machine with a load average of 43, at 1,000
+appends/s. One run each, so only the direction is reliable.
+
+| Compilers | Wall time | Steady p99 | Longest stall | p99 of the last phase |
+| --- | --- | --- | --- | --- |
+| C1 and C2 | 190 s | 1,253 ms | 7.3 s | 8.6 ms |
+| C1 only | 123 s | 36 ms | 2.2 s | 31 ms |
+
+C2 wins in the end, but its compilation takes most of the demo. On at most 4 cores the demo's nodes
+therefore use C1 only. `server` and `local` always keep C2.
+
 ## Skipping a frozen address
 
 A short timeout for each address would skip a frozen node within a second, but would also fail on a
 node that is only slow. Instead, liveness probes overlap: the second starts after 200 ms, the others
 25 ms apart, and the first answer wins. The request goes only to the winner, and the probes repeat
 every 400 ms while it is unanswered. Requests carry an ID, so sending one again is safe.
+
+The first version failed on the first overloaded cluster: every live node lost a probe race while it
+encoded its response, and the command reported that no node answers. An abandoned request is now
+retried, and the probe interval doubles each time.
 
 ## Is that process still our node?
 

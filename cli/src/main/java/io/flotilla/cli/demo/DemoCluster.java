@@ -9,7 +9,6 @@ import io.flotilla.cli.local.LocalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 
 /** A local cluster that ends with the demo, also if a signal ends the demo. */
@@ -21,9 +20,10 @@ final class DemoCluster implements AutoCloseable {
   private final Thread shutdownHook = Thread.ofPlatform().unstarted(() -> cleanUp(false));
   private boolean succeeded;
 
-  /** With a null {@code chosenDirectory}, the files are temporary. Starts no node. */
-  DemoCluster(@Nullable Path chosenDirectory, LocalSettings settings, Progress progress)
-      throws IOException {
+  /** Starts no node. */
+  DemoCluster(DemoOptions options, Progress progress) throws IOException {
+    LocalSettings settings = options.createClusterSettings();
+    Path chosenDirectory = options.directory;
     if (chosenDirectory != null && LocalCluster.readSettings(chosenDirectory).isPresent()) {
       throw new CommandException(
           "--directory %s already holds a cluster; the demo needs a new one"
@@ -33,7 +33,7 @@ final class DemoCluster implements AutoCloseable {
     temporary = chosenDirectory == null;
     directory =
         chosenDirectory == null ? Files.createTempDirectory("flotilla-demo-") : chosenDirectory;
-    cluster = new LocalCluster(directory, settings);
+    cluster = new LocalCluster(directory, settings, options.getNodeJavaOptions());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 

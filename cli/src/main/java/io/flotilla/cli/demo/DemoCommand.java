@@ -30,7 +30,7 @@ public final class DemoCommand implements Callable<Integer> {
     BenchOptions benchOptions = options.createBenchOptions();
     options.checkValues();
     try (var progress = new Progress();
-        var demo = new DemoCluster(options.directory, options.createClusterSettings(), progress)) {
+        var demo = new DemoCluster(options, progress)) {
       progress.printMessage(
           "Starting %d nodes and %d groups on %d cores, in %s"
               .formatted(

@@ -10,6 +10,7 @@ import io.flotilla.cli.local.LocalSettings;
 import io.flotilla.cli.local.ResourceOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +30,9 @@ final class DemoOptions {
   /** The stock producer costs about a millisecond of CPU per append at 4,000 partitions. */
   private static final int STOCK_RATE_PER_CORE = 100;
 
-  private static final int LIGHT_RATE_PER_CORE = 500;
+  private static final int LIGHT_RATE_PER_CORE = 300;
+
+  private static final int MAX_SMALL_MACHINE_CORE_COUNT = 4;
 
   /** The run ends when the season does; this only bounds a season that is stuck. */
   private static final Duration MAX_RUN_DURATION = Duration.ofHours(6);
@@ -52,7 +55,7 @@ final class DemoOptions {
   @Option(
       names = "--rate",
       paramLabel = "R",
-      description = "Appends per second (default: 500 per core, or 100 with stock clients).")
+      description = "Appends per second (default: 300 per core, or 100 with stock clients).")
   private @Nullable Integer rate;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Here: ${DEFAULT-VALUE}.")
@@ -129,6 +132,16 @@ final class DemoOptions {
 
   int getMoveCount() {
     return requireNonNullElse(moveCount, Math.ceilDiv(partitionCount * 3, 40));
+  }
+
+  /**
+   * On a small machine the optimizing compilers of seven new JVMs compete with the load for most of
+   * the run, so the nodes use only the baseline compiler there. See journal/launcher.md.
+   */
+  List<String> getNodeJavaOptions() {
+    return coreCount <= MAX_SMALL_MACHINE_CORE_COUNT
+        ? List.of("-XX:TieredStopAtLevel=1")
+        : List.of();
   }
 
   LocalSettings createClusterSettings() {

@@ -31,7 +31,7 @@ record SeasonReport(
       return new OperationResult(
           phase,
           operation.partitionCount(),
-          operation.handoffMs(),
+          operation.partitionCount() == 0 ? null : operation.handoffMs(),
           operation.durationMs(),
           operation.bytesCopied(),
           operation.bytesCopied() * 1000 / Math.max(1, operation.durationMs()));

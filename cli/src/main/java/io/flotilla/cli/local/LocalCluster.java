@@ -27,11 +27,17 @@ public final class LocalCluster {
   private static final int SEED_COUNT = 5;
 
   private final Path directory;
+  private final List<String> extraJavaOptions;
   private volatile LocalSettings settings;
   private boolean terminated;
 
-  /** Touches no file. */
-  public LocalCluster(Path directory, LocalSettings settings) {
+  LocalCluster(Path directory, LocalSettings settings) {
+    this(directory, settings, List.of());
+  }
+
+  /** Touches no file. {@code extraJavaOptions} apply to the nodes that this instance starts. */
+  public LocalCluster(Path directory, LocalSettings settings, List<String> extraJavaOptions) {
+    this.extraJavaOptions = extraJavaOptions;
     this.directory = directory.toAbsolutePath().normalize();
     this.settings = settings;
   }
@@ -196,8 +202,14 @@ public final class LocalCluster {
       runningFirst.add(node.isRunning() ? runningCount++ : runningFirst.size(), node);
     }
     List<LocalNode> seeds = runningFirst.stream().limit(SEED_COUNT).toList();
+    String javaOptions =
+        "-Xmx%dm -XX:ActiveProcessorCount=%d %s"
+            .formatted(
+                settings.nodeHeapMegabytes(),
+                settings.nodeProcessorCount(),
+                String.join(" ", extraJavaOptions));
     for (LocalNode node : nodes) {
-      node.startProcess(settings, seeds);
+      node.startProcess(javaOptions, seeds);
     }
   }
 

@@ -78,7 +78,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
   }
 
   /** Starts the process in its own session, so that it outlives the command and its terminal. */
-  void startProcess(LocalSettings settings, List<LocalNode> seeds) throws IOException {
+  void startProcess(String javaOptions, List<LocalNode> seeds) throws IOException {
     Files.createDirectories(getDirectory());
     Files.createDirectories(clusterDirectory.resolve("logs"));
     var builder =
@@ -92,9 +92,8 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
         .environment()
         .merge(
             JAVA_OPTIONS_VARIABLE,
-            "-Xmx%dm -XX:ActiveProcessorCount=%d"
-                .formatted(settings.nodeHeapMegabytes(), settings.nodeProcessorCount()),
-            (userOptions, sizeOptions) -> sizeOptions + " " + userOptions);
+            javaOptions,
+            (userOptions, nodeOptions) -> nodeOptions + " " + userOptions);
     // setsid and the launcher both call exec, so the JVM keeps this PID.
     ProcessIdentity identity =
         ProcessIdentity.findProcess(builder.start().pid())
