@@ -62,15 +62,12 @@ final class MembershipReconciler {
     refusals.keySet().retainAll(replacements);
   }
 
-  /**
-   * Once the group has had a leader, a missing voter starts empty and waits for a snapshot: its
-   * node may have been restored from a backup that predates the replica and its acknowledgments.
-   */
+  /** Safe at any time: a node that ever had the replica has it, its tombstone or a new directory, or has lost its marker. */
   private void createInitialReplicas(CatalogGroup group) {
     for (Member voter : group.initialVoters()) {
       if (group.configuration().isVoter(voter)
           && group.findReplacement(voter.replicaId()) == null) {
-        createReplica(group, voter, group.isCreated() ? List.of() : group.initialVoters());
+        createReplica(group, voter, group.initialVoters());
       }
     }
   }
