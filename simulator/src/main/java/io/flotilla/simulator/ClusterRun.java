@@ -16,6 +16,7 @@ import io.flotilla.simulator.workload.AdminCaller;
 import io.flotilla.simulator.workload.OperatorWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
+import io.flotilla.simulator.workload.StaleRouteWorkload;
 import io.flotilla.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,7 @@ public final class ClusterRun {
                 random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6)));
       }
       workloads.add(new ReaderWorkload(cluster, checkers, partitionId));
+      workloads.add(new StaleRouteWorkload(cluster, checkers, partitionId));
     }
     return workloads;
   }

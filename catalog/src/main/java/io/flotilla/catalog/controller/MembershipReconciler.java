@@ -62,7 +62,10 @@ final class MembershipReconciler {
     refusals.keySet().retainAll(replacements);
   }
 
-  /** Safe at any time: a node that ever had the replica has it, its tombstone or a new directory, or has lost its marker. */
+  /**
+   * Safe at any time: a node that ever had the replica has it, its tombstone or a new directory, or
+   * has lost its marker.
+   */
   private void createInitialReplicas(CatalogGroup group) {
     for (Member voter : group.initialVoters()) {
       if (group.configuration().isVoter(voter)

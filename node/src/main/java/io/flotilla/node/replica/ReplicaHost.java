@@ -46,8 +46,11 @@ public final class ReplicaHost {
   private boolean flushScheduled;
   private boolean markerMatched;
 
-/** If false, the data directory can be a backup from before a voter's first creation and acknowledgments. */
-private final boolean startedWithMarker;
+  /**
+   * If false, the data directory can be a backup from before a voter's first creation and
+   * acknowledgments.
+   */
+  private final boolean startedWithMarker;
 
   public ReplicaHost(NodeContext context, RecoveredStorage storage) {
     this.context = context;
@@ -56,7 +59,7 @@ private final boolean startedWithMarker;
     checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.lostWrites);
     tombstones = new TreeMap<>(storage.tombstones);
     markerMatched = storage.markerMatched;
-startedWithMarker = storage.markerMatched;
+    startedWithMarker = storage.markerMatched;
     groupFactory =
         _ -> {
           throw new InvariantViolationError("A replica was created before start");
@@ -122,7 +125,8 @@ startedWithMarker = storage.markerMatched;
       long walSequence = log.getWal().getNextSequence();
       Replica replica =
           addReplica(
-              new Manifest(request.groupId(), member, state, walSequence, Map.of(), new byte[0]), startedWithMarker || request.initialVoters().isEmpty());
+              new Manifest(request.groupId(), member, state, walSequence, Map.of(), new byte[0]),
+              startedWithMarker || request.initialVoters().isEmpty());
       publishFrozenState(replica, () -> responder.accept(new GroupResponse.Accepted()));
     }
   }

@@ -75,6 +75,13 @@ public final class SimulatedCluster {
     return machineDestroyed;
   }
 
+  public SimulatedNode getNode(String address) {
+    return nodes.stream()
+        .filter(node -> node.getMachine().getAddress().equals(address))
+        .findFirst()
+        .orElseThrow();
+  }
+
   public SimulatedNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
   }

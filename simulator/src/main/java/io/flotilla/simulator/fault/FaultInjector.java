@@ -21,6 +21,9 @@ public final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Targets targets;
   private final MessageFaults messageFaults;
+  private final NetworkFaults networkFaults;
+  private final JointPhaseDetector jointPhases;
+  private final boolean splitsJointGroups;
   private final List<Fault> faults;
   private final int maxIntervalMillis;
   private final int maxDurationMillis;
@@ -34,7 +37,10 @@ public final class FaultInjector {
     this.targets = new Targets(cluster);
     this.messageFaults = MessageFaults.install(cluster);
     RandomGenerator random = cluster.getRandom();
-    List<Fault> all = new ArrayList<>(new NetworkFaults(cluster, targets).listFaults());
+    this.networkFaults = new NetworkFaults(cluster, targets);
+    this.jointPhases = new JointPhaseDetector(cluster);
+    this.splitsJointGroups = random.nextBoolean();
+    List<Fault> all = new ArrayList<>(networkFaults.listFaults());
     all.addAll(messageFaults.listFaults());
     all.addAll(new ProcessFaults(cluster, targets).listFaults());
     all.addAll(new DiskLossFaults(cluster, targets).listFaults());
@@ -50,6 +56,13 @@ public final class FaultInjector {
   }
 
   public void start() {
+    if (splitsJointGroups) {
+      messageFaults.setReplicationListener(this::splitJointGroup);
+    }
+    scheduleNextFault();
+  }
+
+  private void scheduleNextFault() {
     int count = stopCount;
     scheduleUnlessStopped(
         count,
@@ -61,13 +74,14 @@ public final class FaultInjector {
             messageFaults.armTrigger(
                 addresses -> scheduleUnlessStopped(count, 2, () -> injectFaultAt(addresses)));
           }
-          start();
+          scheduleNextFault();
         });
   }
 
   /** Ends all faults. */
   public void stop() {
     stopCount++;
+    messageFaults.setReplicationListener(_ -> {});
     List.copyOf(endActions).forEach(this::endFault);
     cluster.listNodes().forEach(SimulatedNode::start);
   }
@@ -90,8 +104,19 @@ public final class FaultInjector {
     targets.setFocus(List.of());
   }
 
+  private void splitJointGroup(String senderAddress) {
+    List<SimulatedNode> side = jointPhases.findSingleMajority(cluster.getNode(senderAddress));
+    if (!side.isEmpty() && cluster.getRandom().nextBoolean()) {
+      cluster.getLog().recordEvent("Fault in a joint configuration");
+      scheduleEnd(networkFaults.isolateNodes(side));
+    }
+  }
+
   private void injectFault() {
-    Runnable endAction = cluster.pickElement(faults).inject();
+    scheduleEnd(cluster.pickElement(faults).inject());
+  }
+
+  private void scheduleEnd(Runnable endAction) {
     endActions.add(endAction);
     boolean longFault = cluster.getRandom().nextInt(LONG_FAULT_PERIOD) == 0;
     cluster.scheduleWithin(

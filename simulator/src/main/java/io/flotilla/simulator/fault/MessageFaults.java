@@ -32,6 +32,7 @@ final class MessageFaults {
   private final SimulatedNetwork network;
   private final Map<Kind, List<Frame>> samples = new LinkedHashMap<>();
   private final List<Kind> droppedKinds = new ArrayList<>();
+  private Consumer<String> replicationListener = _ -> {};
   private @Nullable Trigger trigger;
 
   private MessageFaults(SimulatedCluster cluster) {
@@ -57,6 +58,11 @@ final class MessageFaults {
     if (!samples.isEmpty()) {
       trigger = new Trigger(pickKind(), action);
     }
+  }
+
+  /** {@code listener} gets the sender's address before each replication frame leaves. */
+  void setReplicationListener(Consumer<String> listener) {
+    replicationListener = listener;
   }
 
   private Runnable dropKind() {
@@ -85,6 +91,9 @@ final class MessageFaults {
 
   private boolean acceptFrame(
       String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
+    if (lane == Lane.REPLICATION) {
+      replicationListener.accept(senderAddress);
+    }
     ByteBuffer header = ByteBuffer.wrap(bytes);
     var kind = new Kind(header.getInt(ENDPOINT_POSITION), header.getLong(CALL_ID_POSITION) < 0);
     List<Frame> frames = samples.computeIfAbsent(kind, _ -> new ArrayList<>());

@@ -3,6 +3,7 @@ package io.flotilla.simulator.fault;
 import io.flotilla.simulated.Latency;
 import io.flotilla.simulated.NetworkConditions;
 import io.flotilla.simulated.SimulatedNetwork;
+import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -26,11 +27,14 @@ final class NetworkFaults {
 
   List<Fault> listFaults() {
     return List.of(
-        this::partitionBothWays, this::partitionOneWay, this::cutLink, this::degradeNetwork);
+        () -> isolateNodes(targets.pickNodes()),
+        this::suspendMachine,
+        this::partitionOneWay,
+        this::cutLink,
+        this::degradeNetwork);
   }
 
-  private Runnable partitionBothWays() {
-    List<SimulatedNode> side = targets.pickNodes();
+  Runnable isolateNodes(List<SimulatedNode> side) {
     cluster.getLog().recordEvent("Fault two-way partition: nodeIds={}", Targets.listIds(side));
     return addCuts(createCut(side, listOtherNodes(side)), createCut(listOtherNodes(side), side));
   }
@@ -44,6 +48,22 @@ final class NetworkFaults {
             "Fault one-way partition: nodeIds={} outgoing={}", Targets.listIds(side), outgoing);
     return addCuts(
         outgoing ? createCut(side, listOtherNodes(side)) : createCut(listOtherNodes(side), side));
+  }
+
+  /** Like a suspended virtual machine, whose process resumes before its network does. */
+  private Runnable suspendMachine() {
+    SimulatedNode node = targets.pickNode();
+    SimulatedProcess process = node.getMachine().findProcess();
+    if (process == null) {
+      return () -> {};
+    }
+    cluster.getLog().recordEvent("Fault suspended machine: nodeId={}", node.getNodeId());
+    process.pause();
+    Runnable heal = isolateNodes(List.of(node));
+    return () -> {
+      process.resume();
+      cluster.scheduleWithin(0, 300, heal);
+    };
   }
 
   private Runnable cutLink() {

@@ -18,10 +18,7 @@ final class Targets {
 
   /** Makes the nodes at {@code addresses} the most likely targets. */
   void setFocus(List<String> addresses) {
-    focus =
-        cluster.listNodes().stream()
-            .filter(node -> addresses.contains(node.getMachine().getAddress()))
-            .toList();
+    focus = addresses.stream().map(cluster::getNode).toList();
   }
 
   SimulatedNode pickNode() {
