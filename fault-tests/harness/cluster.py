@@ -1,0 +1,165 @@
+"""Server processes in network namespaces."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from harness import network
+from harness.admin import AdminClient, send_request
+from harness.produce import NO_ERROR, send_produce_request
+from harness.support import LAUNCHER, check_condition, log_event, wait_until
+
+JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2"
+
+
+def add_cluster_arguments(parser):
+    parser.add_argument(
+        "--directory",
+        required=True,
+        type=Path,
+        help="a new directory for logs and histories; the nodes' data is kept only after a failure",
+    )
+    parser.add_argument("--base-port", type=int, default=27000, help="first of three ports")
+
+
+class Node:
+    def __init__(self, node_id, arguments):
+        self.node_id = node_id
+        self.directory = arguments.directory / "nodes" / str(node_id)
+        self.data_directory = self.directory / "data"
+        self.state_directory = self.directory / "state"
+        self._log_path = arguments.directory / f"node-{node_id}.log"
+        self._host = network.get_host(node_id)
+        self._ports = {
+            name: arguments.base_port + index for index, name in enumerate(("kafka", "peer", "admin"))
+        }
+        self._process = None
+        network.create_namespace(node_id)
+
+    def get_address(self, port_name):
+        return f"{self._host}:{self._ports[port_name]}"
+
+    def is_live(self):
+        return send_request(self.get_address("admin"), "GET", "/health/live")[0] == 200
+
+    def start_process(self, join_addresses):
+        command = ["ip", "netns", "exec", network.get_namespace(self.node_id), LAUNCHER, "server"]
+        command += [f"--node-id={self.node_id}", f"--listen-host={self._host}", "--insecure"]
+        command += [f"--data-directory={self.data_directory}"]
+        command += [f"--state-directory={self.state_directory}"]
+        command += [f"--{name}-port={port}" for name, port in self._ports.items()]
+        command += [f"--join={','.join(join_addresses)}"]
+        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": JAVA_OPTIONS}
+        with self._log_path.open("a") as log:
+            self._process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+
+    def check_process(self):
+        """Fails if the process has ended without being killed."""
+        exit_status = self._process and self._process.poll()
+        check_condition(
+            exit_status is None,
+            f"Node {self.node_id} has stopped: exit_status={exit_status} log={self._log_path}",
+        )
+
+    def kill_process(self):
+        self.check_process()
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def pause_process(self):
+        """Returns when all threads have stopped, so that a copy of the disk is consistent."""
+        self.check_process()
+        self._process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume_process(self):
+        self._process.send_signal(signal.SIGCONT)
+
+
+class Cluster:
+    """An initialized cluster. Only the thread that creates it may change it."""
+
+    def __init__(self, arguments, node_count, group_count):
+        network.enter_private_namespaces()
+        arguments.directory.mkdir(parents=True)
+        self._arguments = arguments
+        self._last_node_id = node_count
+        self.nodes = {node_id: Node(node_id, arguments) for node_id in range(1, node_count + 1)}
+        self.admin = AdminClient(lambda: self.list_addresses("admin"))
+        for node_id in self.nodes:
+            self.start_node(node_id)
+        network.run_command(
+            LAUNCHER,
+            "init",
+            f"--admin={','.join(self.list_addresses('admin'))}",
+            f"--groups={group_count}",
+            f"--expected-nodes={node_count}",
+            "--timeout=2m",
+        )
+        self.admin.wait_until_healthy(60)
+        log_event(f"cluster started: node_count={node_count} group_count={group_count}")
+
+    def list_addresses(self, port_name):
+        return [node.get_address(port_name) for node in list(self.nodes.values())]
+
+    def start_node(self, node_id):
+        self.nodes[node_id].start_process(self.list_addresses("peer"))
+
+    def add_node(self):
+        self._last_node_id += 1
+        self.nodes[self._last_node_id] = Node(self._last_node_id, self._arguments)
+        self.start_node(self._last_node_id)
+        return self._last_node_id
+
+    def destroy_node(self, node_id):
+        node = self.nodes.pop(node_id)
+        node.kill_process()
+        shutil.rmtree(node.directory)
+
+    def check_processes(self):
+        for node in self.nodes.values():
+            node.check_process()
+
+    def list_separate_groups(self):
+        """Returns the groups that share no node with the catalog."""
+        status = self.admin.wait_until_healthy(60)
+        catalog_ids = set(status["catalog"]["voters"])
+        return [group for group in status["groups"] if catalog_ids.isdisjoint(group["voters"])]
+
+    def destroy_nodes(self):
+        for node_id in list(self.nodes):
+            self.destroy_node(node_id)
+
+    def create_topic(self, name, partition_count, group_ids):
+        """Puts partition INDEX into group_ids[INDEX % len(group_ids)]."""
+        body = {"names": [name], "partition_count": partition_count}
+        self.admin.execute_request("POST", "/v1/topics", body)
+        for first_index, group_id in enumerate(group_ids):
+            partitions = [f"{name}:{index}" for index in range(first_index, partition_count, len(group_ids))]
+            self.admin.run_operation({"type": "move", "partitions": partitions, "to_group": group_id})
+
+    def append_record(self, node_id, topic, partition_index, value):
+        address = self.nodes[node_id].get_address("kafka")
+        return send_produce_request(address, topic, partition_index, value.encode())
+
+    def wait_for_append(self, node_ids, topic, partition_index, value):
+        """Tries each node until one acknowledges value. Returns that node's ID and the offset."""
+
+        def try_nodes():
+            for node_id in node_ids:
+                result = self.append_record(node_id, topic, partition_index, value)
+                if result.error_code == NO_ERROR:
+                    return node_id, result.offset
+            return None
+
+        description = f"one of nodes {node_ids} takes an append to {topic}:{partition_index}"
+        return wait_until(description, try_nodes, 30, interval_seconds=0.01)
+
+    def read_records(self, topic, partition_index):
+        bootstrap_flag = f"--bootstrap={','.join(self.list_addresses('kafka'))}"
+        output = network.run_command(LAUNCHER, "read", bootstrap_flag, f"{topic}:{partition_index}")
+        return output.splitlines()

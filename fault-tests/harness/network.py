@@ -1,0 +1,89 @@
+"""One network namespace per node, routed through the namespace of the test."""
+
+import os
+import subprocess
+import sys
+
+# The test is the router, and also the address of every client.
+CLIENT_ID = 254
+CLIENT_HOST = f"192.0.2.{CLIENT_ID}"
+
+MAX_HEARTBEAT_PACKET_BYTES = 200
+
+
+def enter_private_namespaces():
+    """Restarts this script as process 1 of new network, mount and PID namespaces.
+
+    The kernel then removes every process, interface and filter when the script ends, however it
+    ends, and no packet can leave the test.
+    """
+    if os.getpid() != 1:
+        user_flags = [] if os.geteuid() == 0 else ["--map-root-user"]
+        flags = ["--net", "--pid", "--mount-proc", "--kill-child", *user_flags]
+        os.execvp("unshare", ["unshare", *flags, sys.executable, *sys.argv])
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
+    run_ip_commands("link set lo up", f"address add {CLIENT_HOST}/32 dev lo")
+    run_command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
+
+
+def run_command(*command, input_text=None):
+    return subprocess.run(command, input=input_text, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+def run_ip_commands(*commands, namespace=None):
+    flags = ["-netns", namespace] if namespace else []
+    run_command("ip", *flags, "-batch", "-", input_text="\n".join(commands))
+
+
+def get_host(node_id):
+    return f"192.0.2.{node_id}"
+
+
+def get_namespace(node_id):
+    return f"flotilla{node_id}"
+
+
+def create_namespace(node_id):
+    name = get_namespace(node_id)
+    run_ip_commands(
+        f"netns add {name}",
+        f"link add {name} type veth peer name eth0 netns {name}",
+        f"link set {name} up",
+        f"route add {get_host(node_id)}/32 dev {name}",
+    )
+    run_ip_commands(
+        "link set lo up",
+        "link set eth0 up",
+        f"address add {get_host(node_id)} peer {CLIENT_HOST} dev eth0",
+        f"route add default via {CLIENT_HOST}",
+        namespace=name,
+    )
+
+
+def create_drop_rule(sender_ids, receiver_ids, condition=""):
+    """Returns a rule that drops the packets in one direction that match the nftables condition."""
+    senders, receivers = (",".join(map(get_host, ids)) for ids in (sender_ids, receiver_ids))
+    return f"ip saddr {{{senders}}} ip daddr {{{receivers}}} {condition} counter drop"
+
+
+def create_partition_rules(first_ids, second_ids):
+    return [create_drop_rule(first_ids, second_ids), create_drop_rule(second_ids, first_ids)]
+
+
+def create_entry_drop_rule(leader_id, follower_ids):
+    """Drops the log entries of an idle group, but not its heartbeats, which are shorter."""
+    return create_drop_rule([leader_id], follower_ids, f"ip length > {MAX_HEARTBEAT_PACKET_BYTES}")
+
+
+def set_rules(rules):
+    """Replaces all rules atomically. Without rules, the network is healed."""
+    chains = [
+        f"chain {hook}_filter {{\ntype filter hook {hook} priority 0\n" + "\n".join(rules) + "\n}"
+        for hook in ("prerouting", "output")
+    ]
+    run_command("nft", "-f", "-", input_text="\n".join(["flush ruleset", "table ip faults {", *chains, "}\n"]))
+
+
+def has_dropped_packets():
+    lines = run_command("nft", "list", "ruleset").splitlines()
+    return any("counter packets" in line and "counter packets 0 " not in line for line in lines)
