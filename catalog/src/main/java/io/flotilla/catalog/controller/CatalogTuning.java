@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param blockingTimeoutNanos down time after which a node that blocks an operation is replaced
  * @param deadTimeoutNanos down time after which any node's replicas are replaced
  * @param leaderBalanceIntervalNanos between rounds of leadership transfers
+ * @param waveIntervalNanos between the waves of moves to a new group
  */
 public record CatalogTuning(
     long reconcileIntervalNanos,
@@ -21,7 +22,8 @@ public record CatalogTuning(
     long downTimeoutNanos,
     long blockingTimeoutNanos,
     long deadTimeoutNanos,
-    long leaderBalanceIntervalNanos) {
+    long leaderBalanceIntervalNanos,
+    long waveIntervalNanos) {
 
   public static CatalogTuning createDefault() {
     return new CatalogTuning(
@@ -31,7 +33,8 @@ public record CatalogTuning(
         Duration.ofSeconds(2).toNanos(),
         Duration.ofSeconds(20).toNanos(),
         Duration.ofMinutes(15).toNanos(),
-        Duration.ofSeconds(2).toNanos());
+        Duration.ofSeconds(2).toNanos(),
+        Duration.ofMillis(800).toNanos());
   }
 
   /** Returns values that make repairs frequent in a simulation of a few minutes. */
@@ -44,6 +47,7 @@ public record CatalogTuning(
         defaults.downTimeoutNanos,
         Duration.ofSeconds(random.nextInt(3, 21)).toNanos(),
         Duration.ofSeconds(random.nextInt(30, 120)).toNanos(),
-        Duration.ofMillis(random.nextInt(1000, 4000)).toNanos());
+        Duration.ofMillis(random.nextInt(1000, 4000)).toNanos(),
+        Duration.ofMillis(random.nextInt(1, 200)).toNanos());
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates partitions in their first owner, and drives moves from their begin to their outcome. */
@@ -23,10 +24,12 @@ final class PartitionReconciler {
 
   private final ControllerContext context;
   private final Steps steps;
+  private final SlowStart slowStart;
 
   PartitionReconciler(ControllerContext context) {
     this.context = context;
     this.steps = context.steps();
+    this.slowStart = new SlowStart(context.tuning().waveIntervalNanos());
   }
 
   void reconcile() {
@@ -61,13 +64,12 @@ final class PartitionReconciler {
       return;
     }
     int[] partitionIds =
-        operation.getPlanOrEmpty().partitionMoves().stream()
+        listReleasedMoves(operation.getPlanOrEmpty()).stream()
             .filter(
                 move ->
                     context
-                            .getPartitions()
-                            .canBeginMove(move.partitionId(), move.destinationGroupId())
-                        && context.getFleet().getGroup(move.destinationGroupId()).isCreated())
+                        .getPartitions()
+                        .canBeginMove(move.partitionId(), move.destinationGroupId()))
             .mapToInt(Plan.PartitionMove::partitionId)
             .toArray();
     if (partitionIds.length > 0) {
@@ -75,6 +77,24 @@ final class PartitionReconciler {
           List.of("begin-moves", operation.operationId()),
           new CatalogCommand.BeginMoves(operation.operationId(), partitionIds));
     }
+  }
+
+  private List<Plan.PartitionMove> listReleasedMoves(Plan plan) {
+    List<Plan.PartitionMove> released = new ArrayList<>();
+    plan.partitionMoves().stream()
+        .collect(
+            Collectors.groupingBy(
+                Plan.PartitionMove::destinationGroupId, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (groupId, moves) -> {
+              if (context.getFleet().getGroup(groupId).isCreated()) {
+                released.addAll(
+                    plan.createsGroup(groupId)
+                        ? slowStart.selectMoves(groupId, moves, context.scheduler().getNanoTime())
+                        : moves);
+              }
+            });
+    return released;
   }
 
   /** The open moves of a paused operation finish, because they may already refuse appends. */

@@ -1,0 +1,54 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Releases the moves to a new group in waves, smallest partitions first.
+ *
+ * <p>A new group usually runs on JVMs that have never served a client. Given its whole share at
+ * once, its leader falls seconds behind while it loads classes, compiles the append path and
+ * accepts a connection from every client. A new controller starts the waves again.
+ */
+final class SlowStart {
+  private static final int WAVE_COUNT = 8;
+
+  private final long waveIntervalNanos;
+  private final Map<Integer, Long> startNanosByGroup = new TreeMap<>();
+
+  SlowStart(long waveIntervalNanos) {
+    this.waveIntervalNanos = waveIntervalNanos;
+  }
+
+  /** Returns those of {@code moves}, all to the new group {@code groupId}, that may have begun. */
+  List<Plan.PartitionMove> selectMoves(int groupId, List<Plan.PartitionMove> moves, long nowNanos) {
+    long wave =
+        1
+            + (nowNanos - startNanosByGroup.computeIfAbsent(groupId, _ -> nowNanos))
+                / waveIntervalNanos;
+    if (wave >= WAVE_COUNT) {
+      return moves;
+    }
+    // Size stands for load. The share grows quadratically, so the first waves are the smallest.
+    double share = (double) (wave * wave) / (WAVE_COUNT * WAVE_COUNT);
+    double remainingWeight = share * moves.stream().mapToDouble(SlowStart::getWeight).sum();
+    List<Plan.PartitionMove> selected = new ArrayList<>();
+    for (Plan.PartitionMove move :
+        moves.stream().sorted(Comparator.comparingLong(Plan.PartitionMove::sizeBytes)).toList()) {
+      remainingWeight -= getWeight(move);
+      if (remainingWeight < 0) {
+        break;
+      }
+      selected.add(move);
+    }
+    return selected;
+  }
+
+  private static double getWeight(Plan.PartitionMove move) {
+    return move.sizeBytes() + 1.0;
+  }
+}
