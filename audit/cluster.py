@@ -1,0 +1,185 @@
+"""A cluster of real processes, driven only through `flotilla local`, signals and the admin API."""
+
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+LAUNCHER = Path(__file__).resolve().parent.parent / "bin/flotilla"
+NODE_HEAP_MB = 256
+WAIT_TIMEOUT_SECONDS = 60
+
+
+class AdminRefusal(Exception):
+    """The admin API answered with a status that is not retriable."""
+
+
+def wait_until(get_result, description, timeout_seconds=WAIT_TIMEOUT_SECONDS):
+    """Returns the first true result of `get_result`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds} s for {description}")
+        time.sleep(0.05)
+    return result
+
+
+def list_thread_states(pid):
+    states = []
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        try:
+            states.append(path.read_text().rpartition(")")[2].split()[0])
+        except OSError:
+            continue  # The thread has exited.
+    return states
+
+
+def is_process_alive(pid):
+    return any(state not in "ZX" for state in list_thread_states(pid))
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.build_directory = None
+        self.nodes = {}
+        self._pids = {}  # Of the nodes that are expected to run.
+        self._suspended_ids = set()
+        self._deleted_ids = set()
+
+    def start_cluster(self, node_count, group_count, base_port):
+        self._start_arguments = [
+            *("start", "--nodes", node_count, "--groups", group_count, "--base-port", base_port),
+            *("--node-heap-mb", NODE_HEAP_MB, "--node-processors", 2),
+        ]
+        self.restart_cluster()
+        # Later commands use this build, even if the sources change during the run.
+        arguments = Path(f"/proc/{self._pids[1]}/cmdline").read_text().split("\0")
+        (build_option,) = [a for a in arguments if a.startswith("-Dflotilla.build=")]
+        self.build_directory = Path(build_option.partition("=")[2])
+
+    def restart_cluster(self):
+        self._start_processes(*self._start_arguments)
+
+    def start_node(self, node_id):
+        self._start_processes("start-node", "--node", node_id)
+
+    def add_node(self):
+        self._start_processes("add-nodes", "--count", 1)
+        return max(self.nodes)
+
+    def stop_node(self, node_id):
+        self._run_local_command("stop-node", "--node", node_id)
+        del self._pids[node_id]
+
+    def stop_cluster(self):
+        self._run_local_command("stop")
+        self._pids.clear()
+
+    def kill_nodes(self, node_ids):
+        pids = [self._pids.pop(node_id) for node_id in node_ids]
+        for pid in filter(is_process_alive, pids):
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_alive, pids)), f"the exit of {pids=}")
+
+    def kill_cluster(self):
+        """Also ends the nodes that an interrupted command has started."""
+        if self.directory.exists():
+            self._refresh_nodes()
+        self.kill_nodes(self.list_running_ids())
+
+    def delete_node(self, node_id):
+        self._deleted_ids.add(node_id)
+        self.kill_nodes([node_id])
+        shutil.rmtree(self.get_data_directory(node_id))
+
+    def suspend_nodes(self, node_ids):
+        """Returns when every thread of the nodes has stopped."""
+        self._suspended_ids.update(node_ids)
+        pids = [self._pids[node_id] for node_id in node_ids]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(
+            lambda: all(set(list_thread_states(pid)) == {"T"} for pid in pids),
+            f"SIGSTOP of {pids=}",
+        )
+
+    def resume_nodes(self, node_ids):
+        for node_id in node_ids:
+            os.kill(self._pids[node_id], signal.SIGCONT)
+        self._suspended_ids.difference_update(node_ids)
+
+    def list_running_ids(self):
+        return sorted(self._pids)
+
+    def list_crashed_ids(self):
+        return [node_id for node_id, pid in self._pids.items() if not is_process_alive(pid)]
+
+    def list_kafka_ports(self):
+        return [
+            int(node["kafka_address"].rpartition(":")[2]) for node in self._list_present_nodes()
+        ]
+
+    def get_bootstrap_servers(self):
+        return ",".join(node["kafka_address"] for node in self._list_present_nodes())
+
+    def get_data_directory(self, node_id):
+        return Path(self.nodes[node_id]["data_directory"])
+
+    def call_admin(self, path, body=None):
+        """Repeats the request at random nodes until one answers it."""
+        return wait_until(lambda: self.try_admin_call(path, body), f"an answer to {path} {body}")
+
+    def try_admin_call(self, path, body=None):
+        """Returns the response of a random node, or None if it is unavailable."""
+        node_ids = sorted(set(self._pids) - self._suspended_ids)
+        if not node_ids:
+            return None
+        connection = http.client.HTTPConnection(
+            self.nodes[random.choice(node_ids)]["admin_address"], timeout=3
+        )
+        try:
+            if body is None:
+                connection.request("GET", path)
+            else:
+                connection.request(
+                    "POST", path, json.dumps(body), {"Content-Type": "application/json"}
+                )
+            response = connection.getresponse()
+            document = json.load(response)
+        except (OSError, http.client.HTTPException):
+            return None
+        finally:
+            connection.close()
+        if response.status == 503:
+            return None
+        if response.status >= 300:
+            raise AdminRefusal(f"{path} {body}: status={response.status} {document}")
+        return document
+
+    def _list_present_nodes(self):
+        return [node for node_id, node in self.nodes.items() if node_id not in self._deleted_ids]
+
+    def _start_processes(self, *arguments):
+        self._run_local_command(*arguments)
+        self._refresh_nodes()
+
+    def _refresh_nodes(self):
+        nodes = json.loads(self._run_local_command("status", "--json"))["nodes"]
+        self.nodes = {node["id"]: node for node in nodes}
+        self._pids.update({node["id"]: node["pid"] for node in nodes if node["running"]})
+
+    def _run_local_command(self, *arguments):
+        command = [LAUNCHER, "local", *map(str, arguments), "--directory", self.directory]
+        environment = {**os.environ, "FLOTILLA_BUILD": str(self.build_directory or "")}
+        result = subprocess.run(
+            command, capture_output=True, text=True, env=environment, timeout=300
+        )
+        if result.returncode != 0:
+            raise ChildProcessError(f"flotilla local {arguments}: {result.stderr.strip()}")
+        return result.stdout

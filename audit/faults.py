@@ -1,0 +1,150 @@
+"""Faults. Each method injects one, undoes what an operator would undo, and returns a description.
+
+A fault that destroys data affects one node, and the driver waits for the repair before the next.
+"""
+
+import shutil
+import time
+
+from history import Outage
+from operations import MOVING_PARTITIONS, list_groups
+
+OUTAGE_SECONDS = 4
+FLIPPED_FILE_COUNT = 6
+
+
+def get_segment_name(path):
+    """Returns "PARTITION_ID-BASE_OFFSET", which is the same on all nodes."""
+    return path.name.rpartition("-")[0]
+
+
+class FaultInjector:
+    def __init__(self, cluster, recorder, generator):
+        self._cluster = cluster
+        self._recorder = recorder
+        self._generator = generator
+        self._backup_directory = cluster.directory.with_name("backups")
+        self.flipped_segment_names = set()
+        # The driver sets these before each fault.
+        self.status = None
+        self.fixed_owners = {}
+        self.replaced_node_id = None
+
+    def kill_leader(self):
+        return self._restart_after_kill(self._choose_leader())
+
+    def kill_catalog_leader(self):
+        return self._restart_after_kill(self.status["catalog"]["leader"])
+
+    def kill_all_nodes(self):
+        self._cluster.kill_nodes(self._cluster.list_running_ids())
+        self._cluster.restart_cluster()
+        return "all nodes"
+
+    def terminate_leader(self):
+        node_id = self._choose_leader()
+        self._cluster.stop_node(node_id)
+        self._cluster.start_node(node_id)
+        return f"{node_id=}"
+
+    def suspend_leader(self):
+        node_id = self._choose_leader()
+        self._cluster.suspend_nodes([node_id])
+        time.sleep(self._generator.uniform(0.4, 3))
+        self._cluster.resume_nodes([node_id])
+        return f"{node_id=}"
+
+    def suspend_majority(self):
+        return self._suspend_majority_of(self._generator.choice(self.status["groups"]))
+
+    def suspend_catalog_majority(self):
+        return self._suspend_majority_of(self.status["catalog"])
+
+    def empty_data_directory(self):
+        node_id = self._choose_leader()
+        self._cluster.kill_nodes([node_id])
+        shutil.rmtree(self._cluster.get_data_directory(node_id))
+        self._cluster.get_data_directory(node_id).mkdir()
+        self._cluster.start_node(node_id)
+        return f"{node_id=}"
+
+    def restore_data_directory(self):
+        return self._restore_directories(["data"])
+
+    def restore_data_and_state(self):
+        """Rolls back the marker too, like a machine snapshot, so only peers can detect the loss."""
+        return self._restore_directories(["data", "state"])
+
+    def flip_segment_bits(self):
+        """Damages each segment on at most one node per run, so an intact majority remains."""
+        node_id = self._choose_leader()
+        self._cluster.suspend_nodes([node_id])
+        paths = [
+            path
+            for path in sorted(self._cluster.get_data_directory(node_id).glob("segments/*.segment"))
+            if get_segment_name(path) not in self.flipped_segment_names and path.stat().st_size > 0
+        ]
+        positions = {}
+        for path in self._generator.sample(paths, min(FLIPPED_FILE_COUNT, len(paths))):
+            self.flipped_segment_names.add(get_segment_name(path))
+            positions[path.name] = self._generator.randrange(path.stat().st_size)
+            with open(path, "r+b") as file:
+                file.seek(positions[path.name])
+                (byte,) = file.read(1)
+                file.seek(positions[path.name])
+                file.write(bytes([byte ^ (1 << self._generator.randrange(8))]))
+        self._cluster.resume_nodes([node_id])
+        return f"{node_id=} {positions=}"
+
+    def _choose_leader(self):
+        leaders = [group["leader"] for group in self.status["groups"] if group["leader"]]
+        return self._generator.choice(leaders)
+
+    def _restart_after_kill(self, node_id):
+        self._cluster.kill_nodes([node_id])
+        time.sleep(self._generator.uniform(0, 2))
+        self._cluster.start_node(node_id)
+        return f"{node_id=}"
+
+    def _suspend_majority_of(self, group):
+        """Spares the node that is being replaced, so the old and the new membership both lose."""
+        node_ids = self._generator.sample(
+            [v for v in group["voters"] if v != self.replaced_node_id], 2
+        )
+        voters = {group["id"]: set(group["voters"]) for group in list_groups(self.status)}
+        without_majority, with_majority = [], []
+        for partition, group_id in self.fixed_owners.items():
+            suspended_count = len(voters[group_id].intersection(node_ids))
+            if partition not in MOVING_PARTITIONS:
+                (without_majority if suspended_count >= 2 else with_majority).append(partition)
+        self._cluster.suspend_nodes(node_ids)
+        start_time = time.monotonic()
+        time.sleep(OUTAGE_SECONDS)
+        self._recorder.record_event(
+            Outage(start_time, time.monotonic(), without_majority, with_majority)
+        )
+        self._cluster.resume_nodes(node_ids)
+        return f"{node_ids=}"
+
+    def _restore_directories(self, names):
+        """Restores the node's oldest copy, which can be from an earlier membership."""
+        node_id = self._choose_leader()
+        node_directory = self._cluster.get_data_directory(node_id).parent
+        backup = self._backup_directory / str(node_id)
+        if not backup.exists():
+            self.create_backup(node_id)
+            time.sleep(self._generator.uniform(0.5, 2))
+        self._cluster.kill_nodes([node_id])
+        for name in names:
+            shutil.rmtree(node_directory / name)
+            shutil.copytree(backup / name, node_directory / name)
+        shutil.rmtree(backup)
+        self._cluster.start_node(node_id)
+        return f"{node_id=}"
+
+    def create_backup(self, node_id):
+        self._cluster.suspend_nodes([node_id])
+        shutil.copytree(
+            self._cluster.get_data_directory(node_id).parent, self._backup_directory / str(node_id)
+        )
+        self._cluster.resume_nodes([node_id])

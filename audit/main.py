@@ -1,0 +1,108 @@
+"""Runs a cluster under load and faults, and prints one line per promise of docs/guarantees.md."""
+
+import argparse
+import logging
+import shutil
+import signal
+import sys
+import tempfile
+from operator import attrgetter
+from pathlib import Path
+
+from checker import History, check_history, list_latencies
+from cluster import Cluster
+from history import Recorder, group_by, load_events
+from scenario import Scenario
+
+NODE_COUNT = 7
+GROUP_COUNT = 3
+MAX_EXAMPLE_COUNT = 3
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    parser.add_argument(
+        "--seed", type=int, default=1, help="of the faults, operations and values (default 1)"
+    )
+    parser.add_argument(
+        "--duration",
+        type=int,
+        default=180,
+        metavar="S",
+        help="seconds of load, at least one of each fault (default 180)",
+    )
+    parser.add_argument(
+        "--base-port",
+        type=int,
+        default=30000,
+        metavar="P",
+        help="first of 1,000 ports (default 30000)",
+    )
+    parser.add_argument(
+        "--keep", action="store_true", help="keep the data, the logs and the history"
+    )
+    return parser.parse_args()
+
+
+def record_history(arguments, directory):
+    history_directory = directory / "history"
+    history_directory.mkdir()
+    cluster = Cluster(directory / "cluster")
+    try:
+        cluster.start_cluster(NODE_COUNT, GROUP_COUNT, arguments.base_port)
+        with Recorder(history_directory, "driver") as recorder:
+            Scenario(cluster, recorder, history_directory, arguments.seed).run_scenario(
+                arguments.duration
+            )
+    finally:
+        cluster.kill_cluster()
+        if not arguments.keep:
+            for data_directory in [*directory.glob("cluster/node-*"), *directory.glob("backups")]:
+                shutil.rmtree(data_directory)
+    return History(load_events(history_directory))
+
+
+def log_longest_latencies(history):
+    for fault, intervals in group_by(history.intervals, attrgetter("fault")).items():
+        rows = [row for interval in intervals for row in list_latencies(history, interval)]
+        maxima = [
+            f"{producer}={max(producer_rows)[0]:.2f}"
+            for producer, producer_rows in group_by(rows, lambda row: row[1].producer).items()
+        ]
+        logging.info(
+            "longest latency in seconds, %s (%d): %s",
+            fault or "no fault",
+            len(intervals),
+            " ".join(maxima),
+        )
+
+
+def print_verdicts(verdicts):
+    for verdict in verdicts:
+        counts = f"{len(verdict.violations):,} violations in {verdict.check_count:,} checks"
+        print(f"{verdict.get_status():9} {verdict.promise:14} {verdict.statement}: {counts}")
+        for violation in verdict.violations[:MAX_EXAMPLE_COUNT]:
+            print(f"{'':24} {violation}")
+
+
+def run_audit():
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    logging.getLogger("kafka").disabled = True
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="flotilla-audit-"))
+    logging.info("seed=%d directory=%s", arguments.seed, directory)
+    history = record_history(arguments, directory)
+    log_longest_latencies(history)
+    verdicts = check_history(history)
+    print_verdicts(verdicts)
+    has_passed = all(verdict.get_status() == "PASS" for verdict in verdicts)
+    if has_passed and not arguments.keep:
+        shutil.rmtree(directory)
+    else:
+        print(f"The logs and the history are in {directory}")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(run_audit())
