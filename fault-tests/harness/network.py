@@ -22,7 +22,7 @@ def enter_private_namespaces():
         flags = ["--net", "--pid", "--mount-proc", "--kill-child", *user_flags]
         os.execvp("unshare", ["unshare", *flags, sys.executable, *sys.argv])
     run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
-    run_ip_commands("link set lo up", f"address add {CLIENT_HOST}/32 dev lo")
+    run_ip_commands("link set lo up")
     run_command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
 
 
@@ -49,7 +49,7 @@ def create_namespace(node_id):
         f"netns add {name}",
         f"link add {name} type veth peer name eth0 netns {name}",
         f"link set {name} up",
-        f"route add {get_host(node_id)}/32 dev {name}",
+        f"address add {CLIENT_HOST} peer {get_host(node_id)} dev {name}",
     )
     run_ip_commands(
         "link set lo up",
