@@ -15,6 +15,8 @@ import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the progress of an operation, and why it waits, from the state and the reports. */
@@ -22,6 +24,9 @@ final class OperationReporter {
   private final ControllerContext context;
   private final OperationStarter starter;
   private final MembershipReconciler membership;
+
+  /** By unfinished operation. Measurements fall back between the rounds of a catch-up. */
+  private final Map<Long, Long> highestBytesCopied = new TreeMap<>();
 
   OperationReporter(
       ControllerContext context, OperationStarter starter, MembershipReconciler membership) {
@@ -62,8 +67,12 @@ final class OperationReporter {
       }
       movedCount += handoff != null || context.getPartitions().hasArrived(move) ? 1 : 0;
     }
+    highestBytesCopied.keySet().removeIf(id -> context.getOperations().findUnfinished(id) == null);
     return new Progress(
-        plan.partitionMoves().size(), movedCount, plan.getBytesTotal(), bytesCopied);
+        plan.partitionMoves().size(),
+        movedCount,
+        plan.getBytesTotal(),
+        highestBytesCopied.merge(operation.operationId(), bytesCopied, Math::max));
   }
 
   private long measureCopiedBytes(Plan.ReplicaMove move) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse.GroupStatus;
 import io.flotilla.catalog.admin.AdminResponse.Operation;
 import io.flotilla.catalog.admin.AdminResponse.Status;
 import io.flotilla.catalog.admin.AdminResponse.TopicDescription;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /** SIGKILL under load, checked by {@code flotilla verify}. */
@@ -47,11 +50,25 @@ class CrashIT {
     waitForAppends();
   }
 
-  @Test
-  void resizeFinishesAfterCatalogLeaderIsKilled() throws Exception {
+  /** The role of the node that is killed. It is not restarted. */
+  enum KilledRole {
+    CATALOG_LEADER,
+    SOURCE_LEADER,
+    DESTINATION_LEADER,
+    DESTINATION_FOLLOWER
+  }
+
+  static List<KilledRole> listKilledRoles() {
+    return Boolean.getBoolean("flotilla.test.full")
+        ? List.of(KilledRole.values())
+        : List.of(KilledRole.CATALOG_LEADER, KilledRole.DESTINATION_LEADER);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listKilledRoles")
+  void resizeFinishesAfterNodeIsKilled(KilledRole role) throws Exception {
     int grownGroupCount = SIZE.groupCount() + SIZE.addedGroupCount();
     cluster.runLocal("add-nodes --count " + SIZE.addedNodeCount());
-    int leaderId = admin.execute(new AdminRequest.GetStatus(), Status.class).catalog().leader();
 
     // Starting a command takes longer than a small resize, so this polls the API directly.
     long operationId =
@@ -63,7 +80,7 @@ class CrashIT {
             .until(
                 () -> admin.execute(new AdminRequest.GetOperation(operationId), Operation.class),
                 operation -> operation.partitionsMoved() > 0 || operation.state().isFinished());
-    cluster.killNodes(List.of(leaderId));
+    cluster.killNodes(List.of(findNode(role)));
 
     assertThat(beforeKill.state().isFinished()).as("%s", beforeKill).isFalse();
     assertThat(cluster.runJson("operation wait " + operationId).get("state").asString())
@@ -84,6 +101,25 @@ class CrashIT {
     cluster.startCluster(SIZE.nodeCount(), SIZE.groupCount());
 
     stopLoadAndVerify();
+  }
+
+  private int findNode(KilledRole role) throws InterruptedException {
+    Status status = admin.execute(new AdminRequest.GetStatus(), Status.class);
+    GroupStatus destination =
+        status.groups().stream()
+            .filter(group -> group.id() > SIZE.groupCount() && group.leader() != null)
+            .findFirst()
+            .orElseThrow();
+    return switch (role) {
+      case CATALOG_LEADER -> status.catalog().leader();
+      case SOURCE_LEADER -> status.groups().get(SIZE.groupCount() - 1).leader();
+      case DESTINATION_LEADER -> destination.leader();
+      case DESTINATION_FOLLOWER ->
+          destination.voters().stream()
+              .filter(id -> !id.equals(destination.leader()))
+              .findFirst()
+              .orElseThrow();
+    };
   }
 
   private void stopLoadAndVerify() throws Exception {
