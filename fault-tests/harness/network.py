@@ -49,13 +49,14 @@ def create_namespace(node_id):
         f"netns add {name}",
         f"link add {name} type veth peer name eth0 netns {name}",
         f"link set {name} up",
-        f"address add {CLIENT_HOST} peer {get_host(node_id)} dev {name}",
+        f"address add {CLIENT_HOST}/32 dev {name}",
+        f"route add {get_host(node_id)}/32 dev {name}",
     )
     run_ip_commands(
         "link set lo up",
         "link set eth0 up",
-        f"address add {get_host(node_id)} peer {CLIENT_HOST} dev eth0",
-        f"route add default via {CLIENT_HOST}",
+        f"address add {get_host(node_id)}/32 dev eth0",
+        f"route add default via {CLIENT_HOST} dev eth0 onlink",
         namespace=name,
     )
 
