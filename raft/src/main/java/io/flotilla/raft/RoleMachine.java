@@ -48,7 +48,9 @@ final class RoleMachine {
     return state;
   }
 
-  boolean isStopped() {
+  boolean isCaughtUp() { return guard.isCaughtUp(); }
+
+boolean isStopped() {
     return finalLifecycle != null;
   }
 

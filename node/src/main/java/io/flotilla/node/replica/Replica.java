@@ -195,13 +195,8 @@ public final class Replica implements ReplicatedLog {
     host.requestFlush(this);
   }
 
-  /** Returns whether the replica has heard from enough voters and has applied its whole log. */
-  boolean isCurrent() {
-    RaftStatus status = raft.getStatus();
-    return status.lifecycle() == Lifecycle.ACTIVE
-        && announcedTerm == status.term()
-        && status.appliedIndex() == status.lastIndex();
-  }
+  /** Returns whether the replica has regained whatever an older disk could have lost. */
+ boolean isCurrent() { return raft.isCaughtUpSinceStart(); }
 
   RaftReplica getRaft() {
     return raft;
