@@ -207,12 +207,14 @@ public final class RaftReplica {
   }
 
   /**
- * Returns whether the durable log has reached every position that the voters reported after this
- * start. From then on the disk lacks nothing that an earlier process acknowledged.
- */
-public boolean isCaughtUpSinceStart() { return roles.isCaughtUp(); }
+   * Returns whether the durable log has reached every position that the voters reported after this
+   * start. From then on the disk lacks nothing that an earlier process acknowledged.
+   */
+  public boolean isCaughtUpSinceStart() {
+    return roles.isCaughtUp();
+  }
 
-/** Returns the configuration in effect, which is the last one in the log. */
+  /** Returns the configuration in effect, which is the last one in the log. */
   public Configuration getConfiguration() {
     return log.getConfiguration();
   }

@@ -48,9 +48,11 @@ final class RoleMachine {
     return state;
   }
 
-  boolean isCaughtUp() { return guard.isCaughtUp(); }
+  boolean isCaughtUp() {
+    return guard.isCaughtUp();
+  }
 
-boolean isStopped() {
+  boolean isStopped() {
     return finalLifecycle != null;
   }
 

@@ -40,9 +40,13 @@ final class StartupGuard {
     this.startId = context.random().nextLong();
   }
 
-  boolean isActive() { return active; }
+  boolean isActive() {
+    return active;
+  }
 
-boolean isCaughtUp() { return caughtUp; }
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
 
   /**
    * Returns whether a log that ends at {@code lastEntry} can get this replica's vote in {@code

@@ -49,16 +49,20 @@ final class StartupTest extends ScenarioBase {
   }
 
   @Test
-void replicaCatchesUpUnderContinuousAppends() {
- follower.markerMatched = false;
- follower.restart();
- assertThat(follower.replica.isCaughtUpSinceStart()).isFalse();
- for (int i = 0; i < 200; i++) { leader.propose(); group.runFor(1); }
- assertThat(follower.replica.getAppliedIndex()).isLessThan(follower.replica.getLastIndex());
- assertThat(follower.replica.isCaughtUpSinceStart()).isTrue();
-}
+  void replicaCatchesUpUnderContinuousAppends() {
+    follower.markerMatched = false;
+    follower.restart();
+    assertThat(follower.replica.isCaughtUpSinceStart()).isFalse();
+    for (int i = 0; i < 200; i++) {
+      leader.propose();
+      group.runFor(1);
+    }
+    assertThat(follower.replica.getAppliedIndex()).isLessThan(follower.replica.getLastIndex());
+    assertThat(follower.replica.isCaughtUpSinceStart()).isTrue();
+  }
 
-@Test void uncommittedTailOfFailedLeaderDoesNotBlockElection() {
+  @Test
+  void uncommittedTailOfFailedLeaderDoesNotBlockElection() {
     network.dropRules.add(packet -> packet.message() instanceof AppendRequest);
     leader.propose();
     follower.restart();

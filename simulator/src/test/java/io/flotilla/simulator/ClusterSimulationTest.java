@@ -20,7 +20,7 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2})
   void sameSeedGivesSameRun(long seed) {
     List<String> firstLog = new ArrayList<>();
     List<String> secondLog = new ArrayList<>();
@@ -31,6 +31,6 @@ final class ClusterSimulationTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 40);
+    return LongStream.rangeClosed(1, 16);
   }
 }

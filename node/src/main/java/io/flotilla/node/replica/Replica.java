@@ -196,7 +196,9 @@ public final class Replica implements ReplicatedLog {
   }
 
   /** Returns whether the replica has regained whatever an older disk could have lost. */
- boolean isCurrent() { return raft.isCaughtUpSinceStart(); }
+  boolean isCurrent() {
+    return raft.isCaughtUpSinceStart();
+  }
 
   RaftReplica getRaft() {
     return raft;

@@ -7,11 +7,10 @@ import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Crashes, power losses, pauses, slow, full or failing disks, and clock jumps. Any number of nodes
@@ -36,6 +35,7 @@ final class ProcessFaults {
         () -> stopNodes("Fault power loss", SimulatedMachine::losePower),
         this::armPowerLoss,
         this::interruptRecovery,
+        this::stallThenLosePower,
         this::armIoError,
         this::fillDisk,
         this::shutDownGracefully,
@@ -80,6 +80,26 @@ final class ProcessFaults {
       disk.disarmFaults();
       node.start();
     };
+  }
+
+  /** The stall widens the time in which an acknowledgment without an fsync would be lost. */
+  private Runnable stallThenLosePower() {
+    List<SimulatedNode> nodes =
+        cluster.getRandom().nextBoolean() ? cluster.listNodes() : targets.pickNodes();
+    cluster
+        .getLog()
+        .recordEvent("Fault disk stall and power loss: nodeIds={}", Targets.listIds(nodes));
+    listProcesses(nodes).forEach(process -> process.setIoStalled(true));
+    return () -> {
+      nodes.forEach(node -> node.getMachine().losePower());
+      nodes.forEach(SimulatedNode::start);
+    };
+  }
+
+  private static List<SimulatedProcess> listProcesses(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.getMachine().findProcess()))
+        .toList();
   }
 
   private Runnable armIoError() {
@@ -140,10 +160,7 @@ final class ProcessFaults {
       String name, Consumer<SimulatedProcess> begin, Consumer<SimulatedProcess> end) {
     List<SimulatedNode> nodes = targets.pickNodes();
     cluster.getLog().recordEvent(name + ": nodeIds={}", Targets.listIds(nodes));
-    List<SimulatedProcess> processes = new ArrayList<>();
-    for (SimulatedNode node : nodes) {
-      Optional.ofNullable(node.getMachine().findProcess()).ifPresent(processes::add);
-    }
+    List<SimulatedProcess> processes = listProcesses(nodes);
     processes.forEach(begin);
     return () -> processes.forEach(end);
   }

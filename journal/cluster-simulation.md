@@ -1,0 +1,55 @@
+# Simulating the whole cluster
+
+## Problem
+
+The dangerous moments of a move or a replacement last about a millisecond. Tests on real processes
+rarely hit them and cannot repeat them.
+
+## Choices
+
+- **Production nodes behind their public interfaces.** Clients call `LogService` and `AdminClient`
+  over a model of TCP. Only the majority checker and the choice of fault targets look at replicas.
+- **Log statements are the counters.** A Logback filter counts each message format, so the nodes
+  need no instrumentation, and a replay prints the same statements with simulated time.
+- **Each run uses a random subset of the faults,** so that some runs push one kind far.
+- **Faults aim at messages.** Two in three wait for the next message of a kind drawn uniformly from
+  all kinds seen, and strike its sender or recipient within 2 ms.
+
+## A passing run proved less than we thought
+
+After two fixes, 1,500 seeds passed. But of 2.5 million acknowledgments only 3 fell into a joint
+configuration. So we broke the product on purpose and ran 60 seeds for each defect.
+
+| Defect | Failed seeds at first | What we added | Failed seeds then |
+| --- | --- | --- | --- |
+| Joint quorum ignores the old voters | 0 | A partition as the joint entry is sent | 7 |
+| ReadIndex skips the quorum | 0 | Readers that return to old leaders; suspended machines | 2 |
+| Writes count as durable before the fsync | 1 | A disk stall that ends in a power loss | 15 |
+| Manifest is written before its segments are synced | 28 | | |
+| History is adopted before it is copied | 25 | | |
+| A handoff omits the producer changes | 55 | | |
+| A learner is promoted with segments missing | 0 | Nothing | |
+| Activation checks for a stored Prepare instead of the epoch | 0 | Nothing | |
+
+The last two remain undetected. We believe that the first only lowers redundancy until the copy
+ends, which no checker measures, and that the second behaves like the original. We did not confirm
+either.
+
+## Bugs that it found
+
+1. **An empty poll from a deposed leader** (37 of the first 100 seeds). A poll that timed out while
+   leadership was in doubt returned nothing, which a client takes for the end of the log. Such a
+   poll now waits until the doubt is resolved, or ends with an error.
+2. **A group stayed one voter short** (2 of 200). A replica that found itself regressed was deleted,
+   and after an election nobody knew why it was silent. The controller now replaces a member that
+   its running node does not report.
+3. **A bug in that fix** (1 of 3,000). We had also made a late initial voter start empty, in case
+   its node had been restored from a backup. One disk loss in the following second then left the
+   group without a majority for good. It gets its initial state again, and waits for the other
+   voters only on a node that started without its marker.
+4. **A lost marker was not restored under load** (1 of 2,500). The node waited for a moment at which
+   every replica had applied its whole log, which a busy follower rarely has. A second node's disk
+   loss and a restart then blocked the group. The condition is now that the durable log has reached
+   the positions heard at start-up.
+
+The Raft simulation found nothing that the scenario tests had not: 12,000 seeds passed.
