@@ -1,0 +1,89 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class ProducerScenarioTest extends ScenarioBase {
+  private static final int MAX_IN_FLIGHT_BATCHES = 5;
+
+  @Test
+  void retriesAfterMoveGetTheirOriginalOffsets() {
+    List<ProducedBatch> window =
+        Stream.generate(client::createBatch).limit(MAX_IN_FLIGHT_BATCHES).toList();
+    window.subList(0, 2).forEach(client::appendBatch);
+    // The rest of the window is stored after Prepare has copied the producer state.
+    List<PeerFrames.Frame> prepareResponses = dropResponsesOfDestinationLeader();
+    long operationId = submitMove(DESTINATION);
+    cluster.waitUntil(() -> !prepareResponses.isEmpty());
+    window.subList(2, MAX_IN_FLIGHT_BATCHES).forEach(client::appendBatch);
+    frames.stopDropping();
+    frames.replayFrames(prepareResponses);
+    cluster.waitForSuccess(operationId);
+
+    window.forEach(client::appendBatch);
+  }
+
+  @Test
+  void appendThatNextLeaderCommitsIsReportedAsUnknownAndStoredOnce() {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    frames.dropFrames(frame -> frame.isAddressedTo(leader));
+    ProducedBatch batch = client.createBatch();
+
+    assertThat(client.tryAppend(leader, batch).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    assertThat(client.getOffsets(cluster.waitForLeader(SOURCE)).endOffset())
+        .isEqualTo(client.getEndOffset());
+    client.appendBatch(batch);
+  }
+
+  @Test
+  void refusedAppendIsNotStored() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    ProducedBatch batch = client.createBatch();
+
+    assertThat(client.tryAppend(voters.getLast(), batch).error()).isEqualTo(LogError.NOT_LEADER);
+    cluster.runFor(ofSeconds(1));
+    assertThat(client.getOffsets(voters.getFirst()).endOffset()).isEqualTo(batch.baseSequence());
+    client.appendBatch(batch);
+  }
+
+  @Test
+  void retryOfOverwrittenAppendIsStoredAndNotTakenForDuplicate() {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    cluster.isolateNode(leader);
+    ProducedBatch batch = client.createBatch();
+    var original = client.sendAppend(leader, batch);
+    cluster.runFor(ofMillis(20));
+    assertThat(client.tryAppend(leader, batch).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    assertThat(cluster.waitForResult(original).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+
+    cluster.waitForLeader(SOURCE);
+    cluster.getNetwork().heal();
+    cluster.transferLeadership(SOURCE, leader);
+    assertThat(client.getOffsets(leader).endOffset()).isEqualTo(batch.baseSequence());
+    client.appendBatch(batch);
+  }
+
+  @Test
+  void replicasWithDifferentClocksAgreeThatRetryIsDuplicate() {
+    ProducedBatch batch = client.createBatch();
+    client.appendBatch(batch);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    voters.get(1).getMachine().findProcess().shiftWallClock(Duration.ofDays(365).toMillis());
+    voters.get(2).getMachine().findProcess().shiftWallClock(-Duration.ofDays(365).toMillis());
+
+    for (SimulatedNode voter : voters.reversed()) {
+      cluster.transferLeadership(SOURCE, voter);
+      client.appendBatches(1);
+      client.appendBatch(batch);
+    }
+  }
+}

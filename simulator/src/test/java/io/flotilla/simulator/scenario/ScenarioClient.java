@@ -1,0 +1,216 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Route;
+import io.flotilla.node.Node;
+import io.flotilla.simulated.Simulation;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.checker.StoredBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** An idempotent producer and a reader of one partition. Network partitions do not affect it. */
+final class ScenarioClient {
+  private static final long PRODUCER_ID = 7;
+  private static final int MAX_READ_BYTES = 1 << 20;
+  private static final Duration REQUEST_TIMEOUT = ofMillis(400);
+  private static final Duration BACKOFF = ofMillis(10);
+
+  record AppendResult(LogError error, long baseOffset, Route route) {}
+
+  private final ScenarioCluster cluster;
+  private final Simulation simulation;
+  private final int partitionId;
+
+  /** The expected log. With one producer, the offset of a batch equals its base sequence. */
+  private final List<ProducedBatch> batches = new ArrayList<>();
+
+  private int endOffset;
+  private boolean loadRunning;
+  private CompletableFuture<AppendResult> loadAppend = CompletableFuture.completedFuture(null);
+
+  ScenarioClient(ScenarioCluster cluster, int partitionId) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.partitionId = partitionId;
+  }
+
+  /** Returns the end offset after all batches created so far. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Creates the next batch, which the scenario must get into the log exactly once. */
+  ProducedBatch createBatch() {
+    ProducedBatch batch =
+        ProducedBatch.create(partitionId, PRODUCER_ID, endOffset, 0, simulation.getRandom());
+    batches.add(batch);
+    endOffset += batch.recordCount();
+    return batch;
+  }
+
+  /** Returns the leader in the newest route that any live node has. */
+  SimulatedNode findLeader() {
+    List<SimulatedNode> nodes = cluster.listNodes();
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.findNode()))
+        .flatMap(node -> Stream.ofNullable(node.getClusterView().findRoute(partitionId)))
+        .max(Comparator.comparingInt(Route::leaderEpoch))
+        .map(route -> nodes.get(route.leaderNodeId() - 1))
+        .orElse(nodes.getFirst());
+  }
+
+  /** Makes one attempt. A dead node never answers. */
+  CompletableFuture<AppendResult> sendAppend(SimulatedNode node, ProducedBatch batch) {
+    CompletableFuture<AppendResult> result = new CompletableFuture<>();
+    sendRequest(
+        node,
+        service ->
+            service.append(
+                partitionId,
+                batch.bytes().clone(),
+                (error, baseOffset, _, route) ->
+                    result.complete(new AppendResult(error, baseOffset, route))));
+    return result;
+  }
+
+  /** Makes one attempt and waits for its result. */
+  AppendResult tryAppend(SimulatedNode node, ProducedBatch batch) {
+    return cluster.waitForResult(sendAppend(node, batch));
+  }
+
+  /** Repeats {@code batch} until it is acknowledged, and checks its offset. */
+  void appendBatch(ProducedBatch batch) {
+    assertThat(cluster.waitForResult(sendWithRetries(batch)).baseOffset)
+        .isEqualTo(batch.baseSequence());
+  }
+
+  void appendBatches(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      appendBatch(createBatch());
+    }
+  }
+
+  /** Appends at least {@code sizeBytes} in bursts. The leader must not change meanwhile. */
+  void appendBytes(long sizeBytes) {
+    for (long sentBytes = 0; sentBytes < sizeBytes; ) {
+      SimulatedNode leader = findLeader();
+      List<ProducedBatch> burst = Stream.generate(this::createBatch).limit(40).toList();
+      burst.stream()
+          .map(batch -> sendAppend(leader, batch))
+          .toList()
+          .forEach(
+              result -> assertThat(cluster.waitForResult(result).error).isEqualTo(LogError.NONE));
+      sentBytes += burst.stream().mapToInt(batch -> batch.bytes().length).sum();
+    }
+  }
+
+  /** Keeps appending in the background, one batch at a time, until {@link #stopLoad}. */
+  void startLoad() {
+    loadRunning = true;
+    continueLoad();
+  }
+
+  void stopLoad() {
+    loadRunning = false;
+    cluster.waitUntil(loadAppend::isDone);
+  }
+
+  LogService.Offsets getOffsets(SimulatedNode node) {
+    CompletableFuture<LogService.Offsets> result = new CompletableFuture<>();
+    sendRequest(
+        node,
+        service -> service.getOffsets(partitionId, LogService.ANY_LEADER_EPOCH, result::complete));
+    return cluster.waitForResult(result);
+  }
+
+  /** Opens a reader at {@code offset}. Its first poll reports the bounds at once. */
+  LogReader openReader(SimulatedNode node, long offset) {
+    LogReader reader = node.findNode().getLogService().openReader();
+    reader.setPosition(partitionId, offset, MAX_READ_BYTES, LogService.ANY_LEADER_EPOCH);
+    return reader;
+  }
+
+  CompletableFuture<List<LogReader.PartitionData>> startPoll(LogReader reader, Duration maxWait) {
+    CompletableFuture<List<LogReader.PartitionData>> result = new CompletableFuture<>();
+    reader.poll(1, MAX_READ_BYTES, maxWait.toNanos(), result::complete);
+    return result;
+  }
+
+  LogReader.PartitionData readBatches(SimulatedNode node, long offset) {
+    LogReader reader = openReader(node, offset);
+    LogReader.PartitionData data =
+        cluster.waitForResult(startPoll(reader, Duration.ZERO)).getFirst();
+    reader.close();
+    return data;
+  }
+
+  /** Asserts that {@code leader} has every created batch once, in order and at its offset. */
+  void assertCompleteLog(Supplier<SimulatedNode> leader) {
+    List<StoredBatch> stored = new ArrayList<>();
+    while (stored.size() < batches.size()) {
+      LogReader.PartitionData data =
+          readBatches(leader.get(), stored.isEmpty() ? 0 : stored.getLast().getEndOffset());
+      assertThat(data.error()).isEqualTo(LogError.NONE);
+      assertThat(data.endOffset()).isEqualTo(endOffset);
+      assertThat(data.batches()).isNotEmpty();
+      stored.addAll(StoredBatch.parseBatches(partitionId, data.batches()));
+    }
+    for (int i = 0; i < batches.size(); i++) {
+      assertThat(stored.get(i).getBaseOffset()).isEqualTo(batches.get(i).baseSequence());
+      assertThat(RecordBatches.getCrc(stored.get(i).bytes(), 0))
+          .isEqualTo(RecordBatches.getCrc(batches.get(i).bytes(), 0));
+    }
+  }
+
+  private static void sendRequest(SimulatedNode node, Consumer<LogService> request) {
+    Node running = node.findNode();
+    if (running != null) {
+      node.getMachine().findProcess().execute(() -> request.accept(running.getLogService()));
+    }
+  }
+
+  private void continueLoad() {
+    if (loadRunning) {
+      if (loadAppend.isDone()) {
+        loadAppend = sendWithRetries(createBatch());
+      }
+      simulation.schedule(ofMillis(3).toNanos(), this::continueLoad);
+    }
+  }
+
+  private CompletableFuture<AppendResult> sendWithRetries(ProducedBatch batch) {
+    CompletableFuture<AppendResult> acknowledgment = new CompletableFuture<>();
+    sendAttempt(batch, acknowledgment);
+    return acknowledgment;
+  }
+
+  private void sendAttempt(ProducedBatch batch, CompletableFuture<AppendResult> acknowledgment) {
+    CompletableFuture<AppendResult> attempt = sendAppend(findLeader(), batch);
+    simulation.schedule(
+        REQUEST_TIMEOUT.toNanos(),
+        () -> attempt.complete(new AppendResult(LogError.OUTCOME_UNKNOWN, -1, null)));
+    var _ =
+        attempt.thenAccept(
+            result -> {
+              if (result.error == LogError.NONE) {
+                acknowledgment.complete(result);
+              } else {
+                simulation.schedule(BACKOFF.toNanos(), () -> sendAttempt(batch, acknowledgment));
+              }
+            });
+  }
+}

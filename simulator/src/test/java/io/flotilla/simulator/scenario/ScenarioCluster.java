@@ -1,0 +1,224 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupState;
+import io.flotilla.raft.Configuration;
+import io.flotilla.simulated.SimulatedMachine;
+import io.flotilla.simulated.SimulatedNetwork;
+import io.flotilla.simulated.Simulation;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.simulator.cluster.SimulationLog;
+import io.flotilla.simulator.workload.AdminCaller;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Drives a {@link SimulatedCluster} step by step. All durations are in simulated time. */
+final class ScenarioCluster {
+  private static final Duration WAIT_TIMEOUT = ofSeconds(60);
+  private static final int CONTROL_NODE_ID = 1000;
+
+  private final Simulation simulation;
+  private final SimulationLog log;
+  private final SimulatedCluster cluster;
+
+  /** Sends the requests that otherwise only the controller sends. */
+  private final Messenger controlMessenger;
+
+  ScenarioCluster(long seed) {
+    simulation = new Simulation(seed);
+    log =
+        new SimulationLog(
+            simulation, Boolean.getBoolean("scenario.printLog") ? System.out::println : null);
+    cluster = new SimulatedCluster(simulation, log);
+    SimulatedMachine machine = simulation.createMachine("control:9440");
+    controlMessenger =
+        Messenger.create(CONTROL_NODE_ID, machine.getAddress(), machine.startProcess());
+  }
+
+  /** Returns the replica of {@code groupId} in the live process of {@code node}, or null. */
+  static Replica findReplica(SimulatedNode node, int groupId) {
+    return Stream.ofNullable(node.findNode())
+        .flatMap(running -> running.listReplicas().stream())
+        .filter(replica -> replica.getGroupId() == groupId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  static GroupState getState(SimulatedNode node, int groupId) {
+    return ((DataGroup) findReplica(node, groupId).getGroup()).getState();
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  SimulatedNetwork getNetwork() {
+    return simulation.getNetwork();
+  }
+
+  NodeTuning getTuning() {
+    return cluster.getTuning();
+  }
+
+  List<SimulatedNode> listNodes() {
+    return cluster.listNodes();
+  }
+
+  /** Starts {@code count} nodes, and gives them time to register. */
+  List<SimulatedNode> addNodes(int count) {
+    List<SimulatedNode> nodes = cluster.addNodes(count);
+    runFor(ofMillis(1500));
+    return nodes;
+  }
+
+  void isolateNode(SimulatedNode node) {
+    getNetwork().isolate(node.getMachine().getAddress());
+  }
+
+  void restartAfterPowerLoss(List<SimulatedNode> nodes) {
+    nodes.forEach(node -> node.getMachine().losePower());
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  void runFor(Duration duration) {
+    log.captureNodeLogs(() -> simulation.runFor(duration.toNanos()));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    log.captureNodeLogs(() -> simulation.runUntil(condition, WAIT_TIMEOUT.toNanos()));
+  }
+
+  <T> T waitForResult(CompletableFuture<T> result) {
+    waitUntil(result::isDone);
+    return result.join();
+  }
+
+  Duration measureDuration(Runnable steps) {
+    long startNanos = simulation.getNanoTime();
+    steps.run();
+    return Duration.ofNanos(simulation.getNanoTime() - startNanos);
+  }
+
+  /** Returns the node that leads {@code groupId} in the highest term, or null. */
+  SimulatedNode findLeader(int groupId) {
+    return listNodes().stream()
+        .map(node -> findReplica(node, groupId))
+        .filter(replica -> replica != null && replica.isLeading())
+        .max(Comparator.comparingLong(Replica::getTerm))
+        .map(replica -> cluster.getNode(replica.getMember().nodeId()))
+        .orElse(null);
+  }
+
+  SimulatedNode waitForLeader(int groupId) {
+    waitUntil(() -> findLeader(groupId) != null);
+    return findLeader(groupId);
+  }
+
+  Configuration getConfiguration(int groupId) {
+    return findReplica(waitForLeader(groupId), groupId).getStatus().configuration();
+  }
+
+  /** Returns the nodes of the voters, the leader first. */
+  List<SimulatedNode> listVoters(int groupId) {
+    SimulatedNode leader = waitForLeader(groupId);
+    return getConfiguration(groupId).voters().stream()
+        .map(voter -> cluster.getNode(voter.nodeId()))
+        .sorted(Comparator.comparing(node -> !node.equals(leader)))
+        .toList();
+  }
+
+  /** Returns whether the replica on {@code node} has applied all that the leader has applied. */
+  boolean isCaughtUp(SimulatedNode node, int groupId) {
+    SimulatedNode leader = findLeader(groupId);
+    Replica replica = findReplica(node, groupId);
+    return leader != null
+        && replica != null
+        && !replica.isFrozen()
+        && replica.getAppliedIndex() == findReplica(leader, groupId).getAppliedIndex();
+  }
+
+  void waitForFullReplication() {
+    runFor(ofSeconds(1));
+    waitUntil(cluster::isFullyReplicated);
+  }
+
+  void transferLeadership(int groupId, SimulatedNode target) {
+    waitUntil(() -> isCaughtUp(target, groupId));
+    runFor(ofMillis(500));
+    long replicaId = findReplica(target, groupId).getMember().replicaId();
+    callNode(
+        waitForLeader(groupId),
+        ControlEndpoints.GROUP,
+        new GroupRequest.TransferLeadership(groupId, replicaId));
+    waitUntil(() -> target.equals(findLeader(groupId)));
+  }
+
+  <Q, R> R callNode(SimulatedNode node, Endpoint<Q, R> endpoint, Q request) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    controlMessenger.setClusterId(node.findNode().getClusterView().getClusterId());
+    controlMessenger.callAddress(
+        node.getMachine().getAddress(),
+        endpoint,
+        request,
+        WAIT_TIMEOUT.toNanos(),
+        response::complete);
+    return waitForResult(response);
+  }
+
+  <R extends AdminResponse> R executeAdminRequest(AdminRequest request, Class<R> expectedType) {
+    CompletableFuture<AdminResponse> response = new CompletableFuture<>();
+    new AdminCaller(cluster).execute(request, response::complete);
+    assertThat(waitForResult(response)).isInstanceOf(expectedType);
+    return expectedType.cast(response.join());
+  }
+
+  long submitOperation(OperationSpec spec) {
+    var request = new AdminRequest.SubmitOperation("at-" + simulation.getNanoTime(), spec, false);
+    return executeAdminRequest(request, AdminResponse.Submitted.class).operationId();
+  }
+
+  long submitReplacement(SimulatedNode node, SimulatedNode spare) {
+    return submitOperation(new OperationSpec.ReplaceNode(node.getNodeId(), spare.getNodeId()));
+  }
+
+  /** The request is refused if the operation has finished. */
+  void cancelOperation(long operationId) {
+    executeAdminRequest(
+        new AdminRequest.ControlOperation(operationId, AdminRequest.Action.CANCEL),
+        AdminResponse.class);
+  }
+
+  AdminResponse.Operation getOperation(long operationId) {
+    return executeAdminRequest(
+        new AdminRequest.GetOperation(operationId), AdminResponse.Operation.class);
+  }
+
+  void waitForSuccess(long operationId) {
+    long deadlineNanos = simulation.getNanoTime() + WAIT_TIMEOUT.toNanos();
+    while (!getOperation(operationId).state().isFinished()
+        && simulation.getNanoTime() < deadlineNanos) {
+      runFor(ofMillis(100));
+    }
+    AdminResponse.Operation operation = getOperation(operationId);
+    assertThat(operation.state()).as("%s", operation).isEqualTo(OperationState.SUCCEEDED);
+  }
+}
