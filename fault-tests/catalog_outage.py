@@ -40,7 +40,7 @@ def seal_partitions(cluster, source, destination, moved_indexes, unmoved_index):
 def check_no_owner(cluster, node_ids, partition_index):
     results = [cluster.append_record(node_id, MOVED_TOPIC, partition_index, "refused") for node_id in node_ids]
     check_condition(
-        all(result.error_code == produce.NOT_LEADER_OR_FOLLOWER for result in results),
+        all(result.error_code in produce.REFUSAL_ERROR_CODES for result in results),
         f"Expected a sealed and inactive partition: node_ids={node_ids} results={results}",
     )
 

@@ -18,12 +18,7 @@ from harness.support import LAUNCHER, check_condition, log_event, run_test, wait
 TOPIC = "joint"
 # The catalog is on the nodes of group 1, where the faults must not reach it.
 GROUP_ID = 2
-RETRIABLE_ERROR_CODES = (
-    produce.NOT_LEADER_OR_FOLLOWER,
-    produce.REQUEST_TIMED_OUT,
-    produce.NOT_ENOUGH_REPLICAS,
-    produce.NOT_ENOUGH_REPLICAS_AFTER_APPEND,
-)
+RETRIABLE_ERROR_CODES = (*produce.REFUSAL_ERROR_CODES, produce.REQUEST_TIMED_OUT)
 
 
 def get_group(cluster):

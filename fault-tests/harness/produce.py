@@ -8,13 +8,13 @@ import time
 PRODUCE_API_KEY = 0
 PRODUCE_VERSION = 3
 NO_ERROR = 0
+LEADER_NOT_AVAILABLE = 5
 NOT_LEADER_OR_FOLLOWER = 6
 REQUEST_TIMED_OUT = 7
-NOT_ENOUGH_REPLICAS = 19
-NOT_ENOUGH_REPLICAS_AFTER_APPEND = 20
+REFUSAL_ERROR_CODES = (LEADER_NOT_AVAILABLE, NOT_LEADER_OR_FOLLOWER)
 
-# The node must answer within the timeout of the request. The socket waits much longer.
 REQUEST_TIMEOUT_MILLIS = 2000
+# A node that gives no answer within this time counts as silent.
 SOCKET_TIMEOUT_SECONDS = 10
 
 
