@@ -38,7 +38,7 @@ final class CatalogEndpoints {
     }
   }
 
-  record TopicsVersion(long version) {}
+  record TopologyVersion(long version) {}
 
   static final LeaderEndpoint<AdminRequest, AdminResponse> ADMIN =
       LeaderEndpoint.create("catalog-admin", Lane.BULK, AdminRequest.class, AdminResponse.class);
@@ -50,9 +50,9 @@ final class CatalogEndpoints {
           TopicCreation.Request.class,
           TopicCreation.Response.class);
 
-  static final LeaderEndpoint<Endpoint.Empty, TopicsVersion> TOPICS_VERSION =
+  static final LeaderEndpoint<Endpoint.Empty, TopologyVersion> TOPOLOGY_VERSION =
       LeaderEndpoint.create(
-          "catalog-topics-version", Lane.CONTROL, Endpoint.Empty.class, TopicsVersion.class);
+          "catalog-topology-version", Lane.CONTROL, Endpoint.Empty.class, TopologyVersion.class);
 
   /** Served by every node. */
   static final Endpoint<Endpoint.Empty, Endpoint.Empty> PING =

@@ -79,9 +79,10 @@ public final class CatalogHost {
         CatalogEndpoints.CREATE_TOPICS,
         (_, controller, request, callback) -> controller.createTopics(request, callback));
     serveOnLeader(
-        CatalogEndpoints.TOPICS_VERSION,
+        CatalogEndpoints.TOPOLOGY_VERSION,
         (leader, _, _, callback) ->
-            callback.handleResponse(new CatalogEndpoints.TopicsVersion(leader.getTopicsVersion())));
+            callback.handleResponse(
+                new CatalogEndpoints.TopologyVersion(leader.getTopologyVersion())));
   }
 
   /** Runs {@code handler} after a ReadIndex check, so that a deposed leader gives no old answer. */

@@ -100,8 +100,8 @@ public final class CatalogService implements StateMachine {
     return closed ? GroupResponse.NO_LEADER : log.getLeaderNodeId();
   }
 
-  long getTopicsVersion() {
-    return state.getTopicsVersion();
+  long getTopologyVersion() {
+    return state.getTopologyVersion();
   }
 
   void confirmRead(Consumer<Boolean> callback) {

@@ -4,8 +4,10 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.TopicCreation;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Endpoint;
@@ -58,6 +60,14 @@ final class TopicClient {
                   .formatted(MAX_TOPICS_PER_REQUEST, request.names().size())));
       return;
     }
+    String retentionError =
+        TopicRules.findRetentionError(request.retentionMs(), request.retentionBytes());
+    if (retentionError != null) {
+      callback.accept(
+          new AdminResponse.Failure(AdminResponse.FailureKind.INVALID_REQUEST, retentionError));
+      return;
+    }
+    Retention retention = new Retention(request.retentionMs(), request.retentionBytes());
     List<String> names = request.names().stream().distinct().sorted().toList();
     AdminResponse created =
         new AdminResponse.TopicList(
@@ -66,7 +76,7 @@ final class TopicClient {
         request.requestId(),
         request.names().stream()
             .distinct()
-            .map(name -> new TopicService.NewTopic(name, count))
+            .map(name -> new TopicService.NewTopic(name, count, retention))
             .toList(),
         /* atomic= */ true,
         /* validateOnly= */ false,
@@ -104,7 +114,8 @@ final class TopicClient {
                     new CatalogCommand.TopicDefinition(
                         topic.name(),
                         deriveTopicId(requestId, topic.name()),
-                        topic.partitionCount()))
+                        topic.partitionCount(),
+                        topic.retention()))
             .toList();
     var request =
         new TopicCreation.Request(
@@ -192,7 +203,7 @@ final class TopicClient {
           callbacks.forEach(callback -> callback.accept(current));
           startRefresh();
         };
-    CatalogEndpoints.TOPICS_VERSION.callLeader(
+    CatalogEndpoints.TOPOLOGY_VERSION.callLeader(
         cluster.getGroupClient(),
         new Endpoint.Empty(),
         REFRESH_TIMEOUT_NANOS,

@@ -196,6 +196,7 @@ final class FakeNode implements Cluster.Listener {
               false,
               freeDiskBytes,
               1L << 40,
+              /* reservedDiskBytes= */ 0,
               reported);
       membership
           .getGroupClient()

@@ -5,6 +5,7 @@ import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 
 /**
  * The back end of the tests: partitions in memory, shared by all nodes and confined to one node
@@ -114,7 +116,7 @@ final class InMemoryCluster implements TopicService {
 
   /** Creates a topic that the view lacks until the next refresh. */
   Topic createUnpublishedTopic(String name, int partitionCount) {
-    return callOnNodeThread(() -> addTopic(name, partitionCount));
+    return callOnNodeThread(() -> addTopic(name, partitionCount, Retention.FOREVER));
   }
 
   /** Changes the leader without updating the view, so that only a leader hint reveals it. */
@@ -173,12 +175,12 @@ final class InMemoryCluster implements TopicService {
     List.copyOf(readers).forEach(InMemoryReader::completePollIfReady);
   }
 
-  private Topic addTopic(String name, int partitionCount) {
+  private Topic addTopic(String name, int partitionCount, Retention retention) {
     int[] ids = IntStream.range(partitions.size(), partitions.size() + partitionCount).toArray();
     for (int partitionId : ids) {
       partitions.add(new InMemoryPartition(new Route(partitionId, 1, GROUP_ID, 1)));
     }
-    topics.put(name, new Topic(name, UUID.randomUUID(), ids));
+    topics.put(name, new Topic(name, UUID.randomUUID(), ids, retention));
     return topics.get(name);
   }
 
@@ -191,7 +193,8 @@ final class InMemoryCluster implements TopicService {
       if (topics.containsKey(name)) {
         results.add(new CreationResult(name, Outcome.ALREADY_EXISTS, name + " exists", null));
       } else {
-        Topic topic = validateOnly ? null : addTopic(name, newTopic.partitionCount());
+        Topic topic =
+            validateOnly ? null : addTopic(name, newTopic.partitionCount(), newTopic.retention());
         results.add(new CreationResult(name, Outcome.CREATED, "", topic));
       }
     }

@@ -121,7 +121,10 @@ class StockClientTest {
   @Test
   void adminClientCreatesAndDescribesTopics() throws Exception {
     try (Admin admin = Admin.create(servers.createClientConfig(Map.of()))) {
-      createTopic(admin, new NewTopic("a", 5, (short) 7).configs(Map.of("retention.ms", "-1")));
+      createTopic(
+          admin,
+          new NewTopic("a", 5, (short) 7)
+              .configs(Map.of("retention.ms", "86400000", "retention.bytes", "-1")));
       createTopic(admin, new NewTopic("b", Optional.empty(), Optional.empty()));
 
       assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder("a", "auth", "b");
@@ -140,7 +143,7 @@ class StockClientTest {
                   .get(resource)
                   .get("retention.ms")
                   .value())
-          .isEqualTo("-1");
+          .isEqualTo("86400000");
       assertThat(admin.describeCluster().nodes().get())
           .extracting(Node::id, Node::rack)
           .containsExactlyInAnyOrder(tuple(1, "zone-1"), tuple(2, "zone-2"));
@@ -154,6 +157,9 @@ class StockClientTest {
       assertThatThrownBy(() -> createTopic(admin, new NewTopic("auth", 1, (short) 3)))
           .hasCauseInstanceOf(TopicExistsException.class);
       var compacted = new NewTopic("c", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
+      NewTopic negative = new NewTopic("c", 1, (short) 3).configs(Map.of("retention.ms", "-2"));
+      assertThatThrownBy(() -> createTopic(admin, negative))
+          .hasMessageContaining("retention.ms=-2");
       assertThatThrownBy(() -> createTopic(admin, compacted))
           .hasCauseInstanceOf(InvalidConfigurationException.class)
           .hasMessageContaining("cleanup.policy=compact");

@@ -25,6 +25,7 @@ import io.flotilla.node.data.ProducerIdAllocator;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.MembershipHandler;
+import io.flotilla.node.replica.RebuildMonitor;
 import io.flotilla.node.replica.RecoveredStorage;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
@@ -138,6 +139,7 @@ public final class Node {
             routes -> routes.forEach(route -> router.handleRouteChange(route.partitionId())));
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
+    new RebuildMonitor(context, host, getTopicService()).start();
     cluster.start(
         new Cluster.Listener() {
           @Override
@@ -161,7 +163,7 @@ public final class Node {
   private HostedGroup createGroup(Replica replica) {
     return replica.getGroupId() == Topology.CATALOG_GROUP_ID
         ? new HostedCatalog(catalog.createService(replica))
-        : new DataGroup(context, replica, router);
+        : new DataGroup(context, replica, router, getTopicService());
   }
 
   private void handleGroupRequest(GroupRequest request, Consumer<GroupResponse> responder) {

@@ -62,6 +62,7 @@ final class NodeReporter {
             stopping,
             context.getDiskSpace().freeBytes(),
             context.getDiskSpace().totalBytes(),
+            context.getTuning().reservedDiskBytes(),
             host.listReplicas().stream().map(this::describeReplica).toList());
     context
         .getGroupClient()

@@ -1,6 +1,8 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.log.Retention;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's request. Any of them can be answered with {@link AdminResponse.Failure}. */
 public sealed interface AdminRequest {
@@ -17,8 +19,25 @@ public sealed interface AdminRequest {
    * Creates all of {@code names} or none. Answered with {@link AdminResponse.TopicList}.
    *
    * @param requestId chosen by the client; a retry with the same value succeeds again
+   * @param retentionMs see {@link Retention}, as for {@code retentionBytes}
    */
-  record CreateTopics(String requestId, List<String> names, int partitionCount)
+  record CreateTopics(
+      String requestId,
+      List<String> names,
+      int partitionCount,
+      long retentionMs,
+      long retentionBytes)
+      implements AdminRequest {
+    public CreateTopics(String requestId, List<String> names, int partitionCount) {
+      this(requestId, names, partitionCount, Retention.UNLIMITED, Retention.UNLIMITED);
+    }
+  }
+
+  /**
+   * Changes the retention limits that are not null. Answered with {@link
+   * AdminResponse.TopicDescription}.
+   */
+  record AlterTopic(String name, @Nullable Long retentionMs, @Nullable Long retentionBytes)
       implements AdminRequest {}
 
   /** Answered with {@link AdminResponse.TopicList}. */

@@ -74,8 +74,10 @@ public sealed interface AdminResponse {
   /** One topic. */
   record TopicSummary(String name, int partitionCount) {}
 
-  /** The partitions of a topic, ordered by index. */
-  record TopicDescription(String name, List<PartitionStatus> partitions) implements AdminResponse {}
+  /** A topic, with its partitions ordered by index. A retention limit of -1 means unlimited. */
+  record TopicDescription(
+      String name, long retentionMs, long retentionBytes, List<PartitionStatus> partitions)
+      implements AdminResponse {}
 
   /** One partition. The offsets are null if its group did not answer. */
   record PartitionStatus(

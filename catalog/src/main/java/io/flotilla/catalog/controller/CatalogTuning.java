@@ -10,8 +10,9 @@ import java.util.random.RandomGenerator;
  * @param callTimeoutNanos for one request to a node or a group
  * @param describeIntervalNanos between polls of the groups that an operation waits for
  * @param downTimeoutNanos without a report, after which a node is down
- * @param blockingTimeoutNanos down time after which a node that blocks an operation is replaced
- * @param deadTimeoutNanos down time after which any node's replicas are replaced
+ * @param blockingTimeoutNanos down or full time after which a node that blocks an operation is
+ *     replaced
+ * @param deadTimeoutNanos down or full time after which any node's replicas are replaced
  * @param leaderBalanceIntervalNanos between rounds of leadership transfers
  * @param waveIntervalNanos between the waves of moves to a new group
  */

@@ -7,6 +7,7 @@ import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
@@ -140,6 +141,7 @@ public final class Controller {
         case AdminRequest.DescribeTopic(String name) ->
             statusReporter.describeTopic(
                 SpecChecks.getTopic(context.state(), name), callback::handleResponse);
+        case AdminRequest.AlterTopic alter -> alterTopic(alter, callback);
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, callback);
         case AdminRequest.ListOperations _ ->
@@ -157,5 +159,26 @@ public final class Controller {
     } catch (RefusalException e) {
       callback.handleResponse(e.toFailure());
     }
+  }
+
+  private void alterTopic(
+      AdminRequest.AlterTopic request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    String name = SpecChecks.getTopic(context.state(), request.name()).name();
+    String error = TopicRules.findRetentionError(request.retentionMs(), request.retentionBytes());
+    if (error != null) {
+      throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
+    }
+    context
+        .steps()
+        .commitCommand(
+            new CatalogCommand.SetRetention(name, request.retentionMs(), request.retentionBytes()),
+            applied -> {
+              if (applied) {
+                handleAdminRequest(new AdminRequest.DescribeTopic(name), callback);
+              } else {
+                callback.handleResponse(null);
+              }
+            });
   }
 }

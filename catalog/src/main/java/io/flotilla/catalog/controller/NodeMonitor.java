@@ -3,6 +3,8 @@ package io.flotilla.catalog.controller;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -48,6 +50,7 @@ final class NodeMonitor {
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Leader> leaders = new Int2ObjectOpenHashMap<>();
   private final IntSet unreachableIds = new IntOpenHashSet();
+  private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
 
   NodeMonitor(Scheduler scheduler, long downTimeoutNanos) {
     this.scheduler = scheduler;
@@ -85,6 +88,11 @@ final class NodeMonitor {
           new Contact(report, now, now, (last == null ? report : last.report()).processId()));
     }
     unreachableIds.remove(nodeId);
+    if (getUsableDiskBytes(nodeId) < 0) {
+      fullSinceNanos.putIfAbsent(nodeId, now);
+    } else {
+      fullSinceNanos.remove(nodeId);
+    }
     for (NodeReport.Replica replica : report.replicas()) {
       Leader known = leaders.get(replica.groupId());
       NodeReport.Leadership leadership = replica.leadership();
@@ -137,6 +145,19 @@ final class NodeMonitor {
   long getFreeDiskBytes(int nodeId) {
     Contact contact = contacts.get(nodeId);
     return contact == null ? 0 : contact.report().freeDiskBytes();
+  }
+
+  /** Returns the free space beyond the node's reserve, which is negative on a full disk. */
+  long getUsableDiskBytes(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    return contact == null
+        ? 0
+        : contact.report().freeDiskBytes() - contact.report().reservedDiskBytes();
+  }
+
+  boolean isFullFor(int nodeId, long durationNanos) {
+    return fullSinceNanos.containsKey(nodeId)
+        && scheduler.getNanoTime() - fullSinceNanos.get(nodeId) >= durationNanos;
   }
 
   /** Returns the size of a replica according to the last leader, even if that leads no more. */

@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -47,7 +49,8 @@ final class ReplacementScheduler {
         continue;
       }
       for (Replacement replacement : group.replacements()) {
-        if (isObsolete(replacement, leader, running)) {
+        if (isObsolete(replacement, leader, running)
+            || hasStayedFull(group, replacement.incoming().nodeId())) {
           context
               .steps()
               .propose(
@@ -69,6 +72,12 @@ final class ReplacementScheduler {
         || !context.state().acceptsReplicas(incoming.nodeId())
         || (replacement.operationId() == Replacement.REPAIR
             && running.stream().anyMatch(operation -> namesOtherSuccessor(operation, replacement)));
+  }
+
+  /** A full node copies no segments. The catalog has none, and uses the node's reserve. */
+  private boolean hasStayedFull(CatalogGroup group, int nodeId) {
+    return group.groupId() != CATALOG_GROUP_ID
+        && nodes.isFullFor(nodeId, context.tuning().blockingTimeoutNanos());
   }
 
   private static boolean namesOtherSuccessor(CatalogOperation operation, Replacement replacement) {
@@ -118,7 +127,9 @@ final class ReplacementScheduler {
       }
     }
     for (Member voter : group.configuration().voters()) {
-      if (!group.replacements().isEmpty() || beginPlanned(group, voter, running)) {
+      if (!group.replacements().isEmpty()
+          || beginPlanned(group, voter, running)
+          || beginEvacuation(group, leader, voter, running)) {
         return;
       }
     }
@@ -150,6 +161,26 @@ final class ReplacementScheduler {
     return (blocking || dead)
         && !leader.isResponsive(voter)
         && beginOnBestNode(group, voter, Replacement.REPAIR);
+  }
+
+  /** Replaces a voter whose disk stays full, after the same delays as one whose node stays down. */
+  private boolean beginEvacuation(
+      CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
+    if (!hasStayedFull(group, voter.nodeId())
+        || !(needsAllVoters(group, leader, running)
+            || nodes.isFullFor(voter.nodeId(), context.tuning().deadTimeoutNanos()))) {
+      return false;
+    }
+    long requiredBytes = leader.leadership().storedBytes() + leader.leadership().remoteBytes();
+    NodeInfo target =
+        getPlacer()
+            .findSuccessor(
+                context.getFleet(),
+                group,
+                voter,
+                List.of(),
+                nodeId -> nodes.getUsableDiskBytes(nodeId) > requiredBytes);
+    return beginOnTarget(group, voter, target, Replacement.REPAIR);
   }
 
   /** Adoption, promotion and the completion of a new group each wait for every voter. */
@@ -185,18 +216,35 @@ final class ReplacementScheduler {
     Fleet fleet = context.getFleet();
     return context.state().acceptsReplicas(nodeId)
         && !context.hasTimedOut(nodeId)
+        && !hasStayedFull(group, nodeId)
         && !fleet.listOccupiedHosts(group, outgoing).contains(fleet.getNode(nodeId).info().host());
   }
 
-  private boolean beginOnBestNode(CatalogGroup group, Member outgoing, long operationId) {
+  private ReplicaPlacer getPlacer() {
     if (placer == null) {
       placer = context.createPlacer();
     }
-    NodeInfo target = placer.findSuccessor(context.getFleet(), group, outgoing, List.of());
+    return placer;
+  }
+
+  private boolean beginOnBestNode(CatalogGroup group, Member outgoing, long operationId) {
+    NodeInfo target =
+        getPlacer()
+            .findSuccessor(
+                context.getFleet(),
+                group,
+                outgoing,
+                List.of(),
+                nodeId -> !hasStayedFull(group, nodeId));
+    return beginOnTarget(group, outgoing, target, operationId);
+  }
+
+  private boolean beginOnTarget(
+      CatalogGroup group, Member outgoing, @Nullable NodeInfo target, long operationId) {
     if (target == null) {
       return false;
     }
-    placer.recordMove(group.groupId(), outgoing.nodeId(), target.nodeId());
+    getPlacer().recordMove(group.groupId(), outgoing.nodeId(), target.nodeId());
     return beginOnNode(group, outgoing, target.nodeId(), operationId);
   }
 

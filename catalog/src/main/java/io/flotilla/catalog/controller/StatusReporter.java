@@ -100,7 +100,12 @@ final class StatusReporter {
                         status == null ? null : status.startOffset(),
                         status == null ? null : status.endOffset()));
               }
-              callback.accept(new AdminResponse.TopicDescription(topic.name(), partitions));
+              callback.accept(
+                  new AdminResponse.TopicDescription(
+                      topic.name(),
+                      topic.retention().maxAgeMillis(),
+                      topic.retention().maxBytes(),
+                      partitions));
             });
   }
 

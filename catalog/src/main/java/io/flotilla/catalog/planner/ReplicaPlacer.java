@@ -95,6 +95,16 @@ public final class ReplicaPlacer {
    */
   public @Nullable NodeInfo findSuccessor(
       Fleet fleet, CatalogGroup group, Member outgoing, List<NodeInfo> planned) {
+    return findSuccessor(fleet, group, outgoing, planned, _ -> true);
+  }
+
+  /** Chooses only among the nodes whose IDs match {@code hasRoom}. */
+  public @Nullable NodeInfo findSuccessor(
+      Fleet fleet,
+      CatalogGroup group,
+      Member outgoing,
+      List<NodeInfo> planned,
+      IntPredicate hasRoom) {
     List<String> hosts = new ArrayList<>(fleet.listOccupiedHosts(group, outgoing));
     planned.forEach(node -> hosts.add(node.host()));
     List<NodeInfo> peers = new ArrayList<>(planned);
@@ -102,7 +112,9 @@ public final class ReplicaPlacer {
         .filter(voter -> voter.nodeId() != outgoing.nodeId())
         .forEach(voter -> peers.add(fleet.getNode(voter.nodeId()).info()));
     List<NodeInfo> eligible =
-        listEligible(hosts).stream().filter(node -> node.nodeId() != outgoing.nodeId()).toList();
+        listEligible(hosts).stream()
+            .filter(node -> node.nodeId() != outgoing.nodeId() && hasRoom.test(node.nodeId()))
+            .toList();
     eligible = keepLowest(eligible, node -> countInZone(peers, node));
     return keepLowest(eligible, node -> getReplicaCount(node.nodeId())).stream()
         .findFirst()

@@ -5,9 +5,11 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Retention;
 import io.flotilla.raft.Configuration;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the catalog's log. Its proposer may have seen an older state, so each is validated
@@ -43,7 +45,7 @@ public sealed interface CatalogCommand {
   record CreateTopics(List<TopicDefinition> topics, boolean atomic) implements CatalogCommand {}
 
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
-  record TopicDefinition(String name, UUID topicId, int partitionCount) {}
+  record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
 
   /** Records that the owner has committed the creation of these partitions. */
   record ConfirmPartitions(int groupId, int[] partitionIds) implements CatalogCommand {}
@@ -68,5 +70,9 @@ public sealed interface CatalogCommand {
   record RecordHandoff(long operationId, long atMillis) implements CatalogCommand {}
 
   record FinishOperation(long operationId, CatalogOperation.Outcome outcome)
+      implements CatalogCommand {}
+
+  /** Changes the limits that are not null. */
+  record SetRetention(String topicName, @Nullable Long maxAgeMillis, @Nullable Long maxBytes)
       implements CatalogCommand {}
 }

@@ -4,9 +4,11 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Member;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -164,6 +166,7 @@ public final class CatalogState {
       case CatalogCommand.RecreateGroup c -> fleetCommands.recreateGroup(c);
       case CatalogCommand.DeleteGroup c -> fleetCommands.deleteGroup(c.groupId());
       case CatalogCommand.CreateTopics c -> createTopics(c);
+      case CatalogCommand.SetRetention c -> setRetention(c);
       case CatalogCommand.ConfirmPartitions c ->
           partitions.confirmPartitions(c.groupId(), c.partitionIds());
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
@@ -187,6 +190,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.RecreateGroup
         || command instanceof CatalogCommand.DeleteGroup
         || command instanceof CatalogCommand.CreateTopics
+        || command instanceof CatalogCommand.SetRetention
         || command instanceof CatalogCommand.StartOperation
         || command instanceof CatalogCommand.FinishOperation;
   }
@@ -211,9 +215,24 @@ public final class CatalogState {
                   groupIds.get(partitions.getPartitionCount() % groupIds.size()));
         }
         topics.put(
-            definition.name(), new Topic(definition.name(), definition.topicId(), partitionIds));
+            definition.name(),
+            new Topic(
+                definition.name(), definition.topicId(), partitionIds, definition.retention()));
         topicsVersion = appliedIndex;
       }
+    }
+  }
+
+  private void setRetention(CatalogCommand.SetRetention command) {
+    Topic topic = topics.get(command.topicName());
+    if (topic != null) {
+      Retention retention =
+          new Retention(
+              Objects.requireNonNullElse(command.maxAgeMillis(), topic.retention().maxAgeMillis()),
+              Objects.requireNonNullElse(command.maxBytes(), topic.retention().maxBytes()));
+      topics.put(
+          topic.name(), new Topic(topic.name(), topic.topicId(), topic.partitionIds(), retention));
+      topicsVersion = appliedIndex;
     }
   }
 

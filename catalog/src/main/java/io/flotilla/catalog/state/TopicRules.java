@@ -1,9 +1,10 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.common.log.Retention;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The limits on topic names and partition counts. */
+/** The limits on topic names, partition counts and retention. */
 public final class TopicRules {
   public static final int MAX_CLUSTER_PARTITIONS = 500_000;
 
@@ -34,5 +35,15 @@ public final class TopicRules {
           .formatted(partitionCount, existingCount, MAX_CLUSTER_PARTITIONS);
     }
     return null;
+  }
+
+  /** Returns why a limit is invalid, or null. Null limits are not checked. */
+  public static @Nullable String findRetentionError(
+      @Nullable Long retentionMs, @Nullable Long retentionBytes) {
+    return (retentionMs != null && retentionMs < Retention.UNLIMITED)
+            || (retentionBytes != null && retentionBytes < Retention.UNLIMITED)
+        ? "A retention limit must be at least 0, or -1 for unlimited: retention_ms=%d retention_bytes=%d"
+            .formatted(retentionMs, retentionBytes)
+        : null;
   }
 }

@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.common.log.Retention;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class StateBuilder {
         new CatalogCommand.CreateTopics(
             List.of(
                 new CatalogCommand.TopicDefinition(
-                    name, new UUID(1, name.hashCode()), partitionCount)),
+                    name, new UUID(1, name.hashCode()), partitionCount, Retention.FOREVER)),
             true));
     for (int groupId : state.listOpenGroupIds()) {
       apply(new CatalogCommand.ConfirmPartitions(groupId, state.findTopic(name).partitionIds()));

@@ -2,18 +2,14 @@ package io.flotilla.cli.admin;
 
 import static io.flotilla.cli.console.Formats.formatBytes;
 import static io.flotilla.cli.console.Formats.formatMillis;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse.Plan;
 import io.flotilla.catalog.admin.AdminResponse.Status;
 import io.flotilla.catalog.admin.AdminResponse.Submitted;
 import io.flotilla.catalog.admin.OperationSpec;
-import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.util.UUID;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +19,8 @@ final class SubmissionOptions {
   @Mixin private final AdminOptions admin = new AdminOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  @Mixin private final ConfirmationOptions confirmation = new ConfirmationOptions();
+
   @Option(names = "--dry-run", description = "Print the plan and change nothing.")
   private boolean dryRun;
 
@@ -31,11 +29,6 @@ final class SubmissionOptions {
       description = "Wait until it has finished, history included. Interrupting cancels nothing.")
   private boolean waitUntilFinished;
 
-  @Option(
-      names = {"-y", "--yes"},
-      description = "Do not ask for confirmation.")
-  private boolean confirmed;
-
   void submitOperation(OperationSpec spec) throws IOException, InterruptedException {
     AdminConnection connection = admin.createConnection();
     if (dryRun) {
@@ -43,10 +36,9 @@ final class SubmissionOptions {
       output.printResult(plan, formatPlan(plan));
       return;
     }
-    if (!confirmed
-        && Boolean.getBoolean("flotilla.stdin.terminal")
-        && removesCapacity(connection, spec)) {
-      requestConfirmation(fetchPlan(connection, spec));
+    if (confirmation.isRequired() && removesCapacity(connection, spec)) {
+      ConfirmationOptions.requestConfirmation(
+          formatPlan(fetchPlan(connection, spec)) + "\nThis removes groups or nodes.");
     }
     if (waitUntilFinished) {
       Operations.discoverNodes(connection);
@@ -73,14 +65,6 @@ final class SubmissionOptions {
       case OperationSpec.RetireNodes _, OperationSpec.ReplaceNode _ -> true;
       case OperationSpec.Rebalance _, OperationSpec.Move _ -> false;
     };
-  }
-
-  private static void requestConfirmation(Plan plan) throws IOException {
-    System.err.print(formatPlan(plan) + "\nThis removes groups or nodes. Continue? [y/N] ");
-    String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-    if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-      throw new CommandException("not confirmed; nothing was submitted. --yes skips the question.");
-    }
   }
 
   private static Plan fetchPlan(AdminConnection connection, OperationSpec spec)

@@ -7,7 +7,10 @@ import io.flotilla.catalog.admin.AdminResponse.TopicList;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
+import io.flotilla.common.log.Retention;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code flotilla topic}. */
-@Command(name = "topic", description = "Create, list and describe topics.")
+@Command(name = "topic", description = "Create, alter, list and describe topics.")
 public final class TopicCommand {
   @Command(name = "create", description = "Create topics: all of them, or none.")
   void createTopics(
@@ -26,13 +29,45 @@ public final class TopicCommand {
               defaultValue = "1",
               description = "Partitions of each topic (default: 1).")
           int partitionCount,
+      @Mixin RetentionOptions retention,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
       throws InterruptedException {
     CommandException.checkRange("--partitions", partitionCount, 1, Integer.MAX_VALUE);
     var request =
-        new AdminRequest.CreateTopics(UUID.randomUUID().toString(), names, partitionCount);
+        new AdminRequest.CreateTopics(
+            UUID.randomUUID().toString(),
+            names,
+            partitionCount,
+            Objects.requireNonNullElse(retention.maxAgeMillis, Retention.UNLIMITED),
+            Objects.requireNonNullElse(retention.maxBytes, Retention.UNLIMITED));
     printTopics(admin.createConnection().execute(request, TopicList.class), output);
+  }
+
+  @Command(
+      name = "alter",
+      description = "Change a topic's retention. A limit that is not given stays as it is.")
+  void alterTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin RetentionOptions retention,
+      @Mixin ConfirmationOptions confirmation,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    if (retention.maxAgeMillis == null && retention.maxBytes == null) {
+      throw CommandException.createUsageError("give --retention, --retention-bytes or both");
+    }
+    if (confirmation.isRequired() && retention.hasLimit()) {
+      ConfirmationOptions.requestConfirmation(
+          "The records of topic '%s' beyond these limits will be deleted.".formatted(name));
+    }
+    TopicDescription topic =
+        admin
+            .createConnection()
+            .execute(
+                new AdminRequest.AlterTopic(name, retention.maxAgeMillis, retention.maxBytes),
+                TopicDescription.class);
+    output.printResult(topic, formatRetention(topic));
   }
 
   @Command(name = "list", description = "List the topics.")
@@ -42,7 +77,9 @@ public final class TopicCommand {
         admin.createConnection().execute(new AdminRequest.ListTopics(), TopicList.class), output);
   }
 
-  @Command(name = "describe", description = "Show the owner and the offsets of each partition.")
+  @Command(
+      name = "describe",
+      description = "Show the retention, and the owner and the offsets of each partition.")
   void describeTopic(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin AdminOptions admin,
@@ -61,7 +98,15 @@ public final class TopicCommand {
           partition.startOffset(),
           partition.endOffset());
     }
-    output.printResult(topic, table);
+    output.printResult(topic, formatRetention(topic) + "\n" + table);
+  }
+
+  private static String formatRetention(TopicDescription topic) {
+    return "Topic %s: retention %s, retention-bytes %s"
+        .formatted(
+            topic.name(),
+            RetentionOptions.AGE.formatLimit(topic.retentionMs()),
+            RetentionOptions.SIZE.formatLimit(topic.retentionBytes()));
   }
 
   private static void printTopics(TopicList topics, OutputOptions output) {

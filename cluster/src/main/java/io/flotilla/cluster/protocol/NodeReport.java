@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param processId random for each start of the node
  * @param sequence rises with each report of one process
  * @param stopping the node is transferring its leaderships in order to exit
+ * @param reservedDiskBytes with less free space than this, the node is full and copies nothing
  */
 public record NodeReport(
     NodeInfo node,
@@ -21,6 +22,7 @@ public record NodeReport(
     boolean stopping,
     long freeDiskBytes,
     long totalDiskBytes,
+    long reservedDiskBytes,
     List<Replica> replicas) {
 
   /**

@@ -7,4 +7,9 @@ import java.util.UUID;
  *
  * @param partitionIds the cluster-wide partition ID of each partition index
  */
-public record Topic(String name, UUID topicId, int[] partitionIds) {}
+public record Topic(String name, UUID topicId, int[] partitionIds, Retention retention) {
+  /** Creates a topic with unlimited retention. */
+  public Topic(String name, UUID topicId, int[] partitionIds) {
+    this(name, topicId, partitionIds, Retention.FOREVER);
+  }
+}

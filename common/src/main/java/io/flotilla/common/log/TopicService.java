@@ -17,7 +17,11 @@ public interface TopicService {
   }
 
   /** A topic to create. */
-  record NewTopic(String name, int partitionCount) {}
+  record NewTopic(String name, int partitionCount, Retention retention) {
+    public NewTopic(String name, int partitionCount) {
+      this(name, partitionCount, Retention.FOREVER);
+    }
+  }
 
   /** The result for one {@link NewTopic}; {@code message} explains a failure. */
   record CreationResult(String name, Outcome outcome, String message, @Nullable Topic topic) {}
@@ -27,8 +31,8 @@ public interface TopicService {
       List<NewTopic> topics, boolean validateOnly, Consumer<List<CreationResult>> callback);
 
   /**
-   * Brings the topics of the local {@link ClusterView} up to date with the catalog. Only after
-   * {@code callback} gets true does the absence of a topic prove that it does not exist.
+   * Brings the topics and groups of the local {@link ClusterView} up to date with the catalog. Only
+   * after {@code callback} gets true does the absence of a topic prove that it does not exist.
    */
   void refreshTopics(Consumer<Boolean> callback);
 }

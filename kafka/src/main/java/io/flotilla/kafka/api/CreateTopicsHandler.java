@@ -51,7 +51,9 @@ final class CreateTopicsHandler implements ApiHandler {
             int count = entries.getFirst().numPartitions();
             newTopics.add(
                 new TopicService.NewTopic(
-                    name, count == SERVER_DEFAULT ? DEFAULT_PARTITION_COUNT : count));
+                    name,
+                    count == SERVER_DEFAULT ? DEFAULT_PARTITION_COUNT : count,
+                    TopicConfigs.parseRetention(entries.getFirst())));
           } else {
             response.topics().add(createErrorResult(name, refusal.error(), refusal.message()));
           }

@@ -1,8 +1,12 @@
 package io.flotilla.kafka.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.log.Retention;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -10,14 +14,15 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DescribeConfigs. Topics have fixed settings, and brokers have none. */
+/** DescribeConfigs. Topics have fixed settings and their retention, and brokers have none. */
 final class DescribeConfigsHandler implements ApiHandler {
   private static final byte TOPIC_RESOURCE_TYPE = 2;
+  private static final byte TOPIC_CONFIG_SOURCE = 1;
   private static final byte DEFAULT_CONFIG_SOURCE = 5;
   private static final int MAX_RESOURCE_COUNT = 100_000;
 
   /** Shared by all results, since encoding does not modify them. */
-  private final List<DescribeConfigsResourceResult> topicConfigs =
+  private final List<DescribeConfigsResourceResult> fixedConfigs =
       new TreeMap<>(TopicConfigs.FIXED_VALUES)
           .entrySet().stream()
               .map(
@@ -69,12 +74,27 @@ final class DescribeConfigsHandler implements ApiHandler {
           lookup.confirmed() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
       result.setErrorCode(error.code());
     } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE) {
+      Retention retention = requireNonNull(lookup.findTopic(resource.resourceName())).retention();
       List<String> keys = resource.configurationKeys();
       result.setConfigs(
-          keys == null || keys.isEmpty()
-              ? topicConfigs
-              : topicConfigs.stream().filter(config -> keys.contains(config.name())).toList());
+          Stream.concat(
+                  fixedConfigs.stream(),
+                  Stream.of(
+                      describeLimit(TopicConfigs.RETENTION_BYTES, retention.maxBytes()),
+                      describeLimit(TopicConfigs.RETENTION_MS, retention.maxAgeMillis())))
+              .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
+              .toList());
     }
     return result;
+  }
+
+  /** Read-only, because the Kafka requests that alter settings are not supported. */
+  private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
+    return new DescribeConfigsResourceResult()
+        .setName(name)
+        .setValue(String.valueOf(limit))
+        .setReadOnly(true)
+        .setConfigSource(
+            limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
   }
 }

@@ -8,6 +8,7 @@ import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.IoExecutor;
@@ -140,6 +141,10 @@ public final class NodeContext {
         .map(Topology.Group::groupId)
         .filter(groupId -> groupId != Topology.CATALOG_GROUP_ID)
         .toList();
+  }
+
+  public List<Topic> listTopics() {
+    return cluster.getTopology().topics();
   }
 
   public boolean isGroupDeleted(int groupId) {

@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes the size at which a segment is closed
  * @param checkpointWalBytes the WAL growth that starts a checkpoint; it bounds the restart time
  * @param reservedDiskBytes the free space that is kept for elections, seals and deletions
+ * @param retentionIntervalNanos the pause between two searches for expired segments
  * @param scrubIntervalNanos the pause between two passes of the scrubber
  */
 public record NodeTuning(

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.log.TopicService;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupListener;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentExtent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -28,6 +32,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   private final HistoryCopier copier;
   private final LoadMeter loadMeter = new LoadMeter();
   private final SealCourier courier;
+  private final RetentionDriver retention;
   private final IntArrayList changedPartitionIds = new IntArrayList();
   private GroupState state;
 
@@ -36,13 +41,15 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   record LeaderDrivers(HandoffDriver handoff, AdoptionDriver adoption) {}
 
-  public DataGroup(NodeContext context, Replica replica, PartitionRouter router) {
+  public DataGroup(
+      NodeContext context, Replica replica, PartitionRouter router, TopicService catalog) {
     this.context = context;
     this.replica = replica;
     this.router = router;
     state = new GroupState(replica.getGroupId(), context.getStore(), new byte[0]);
     appends = new AppendQueue(context, replica, router);
     copier = new HistoryCopier(context, replica);
+    retention = new RetentionDriver(context, replica, this::getState, catalog);
     courier = new SealCourier(context, replica, this::getState, this::answerMoveRequests);
   }
 
@@ -168,6 +175,22 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
+  public IntSet findOwnedPartitions(List<byte[]> commands) {
+    IntSet partitionIds = new IntOpenHashSet();
+    state.getPartitions().forEach(partition -> partitionIds.add(partition.getPartitionId()));
+    for (byte[] payload : commands) {
+      GroupCommand command =
+          AppendCommand.isAppendCommand(payload) ? null : GroupCommand.decode(payload);
+      if (command instanceof GroupCommand.CreatePartitions create) {
+        partitionIds.addAll(IntArrayList.wrap(create.partitionIds()));
+      } else if (command instanceof GroupCommand.Activate activate) {
+        activate.handoffs().forEach(handoff -> partitionIds.add(handoff.move().partitionId()));
+      }
+    }
+    return partitionIds;
+  }
+
+  @Override
   public void flushProposals() {
     appends.proposeBursts();
   }
@@ -190,6 +213,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
     courier.deliverSeals();
     if (drivers != null) {
       drivers.adoption.advanceAdoption();
+      retention.enforceRetention();
     }
   }
 

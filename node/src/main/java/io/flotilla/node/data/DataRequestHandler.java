@@ -198,9 +198,15 @@ public final class DataRequestHandler {
     Map<PartitionEpoch, Long> uncopiedBytes = new LinkedHashMap<>();
     for (OwnedPartition partition : group.getState().getPartitions()) {
       if (!partition.getRemoteHistory().isEmpty()) {
+        long unverifiedBytes =
+            partition.getRemoteHistory().stream()
+                .flatMap(range -> range.segments().stream())
+                .mapToLong(replica::getUnverifiedBytes)
+                .sum();
         uncopiedBytes.put(
             partition.getOwnership(),
-            HistoryCopier.getUncopiedBytes(partition, context.getStore()));
+            Math.max(
+                unverifiedBytes, HistoryCopier.getUncopiedBytes(partition, context.getStore())));
       }
     }
     // The entries that refer to the copies must be durable too, or a restart could delete them.

@@ -3,6 +3,7 @@ package io.flotilla.node.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.IoExecutor;
@@ -131,7 +132,9 @@ final class CatchUp {
 
   void checkProgress() {
     long remainingBytes = getRemainingBytes();
-    if (remainingBytes > 0 && context.isDiskFull()) {
+    if (remainingBytes > 0
+        && context.isDiskFull()
+        && replica.getGroupId() != Topology.CATALOG_GROUP_ID) {
       end();
     } else if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
       lastRemainingBytes = remainingBytes;
@@ -161,6 +164,7 @@ final class CatchUp {
       return;
     }
     Capture capture = CAPTURE_CODEC.decode(blob);
+    host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
     long missingBytes = 0;
     for (SegmentExtent segment : capture.segments) {
       missingBytes += Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()));

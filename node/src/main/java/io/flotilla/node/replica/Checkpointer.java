@@ -1,19 +1,14 @@
 package io.flotilla.node.replica;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.HOURS;
 
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.raft.Entry;
-import io.flotilla.raft.EntryId;
-import io.flotilla.raft.Lifecycle;
+import io.flotilla.node.replica.SegmentReferences.Capture;
 import io.flotilla.raft.RaftState;
-import io.flotilla.storage.segment.ActiveSegment;
-import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
-import io.flotilla.storage.segment.SegmentStore;
-import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,29 +25,18 @@ import org.jspecify.annotations.Nullable;
  * durable up to the capture, write the manifest, and only then release anything.
  */
 final class Checkpointer {
-  /** After lost writes, old segments stay this long, for the replacement replicas to reuse. */
-  private static final long LOST_SEGMENT_RETENTION_NANOS = HOURS.toNanos(1);
-
   /** The WAL may grow to this many checkpoint intervals before appends wait. */
   private static final int MAX_WAL_INTERVALS = 4;
 
   private static final int FULL_DISK_SPEEDUP = 30;
 
-  /** A manifest that is durable or on its way, and what it keeps alive. */
-  private record Capture(long number, long walSequence, List<SegmentId> segmentIds) {}
-
   private static final class TrackedReplica {
-    /** The durable manifest and its pending successors, oldest first. */
-    final ArrayDeque<Capture> captures = new ArrayDeque<>();
-
-    /** The end of the recovered log. Until it is applied, it may refer to any stored segment. */
-    final EntryId recoveredEntry;
-
+    final SegmentReferences references;
     long lastWrittenNumber;
     boolean deleted;
 
-    TrackedReplica(EntryId recoveredEntry) {
-      this.recoveredEntry = recoveredEntry;
+    TrackedReplica(SegmentReferences references) {
+      this.references = references;
     }
   }
 
@@ -62,9 +45,7 @@ final class Checkpointer {
   private final ManifestFiles files;
   private final IoExecutor executor;
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
-  private final Set<SegmentId> lostSegmentIds = new HashSet<>();
-  private long lostSegmentDeadlineNanos;
-  private long captureCount;
+  private Registry registry;
   private long roundStartNanos;
   private long roundStartBytes;
   private long releasedBytes;
@@ -73,29 +54,45 @@ final class Checkpointer {
   private boolean roundEscalated;
   private boolean sweepNeeded;
 
-  Checkpointer(NodeContext context, SharedLog log, ManifestFiles files, boolean lostWrites) {
+  Checkpointer(NodeContext context, SharedLog log, ManifestFiles files, Registry registry) {
     this.context = context;
     this.log = log;
     this.files = files;
+    this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
     roundStartNanos = context.getNanoTime();
-    if (lostWrites) {
-      retainLostSegments(context.getStore().listSegments());
-    }
     // The recovered WAL counts toward the first checkpoint, or restarts could postpone it forever.
     roundStartBytes = -log.getWal().getRetainedBytes();
     roundThresholdBytes = drawThresholdBytes();
   }
 
   void trackReplica(Replica replica, Manifest manifest) {
-    List<Entry> entries = manifest.raftState().entries();
-    TrackedReplica tracked =
-        new TrackedReplica(
-            entries.isEmpty()
-                ? EntryId.NONE
-                : new EntryId(entries.getLast().term(), entries.getLast().index()));
-    tracked.captures.add(new Capture(0, manifest.walSequence(), listSegmentIds(replica)));
-    trackedReplicas.put(replica, tracked);
+    trackedReplicas.put(
+        replica, new TrackedReplica(new SegmentReferences(replica, manifest, context.getStore())));
+  }
+
+  /** Lets the recovered learners keep the segments that no other recovered replica refers to. */
+  void keepEarlierCopies() {
+    List<SegmentId> unreferencedIds = listUnreferencedSegments();
+    trackedReplicas.forEach(
+        (replica, tracked) -> {
+          if (replica.getAppliedIndex() == 0 && replica.getGroupId() != Topology.CATALOG_GROUP_ID) {
+            tracked.references.keepEarlierCopies(unreferencedIds);
+          }
+        });
+  }
+
+  SegmentReferences getReferences(Replica replica) {
+    return requireNonNull(trackedReplicas.get(replica)).references;
+  }
+
+  /** Returns the registry with the changes that are not durable yet. */
+  Registry getRegistry() {
+    return registry;
+  }
+
+  void requestSweep() {
+    sweepNeeded = true;
   }
 
   boolean isOverdue() {
@@ -116,36 +113,48 @@ final class Checkpointer {
         });
   }
 
-  /** Writes {@code tombstones}, and then deletes the manifest of {@code replica}. */
+  /** Records that {@code replica} has a durable manifest, so that the loss of that file shows. */
+  void publishCreation(Replica replica, Runnable callback) {
+    TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
+    registry = registry.addCreation(replica.getGroupId(), replica.getMember().replicaId());
+    writeRegistry(
+        null,
+        () -> {
+          if (!tracked.deleted) {
+            callback.run();
+          }
+        });
+  }
+
+  /**
+   * Records the deletion of the replicas of {@code groupId} up to {@code replicaId}, and then
+   * deletes the manifest of {@code replica}.
+   */
   void publishDeletion(
-      Map<Integer, Long> tombstones, @Nullable Replica replica, Runnable callback) {
+      int groupId,
+      long replicaId,
+      @Nullable Replica replica,
+      Collection<SegmentId> retainedIds,
+      Runnable callback) {
     if (replica != null) {
       requireNonNull(trackedReplicas.get(replica)).deleted = true;
-      if (replica.getStatus().lifecycle() == Lifecycle.REGRESSED) {
-        retainLostSegments(listSegmentIds(replica));
-      }
     }
-    long clusterId = context.getClusterId();
-    executor.submit(
+    registry = registry.addDeletion(groupId, replicaId).addRetainedSegments(groupId, retainedIds);
+    writeRegistry(
+        replica,
         () -> {
-          files.writeTombstones(clusterId, tombstones);
-          if (replica != null) {
-            files.deleteManifest(replica.getGroupId());
-          }
-          return true;
-        },
-        _ -> {
           sweepNeeded |= replica != null && trackedReplicas.remove(replica) != null;
           callback.run();
         });
   }
 
-  /**
-   * Starts a round of checkpoints when one is due, and deletes unreferenced segments.
-   *
-   * @param catchingUp whether a replica is copying segments that its state does not name yet
-   */
-  void runMaintenance(boolean catchingUp) {
+  void releaseRetainedSegments(List<Integer> groupIds) {
+    registry = registry.removeRetainedSegments(groupIds);
+    writeRegistry(null, this::requestSweep);
+  }
+
+  /** Starts a round of checkpoints when one is due, and deletes unreferenced segments. */
+  void runMaintenance() {
     long newBytes = log.getAppendedBytes() - roundStartBytes;
     long elapsedNanos = context.getNanoTime() - roundStartNanos;
     if (pendingCheckpointCount == 0) {
@@ -165,13 +174,9 @@ final class Checkpointer {
       roundEscalated = true;
       context.getStore().syncUrgently(context.getStore().listSegments(), () -> {});
     }
-    if (!lostSegmentIds.isEmpty() && context.getNanoTime() - lostSegmentDeadlineNanos >= 0) {
-      lostSegmentIds.clear();
-      sweepNeeded = true;
-    }
-    if (sweepNeeded && !catchingUp && canSweep()) {
+    if (sweepNeeded) {
       sweepNeeded = false;
-      sweepSegments();
+      context.getStore().delete(listUnreferencedSegments());
     }
   }
 
@@ -204,7 +209,7 @@ final class Checkpointer {
     if (--pendingCheckpointCount == 0) {
       long sequence = log.getWal().getDurableSequence() + 1;
       for (TrackedReplica tracked : trackedReplicas.values()) {
-        sequence = Math.min(sequence, tracked.captures.getFirst().walSequence);
+        sequence = Math.min(sequence, tracked.references.getFirstWalSequence());
       }
       log.getWal().release(sequence);
       releasedBytes = roundStartBytes;
@@ -215,36 +220,28 @@ final class Checkpointer {
   private void startCheckpoint(
       Replica replica, BiConsumer<List<SegmentId>, Runnable> sync, Runnable callback) {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
-    Capture capture =
-        new Capture(++captureCount, log.getWal().getNextSequence(), listSegmentIds(replica));
-    tracked.captures.add(capture);
+    Capture capture = tracked.references.addCapture(log.getWal().getNextSequence());
     RaftState raftState = replica.getRaft().captureState();
     Supplier<byte[]> snapshot = replica.getGroup().captureSnapshot();
-    Map<SegmentId, Long> openSegmentBytes = new LinkedHashMap<>();
-    for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
-      if (segment instanceof ActiveSegment.State) {
-        openSegmentBytes.put(segment.id(), segment.sizeBytes());
-      }
-    }
     Supplier<Manifest> manifest =
         () ->
             new Manifest(
                 replica.getGroupId(),
                 replica.getMember(),
                 raftState,
-                capture.walSequence,
-                openSegmentBytes,
+                capture.walSequence(),
+                capture.openSegmentBytes(),
                 snapshot.get());
     sync.accept(
-        capture.segmentIds,
+        capture.segmentIds(),
         () -> log.awaitDurable(() -> writeManifest(tracked, capture, manifest, callback)));
   }
 
   private void writeManifest(
       TrackedReplica tracked, Capture capture, Supplier<Manifest> manifest, Runnable callback) {
     // A later capture can overtake this one, and must not be overwritten by it.
-    boolean obsolete = tracked.deleted || capture.number < tracked.lastWrittenNumber;
-    tracked.lastWrittenNumber = Math.max(tracked.lastWrittenNumber, capture.number);
+    boolean obsolete = tracked.deleted || capture.number() < tracked.lastWrittenNumber;
+    tracked.lastWrittenNumber = Math.max(tracked.lastWrittenNumber, capture.number());
     long clusterId = context.getClusterId();
     executor.submit(
         () -> {
@@ -255,49 +252,38 @@ final class Checkpointer {
         },
         _ -> {
           if (!obsolete) {
-            tracked.captures.removeIf(older -> older.number < capture.number);
+            tracked.references.confirmCapture(capture);
           }
           callback.run();
         });
   }
 
-  private void retainLostSegments(List<SegmentId> segmentIds) {
-    lostSegmentIds.addAll(segmentIds);
-    lostSegmentDeadlineNanos = context.getNanoTime() + LOST_SEGMENT_RETENTION_NANOS;
+  private void writeRegistry(@Nullable Replica deletedReplica, Runnable callback) {
+    long clusterId = context.getClusterId();
+    Registry written = registry;
+    executor.submit(
+        () -> {
+          files.writeRegistry(clusterId, written);
+          if (deletedReplica != null) {
+            files.deleteManifest(deletedReplica.getGroupId());
+          }
+          return true;
+        },
+        _ -> callback.run());
   }
 
   private boolean hasAppliedRecoveredLogs() {
-    return trackedReplicas.entrySet().stream()
-        .allMatch(
-            entry ->
-                entry.getKey().getAppliedEntry().compareTo(entry.getValue().recoveredEntry) >= 0);
+    return trackedReplicas.values().stream()
+        .allMatch(tracked -> tracked.references.hasAppliedRecoveredLog());
   }
 
-  private boolean canSweep() {
-    // A learner without a snapshot keeps what it has copied. On a full disk it cannot continue
-    // until a sweep frees space, so it must not prevent that sweep.
-    boolean keepsCopies =
-        !context.isDiskFull()
-            && trackedReplicas.keySet().stream()
-                .anyMatch(replica -> replica.getAppliedIndex() == 0);
-    return !keepsCopies && hasAppliedRecoveredLogs();
-  }
-
-  private void sweepSegments() {
-    Set<SegmentId> referencedIds = new HashSet<>(lostSegmentIds);
-    trackedReplicas.forEach(
-        (replica, tracked) -> {
-          referencedIds.addAll(listSegmentIds(replica));
-          tracked.captures.forEach(capture -> referencedIds.addAll(capture.segmentIds));
-        });
-    SegmentStore store = context.getStore();
-    store.delete(store.listSegments().stream().filter(id -> !referencedIds.contains(id)).toList());
-  }
-
-  private static List<SegmentId> listSegmentIds(Replica replica) {
-    HostedGroup group = replica.getGroup();
-    return Stream.concat(group.listStoredSegments().stream(), group.listIncomingSegments().stream())
-        .map(SegmentExtent::id)
+  private List<SegmentId> listUnreferencedSegments() {
+    Set<SegmentId> referencedIds = new HashSet<>(registry.listRetainedSegments());
+    trackedReplicas
+        .values()
+        .forEach(tracked -> referencedIds.addAll(tracked.references.collectReferencedIds()));
+    return context.getStore().listSegments().stream()
+        .filter(id -> !referencedIds.contains(id))
         .toList();
   }
 }

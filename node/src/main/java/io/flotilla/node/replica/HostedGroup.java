@@ -2,6 +2,7 @@ package io.flotilla.node.replica;
 
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.storage.segment.SegmentExtent;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
@@ -24,6 +25,13 @@ public interface HostedGroup extends StateMachine {
   /** Returns the segments of remote history, which are being copied here. */
   default List<SegmentExtent> listIncomingSegments() {
     return List.of();
+  }
+
+  /**
+   * Returns the partitions that the group owns now or can come to own by applying {@code commands}.
+   */
+  default IntSet findOwnedPartitions(List<byte[]> commands) {
+    return IntSet.of();
   }
 
   /** Proposes what has accumulated. Called once per burst, before Raft emits its output. */

@@ -1,83 +1,93 @@
 package io.flotilla.node.replica;
 
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The directory of manifests, one per group, and of the tombstones. All methods block. */
+/** The directory of manifests, one per group, and of the registry. All methods block. */
 final class ManifestFiles {
   private static final String DIRECTORY = "replicas";
   private static final String MANIFEST_SUFFIX = ".manifest";
   private static final FileFormat MANIFEST_FORMAT = FileFormat.create("FLMF", 1);
-  private static final FileFormat TOMBSTONE_FORMAT = FileFormat.create("FLTS", 1);
+  private static final FileFormat REGISTRY_FORMAT = FileFormat.create("FLRG", 1);
   private static final Codec<Manifest> MANIFEST_CODEC = Codec.create(Manifest.class);
-  private static final Codec<Tombstones> TOMBSTONE_CODEC = Codec.create(Tombstones.class);
-
-  private record Tombstones(Map<Integer, Long> replicaIds) {}
+  private static final Codec<Registry> REGISTRY_CODEC = Codec.create(Registry.class);
 
   /**
    * What the directory holds.
    *
-   * @param tombstones the highest deleted replica ID of each group
-   * @param damage a description of each unreadable file
+   * @param damage a description of each unreadable or missing file
    */
-  record Contents(List<Manifest> manifests, Map<Integer, Long> tombstones, List<String> damage) {}
+  record Contents(List<Manifest> manifests, Registry registry, List<String> damage) {}
 
   private final Disk disk;
-  private final AtomicFile tombstoneFile;
+  private final AtomicFile registryFile;
 
   ManifestFiles(Disk disk) {
     this.disk = disk;
-    tombstoneFile = new AtomicFile(disk, DIRECTORY + "/tombstones", TOMBSTONE_FORMAT);
+    registryFile = new AtomicFile(disk, DIRECTORY + "/registry", REGISTRY_FORMAT);
   }
 
   /** Reads all files, and finishes the deletions that a crash has interrupted. */
   Contents readContents(long clusterId) throws IOException {
     disk.createDirectory(DIRECTORY);
     List<String> damage = new ArrayList<>();
-    byte[] tombstoneBytes = readFile(tombstoneFile, clusterId, damage);
-    Map<Integer, Long> tombstones =
-        tombstoneBytes == null ? Map.of() : TOMBSTONE_CODEC.decode(tombstoneBytes).replicaIds;
+    byte[] registryBytes = readFile(registryFile, clusterId, damage);
+    if (registryBytes == null && damage.isEmpty()) {
+      damage.add("The data directory has no registry of replicas");
+    }
+    Registry registry =
+        registryBytes == null ? Registry.EMPTY : REGISTRY_CODEC.decode(registryBytes);
     List<Manifest> manifests = new ArrayList<>();
     for (String path : listManifestPaths()) {
       AtomicFile file = new AtomicFile(disk, path, MANIFEST_FORMAT);
       byte[] bytes = readFile(file, clusterId, damage);
       if (bytes != null) {
         Manifest manifest = MANIFEST_CODEC.decode(bytes);
-        if (manifest.member().replicaId() <= tombstones.getOrDefault(manifest.groupId(), 0L)) {
+        if (registry.isDeleted(manifest.groupId(), manifest.member().replicaId())) {
           file.delete();
         } else {
           manifests.add(manifest);
         }
       }
     }
-    return new Contents(manifests, tombstones, damage);
+    registry
+        .createdReplicaIds()
+        .forEach(
+            (groupId, replicaId) -> {
+              if (!registry.isDeleted(groupId, replicaId)
+                  && manifests.stream()
+                      .noneMatch(manifest -> manifest.member().replicaId() == replicaId)) {
+                damage.add(
+                    "Missing manifest: groupId=%d replicaId=%d".formatted(groupId, replicaId));
+              }
+            });
+    return new Contents(manifests, registry, damage);
   }
 
   void writeManifest(long clusterId, Manifest manifest) throws IOException {
     getManifestFile(manifest.groupId()).write(clusterId, MANIFEST_CODEC.encode(manifest));
   }
 
-  void writeTombstones(long clusterId, Map<Integer, Long> tombstones) throws IOException {
-    tombstoneFile.write(clusterId, TOMBSTONE_CODEC.encode(new Tombstones(tombstones)));
+  void writeRegistry(long clusterId, Registry registry) throws IOException {
+    registryFile.write(clusterId, REGISTRY_CODEC.encode(registry));
   }
 
   void deleteManifest(int groupId) throws IOException {
     getManifestFile(groupId).delete();
   }
 
-  /** Renames the manifests so that recovery ignores them, and drops the tombstones. */
+  /** Renames the manifests so that recovery ignores them, once a registry is written. */
   void setAsideManifests() throws IOException {
     for (String path : listManifestPaths()) {
       disk.rename(path, path + ".lost");
     }
-    tombstoneFile.delete();
   }
 
   private List<String> listManifestPaths() throws IOException {
@@ -97,7 +107,8 @@ final class ManifestFiles {
       case AtomicFile.Absent _ -> {}
       case AtomicFile.Corrupt corrupt -> damage.add(corrupt.reason());
       case AtomicFile.Present present -> {
-        if (present.clusterId() != clusterId) {
+        // The first registry is written before the node joins a cluster.
+        if (present.clusterId() != clusterId && present.clusterId() != Messenger.NO_CLUSTER) {
           throw new IOException(
               "A file in directory %s belongs to another cluster: clusterId=%d expected=%d"
                   .formatted(DIRECTORY, present.clusterId(), clusterId));

@@ -93,7 +93,9 @@ public final class MembershipHandler {
     long missingBytes = remainingCopyBytes;
     List<SegmentId> unsyncedIds = new ArrayList<>();
     for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
-      missingBytes += Math.max(0, segment.sizeBytes() - store.getLength(segment.id()));
+      missingBytes +=
+          Math.max(0, segment.sizeBytes() - store.getLength(segment.id()))
+              + replica.getUnverifiedBytes(segment);
       // The bytes of an open segment are synced or can be replayed from the WAL.
       if (segment instanceof SegmentInfo
           && store.getDurableLength(segment.id()) < segment.sizeBytes()) {
@@ -136,7 +138,7 @@ public final class MembershipHandler {
     }
     if (readiness.missingBytes > 0) {
       return new GroupResponse.Refused(
-          "the learner on node %d has %d bytes left to copy"
+          "the learner on node %d has %d bytes left to copy or verify"
               .formatted(learner.nodeId(), readiness.missingBytes));
     }
     boolean complete =

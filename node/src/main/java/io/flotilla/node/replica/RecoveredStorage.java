@@ -12,7 +12,6 @@ import io.flotilla.storage.wal.WalIdentity;
 import io.flotilla.storage.wal.WalOptions;
 import io.flotilla.storage.wal.WalRecovery;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,22 +31,19 @@ public final class RecoveredStorage {
   final ManifestFiles manifestFiles;
   final Wal wal;
   final List<Manifest> manifests;
-  final Map<Integer, Long> tombstones;
+  final Registry registry;
   final boolean markerMatched;
-  final boolean lostWrites;
 
   private RecoveredStorage(
       ManifestFiles manifestFiles,
       WalRecovery.Opened opened,
       List<Manifest> manifests,
-      Map<Integer, Long> tombstones,
-      boolean lostWrites) {
+      Registry registry) {
     this.manifestFiles = manifestFiles;
     this.wal = opened.wal();
     this.markerMatched = opened.markerMatches();
     this.manifests = manifests;
-    this.tombstones = tombstones;
-    this.lostWrites = lostWrites;
+    this.registry = registry;
   }
 
   /** Blocks. */
@@ -67,13 +63,13 @@ public final class RecoveredStorage {
           runtime,
           options,
           getWalIdentity(cluster),
+          contents.manifests().stream().map(Manifest::walSequence).toList(),
           (sequence, bytes) -> replayRecord(replays, sequence, bytes))) {
         case WalRecovery.Opened opened -> {
-          List<Manifest> manifests = new ArrayList<>();
-          for (ManifestReplay replay : replays.values()) {
-            manifests.add(replay.buildManifest(opened.wal().getNextSequence()));
-          }
-          return new RecoveredStorage(files, opened, manifests, contents.tombstones(), false);
+          List<Manifest> manifests =
+              replays.values().stream().map(ManifestReplay::buildManifest).toList();
+          return new RecoveredStorage(
+              files, opened, manifests, completeRegistry(files, contents, cluster));
         }
         case WalRecovery.LostSyncedWrites lost -> damage = lost.reason();
       }
@@ -84,17 +80,32 @@ public final class RecoveredStorage {
     // The new ID comes first: after a crash between these steps, the old WAL does not match it.
     cluster.renewDirectoryId();
     files.setAsideManifests();
+    Registry registry =
+        Registry.EMPTY.addRetainedSegments(Registry.ANY_GROUP, store.listSegments());
+    files.writeRegistry(cluster.getClusterId(), registry);
     Wal.create(runtime, getWalIdentity(cluster));
     WalRecovery created = Wal.open(runtime, options, getWalIdentity(cluster), (_, _) -> {});
     if (!(created instanceof WalRecovery.Opened opened)) {
       throw new IOException("The data directory does not retain a new WAL: " + created);
     }
-    return new RecoveredStorage(
-        files, opened, new ArrayList<>(), Map.of(), !store.listSegments().isEmpty());
+    return new RecoveredStorage(files, opened, List.of(), registry);
   }
 
   public Wal getWal() {
     return wal;
+  }
+
+  /** Registers the replicas whose creation a crash has interrupted after their first manifest. */
+  private static Registry completeRegistry(
+      ManifestFiles files, ManifestFiles.Contents contents, Cluster cluster) throws IOException {
+    Registry registry = contents.registry();
+    for (Manifest manifest : contents.manifests()) {
+      registry = registry.addCreation(manifest.groupId(), manifest.member().replicaId());
+    }
+    if (!registry.equals(contents.registry())) {
+      files.writeRegistry(cluster.getClusterId(), registry);
+    }
+    return registry;
   }
 
   private static WalIdentity getWalIdentity(Cluster cluster) {
@@ -138,12 +149,7 @@ public final class RecoveredStorage {
       this(manifest, new RaftStateBuilder(manifest.raftState()));
     }
 
-    Manifest buildManifest(long nextWalSequence) throws IOException {
-      if (manifest.walSequence() > nextWalSequence) {
-        throw new IOException(
-            "The WAL is older than the manifest of group %d: walSequence=%d expected=%d. Empty the data directory to have the node rebuilt."
-                .formatted(manifest.groupId(), nextWalSequence, manifest.walSequence()));
-      }
+    Manifest buildManifest() {
       return new Manifest(
           manifest.groupId(),
           manifest.member(),

@@ -19,6 +19,7 @@ import io.flotilla.raft.RaftOutput;
 import io.flotilla.raft.RaftReplica;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.storage.segment.SegmentExtent;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -188,6 +189,14 @@ public final class Replica implements ReplicatedLog {
    */
   public void awaitDurableLog(Runnable callback) {
     host.getLog().awaitDurable(callback);
+  }
+
+  /**
+   * Returns the bytes of {@code segment} that a discarded replica has left and that are not
+   * verified yet.
+   */
+  public long getUnverifiedBytes(SegmentExtent segment) {
+    return host.getVerifier().getUnverifiedBytes(segment);
   }
 
   /** Schedules Raft's output for the end of the current burst. */

@@ -8,16 +8,19 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
 import io.flotilla.raft.RaftReplica;
 import io.flotilla.raft.RaftState;
+import io.flotilla.storage.segment.SegmentId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,7 +40,7 @@ public final class ReplicaHost {
   private final SharedLog log;
   private final RaftNetwork network;
   private final Checkpointer checkpointer;
-  private final Map<Integer, Long> tombstones;
+  private final ReuseVerifier verifier;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<Integer, CatchUp> catchUps = new TreeMap<>();
   private final SequencedSet<Replica> unflushedReplicas = new LinkedHashSet<>();
@@ -56,8 +59,8 @@ public final class ReplicaHost {
     this.context = context;
     log = SharedLog.create(storage.wal);
     network = new RaftNetwork(context, this::deliverEnvelope);
-    checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.lostWrites);
-    tombstones = new TreeMap<>(storage.tombstones);
+    checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.registry);
+    verifier = new ReuseVerifier(context, this);
     markerMatched = storage.markerMatched;
     startedWithMarker = storage.markerMatched;
     groupFactory =
@@ -78,9 +81,12 @@ public final class ReplicaHost {
     this.groupFactory = groupFactory;
     this.changeListener = changeListener;
     storage.manifests.forEach(manifest -> addReplica(manifest, storage.markerMatched));
+    checkpointer.keepEarlierCopies();
+    verifier.addSegments(storage.registry.listRetainedSegments());
     context.getMessenger().addDeadPeerListener(this::handleDeadPeer);
     CatchUp.serveCaptures(context, this);
     new Scrubber(context, this).start();
+    new SpaceReclaimer(context, this).start();
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleRepeatedly(context.getTuning().tickIntervalNanos(), this::tickReplicas);
     scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -106,7 +112,7 @@ public final class ReplicaHost {
     Member member = request.member();
     Replica existing = replicas.get(request.groupId());
     if (member.directoryId() != context.getNodeInfo().directoryId()
-        || member.replicaId() <= tombstones.getOrDefault(request.groupId(), 0L)) {
+        || checkpointer.getRegistry().isDeleted(request.groupId(), member.replicaId())) {
       responder.accept(
           new GroupResponse.Refused(
               "Replica is deleted or names another data directory: " + member));
@@ -127,17 +133,27 @@ public final class ReplicaHost {
           addReplica(
               new Manifest(request.groupId(), member, state, walSequence, Map.of(), new byte[0]),
               startedWithMarker || request.initialVoters().isEmpty());
-      publishFrozenState(replica, () -> responder.accept(new GroupResponse.Accepted()));
+      Runnable respond = () -> responder.accept(new GroupResponse.Accepted());
+      replica.setFrozen(true);
+      checkpointer.checkpointUrgently(
+          replica,
+          () -> checkpointer.publishCreation(replica, () -> unfreezeReplica(replica, respond)));
     }
   }
 
   /** See {@link ControlEndpoints.DeleteReplica}. */
   public void deleteReplica(int groupId, long replicaId, Runnable callback) {
-    tombstones.merge(groupId, replicaId, Math::max);
+
     Replica replica = replicas.get(groupId);
     Replica deleted =
         replica != null && replica.getMember().replicaId() <= replicaId ? replica : null;
+    Set<SegmentId> retainedIds = Set.of();
     if (deleted != null) {
+      // Unless its removal is committed, the group may still need this copy.
+      if (deleted.getStatus().lifecycle() != Lifecycle.REMOVED) {
+        retainedIds = checkpointer.getReferences(deleted).collectReferencedIds();
+        verifier.addSegments(retainedIds);
+      }
       LOGGER.info("Deleting a replica: groupId={} member={}", groupId, deleted.getMember());
       replicas.remove(groupId);
       CatchUp catchUp = catchUps.remove(groupId);
@@ -147,11 +163,23 @@ public final class ReplicaHost {
       deleted.close();
       notifyChange();
     }
-    checkpointer.publishDeletion(new TreeMap<>(tombstones), deleted, callback);
+    checkpointer.publishDeletion(groupId, replicaId, deleted, retainedIds, callback);
   }
 
   SharedLog getLog() {
     return log;
+  }
+
+  Checkpointer getCheckpointer() {
+    return checkpointer;
+  }
+
+  ReuseVerifier getVerifier() {
+    return verifier;
+  }
+
+  boolean isCatchingUp(int groupId) {
+    return catchUps.containsKey(groupId);
   }
 
   RaftNetwork getNetwork() {
@@ -179,7 +207,7 @@ public final class ReplicaHost {
 
   void startCatchUp(Replica replica, int leaderNodeId) {
     int groupId = replica.getGroupId();
-    if (!catchUps.containsKey(groupId) && !context.isDiskFull()) {
+    if (!isCatchingUp(groupId) && (groupId == Topology.CATALOG_GROUP_ID || !context.isDiskFull())) {
       CatchUp catchUp = new CatchUp(context, this, replica, () -> catchUps.remove(groupId));
       catchUps.put(groupId, catchUp);
       catchUp.startRound(leaderNodeId);
@@ -189,14 +217,14 @@ public final class ReplicaHost {
   /** Keeps {@code replica} frozen until a manifest with its present state is durable. */
   void publishFrozenState(Replica replica, Runnable callback) {
     replica.setFrozen(true);
-    checkpointer.checkpointUrgently(
-        replica,
-        () -> {
-          replica.setFrozen(false);
-          requestFlush(replica);
-          notifyChange();
-          callback.run();
-        });
+    checkpointer.checkpointUrgently(replica, () -> unfreezeReplica(replica, callback));
+  }
+
+  private void unfreezeReplica(Replica replica, Runnable callback) {
+    replica.setFrozen(false);
+    requestFlush(replica);
+    notifyChange();
+    callback.run();
   }
 
   private Replica addReplica(Manifest manifest, boolean markerMatched) {
@@ -266,7 +294,7 @@ public final class ReplicaHost {
     List.copyOf(catchUps.values()).forEach(CatchUp::checkProgress);
     context.setCatchUpBytesPerSecond(
         catchUps.values().stream().mapToLong(CatchUp::getLiveBytesPerSecond).sum());
-    checkpointer.runMaintenance(!catchUps.isEmpty());
+    checkpointer.runMaintenance();
     if (!markerMatched && replicas.values().stream().allMatch(Replica::isCurrent)) {
       markerMatched = true;
       log.getWal().confirmMarker();

@@ -3,7 +3,6 @@ package io.flotilla.node.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.List;
  * is then repaired from a peer before a client or a new replica needs those bytes.
  */
 final class Scrubber {
-  private static final int READ_BYTES = 256 << 10;
 
   private final NodeContext context;
   private final ReplicaHost host;
@@ -53,31 +51,11 @@ final class Scrubber {
     if (segment == null) {
       context.getScheduler().schedule(context.getTuning().scrubIntervalNanos(), this::startPass);
     } else {
-      scrubSegment(segment, segment.id().baseOffset());
+      SegmentScan.scanSegment(
+          context,
+          segment,
+          (readBytes, _) -> SECONDS.toNanos(readBytes) / context.getTuning().scrubBytesPerSecond(),
+          _ -> scrubNextSegment());
     }
-  }
-
-  private void scrubSegment(SegmentExtent segment, long offset) {
-    context
-        .getStore()
-        .readBatches(
-            segment,
-            offset,
-            READ_BYTES,
-            result -> {
-              boolean hasMore =
-                  result.status() == ReadResult.Status.DATA
-                      && result.nextOffset() < segment.endOffset();
-              long pauseNanos =
-                  SECONDS.toNanos(result.batches().length)
-                      / context.getTuning().scrubBytesPerSecond();
-              context
-                  .getScheduler()
-                  .schedule(
-                      pauseNanos,
-                      hasMore
-                          ? () -> scrubSegment(segment, result.nextOffset())
-                          : this::scrubNextSegment);
-            });
   }
 }

@@ -34,6 +34,10 @@ public final class AdminJson {
         .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+        // A boxed Long is an optional parameter.
+        .withConfigOverride(
+            Long.class,
+            override -> override.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.SET)))
         .build();
   }
 

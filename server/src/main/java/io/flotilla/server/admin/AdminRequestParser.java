@@ -3,6 +3,7 @@ package io.flotilla.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.common.log.Retention;
 import java.net.URLDecoder;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns an HTTP request into an {@link AdminRequest}. */
@@ -40,7 +42,25 @@ final class AdminRequestParser {
               parseBody(
                   call,
                   AdminRequest.CreateTopics.class,
-                  Map.of("request_id", UUID.randomUUID().toString(), "partition_count", 1)));
+                  Map.of(
+                      "request_id",
+                      UUID.randomUUID().toString(),
+                      "partition_count",
+                      1,
+                      "retention_ms",
+                      Retention.UNLIMITED,
+                      "retention_bytes",
+                      Retention.UNLIMITED)));
+      case "POST /v1/topics/alter" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.AlterTopic.class,
+                  Map.of(
+                      "retention_ms",
+                      NullNode.getInstance(),
+                      "retention_bytes",
+                      NullNode.getInstance())));
       case "POST /v1/operations" ->
           Optional.of(
               parseBody(

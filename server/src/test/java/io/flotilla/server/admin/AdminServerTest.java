@@ -60,6 +60,8 @@ class AdminServerTest {
         new AdminRequest.Init(4, 12, 5),
         new AdminRequest.GetStatus(),
         new AdminRequest.CreateTopics("a", List.of("auth", "refunds"), 4000),
+        new AdminRequest.CreateTopics("g", List.of("auth"), 1, 86_400_000, 0),
+        new AdminRequest.AlterTopic("auth", null, 5L),
         new AdminRequest.ListTopics(),
         new AdminRequest.DescribeTopic("a/b c+?%"),
         new AdminRequest.SubmitOperation("b", new OperationSpec.Resize(4, List.of(13, 14)), true),

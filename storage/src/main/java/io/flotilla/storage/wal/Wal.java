@@ -97,8 +97,26 @@ public final class Wal {
   public static WalRecovery open(
       NodeRuntime runtime, WalOptions options, WalIdentity identity, RecordConsumer consumer)
       throws IOException {
+    return open(runtime, options, identity, List.of(), consumer);
+  }
+
+  /**
+   * Also reports lost writes if the log cannot be replayed from each of {@code replaySequences},
+   * because it ends earlier or has released that record.
+   */
+  public static WalRecovery open(
+      NodeRuntime runtime,
+      WalOptions options,
+      WalIdentity identity,
+      List<Long> replaySequences,
+      RecordConsumer consumer)
+      throws IOException {
     try {
-      Wal wal = new Wal(runtime, options, WalOpener.openLog(runtime, options, identity, consumer));
+      Wal wal =
+          new Wal(
+              runtime,
+              options,
+              WalOpener.openLog(runtime, options, identity, replaySequences, consumer));
       return new WalRecovery.Opened(wal, wal.markerConfirmed);
     } catch (LostWritesException e) {
       return new WalRecovery.LostSyncedWrites(String.valueOf(e.getMessage()));

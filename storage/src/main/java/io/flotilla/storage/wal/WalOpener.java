@@ -22,13 +22,18 @@ final class WalOpener {
   private WalOpener() {}
 
   static OpenLog openLog(
-      NodeRuntime runtime, WalOptions options, WalIdentity identity, Wal.RecordConsumer consumer)
+      NodeRuntime runtime,
+      WalOptions options,
+      WalIdentity identity,
+      List<Long> replaySequences,
+      Wal.RecordConsumer consumer)
       throws IOException, LostWritesException {
     WalDirectory directory = new WalDirectory(runtime.getDataDisk());
     ByteBuffer buffer = Blocks.allocateBuffer(options.bufferBytes());
     Marker marker = Marker.open(runtime.getStateDisk());
     try {
       MarkerFile.Value oldValue = marker.readValue(identity);
+      checkRange(replaySequences, directory.readHead().firstSequence(), Long.MAX_VALUE);
       WalReplay.Result replay =
           new WalReplay(directory, identity.directoryId(), buffer, consumer).replayLog();
       long durableSequence = replay.nextSequence() - 1;
@@ -37,6 +42,7 @@ final class WalOpener {
             "The WAL is behind its marker: lastSequence=%d markerSequence=%d"
                 .formatted(durableSequence, oldValue.durableSequence()));
       }
+      checkRange(replaySequences, 0, replay.nextSequence());
       syncLastFile(directory, replay.usedFiles());
       var value = new MarkerFile.Value(identity, durableSequence, oldValue.confirmed());
       marker.writeSynced(value);
@@ -45,6 +51,17 @@ final class WalOpener {
     } catch (LostWritesException e) {
       marker.close();
       throw e;
+    }
+  }
+
+  private static void checkRange(List<Long> replaySequences, long minSequence, long maxSequence)
+      throws LostWritesException {
+    for (long sequence : replaySequences) {
+      if (sequence < minSequence || sequence > maxSequence) {
+        throw new LostWritesException(
+            "The WAL does not match a checkpoint: replaySequence=%d walBoundSequence=%d"
+                .formatted(sequence, Math.clamp(sequence, minSequence, maxSequence)));
+      }
     }
   }
 

@@ -1,0 +1,87 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Verifies the segments of discarded replicas before another replica vouches for them. They come
+ * from a disk that has failed once, and a download checks only the bytes that it adds. A damaged
+ * one is repaired from a peer like any other, and passes in a later round.
+ */
+final class ReuseVerifier {
+  private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A longer read was a stall of the disk or the process, which a pause must not repeat. */
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NodeContext context;
+  private final ReplicaHost host;
+
+  /** The length that each unverified segment had when its replica was discarded. */
+  private final Map<SegmentId, Long> unverifiedLengths = new HashMap<>();
+
+  private boolean running;
+
+  ReuseVerifier(NodeContext context, ReplicaHost host) {
+    this.context = context;
+    this.host = host;
+  }
+
+  void addSegments(Collection<SegmentId> segmentIds) {
+    segmentIds.forEach(id -> unverifiedLengths.put(id, context.getStore().getLength(id)));
+    if (!running) {
+      scheduleRound();
+    }
+  }
+
+  long getUnverifiedBytes(SegmentExtent segment) {
+    return Math.min(segment.sizeBytes(), unverifiedLengths.getOrDefault(segment.id(), 0L));
+  }
+
+  private void scheduleRound() {
+    unverifiedLengths.keySet().removeIf(id -> context.getStore().getLength(id) == 0);
+    running = !unverifiedLengths.isEmpty();
+    if (running) {
+      context.getScheduler().schedule(ROUND_INTERVAL_NANOS, this::startRound);
+    }
+  }
+
+  private void startRound() {
+    verifyNextSegment(
+        host.listReplicas().stream()
+            .flatMap(SegmentReferences::streamSegments)
+            .filter(this::coversUnverifiedBytes)
+            .collect(Collectors.toCollection(ArrayDeque::new)));
+  }
+
+  /** An open segment can be shorter than its stored copy until its replica has caught up. */
+  private boolean coversUnverifiedBytes(SegmentExtent segment) {
+    return segment.sizeBytes() >= unverifiedLengths.getOrDefault(segment.id(), Long.MAX_VALUE);
+  }
+
+  private void verifyNextSegment(ArrayDeque<SegmentExtent> segments) {
+    SegmentExtent segment = segments.poll();
+    if (segment == null) {
+      scheduleRound();
+      return;
+    }
+    SegmentScan.scanSegment(
+        context,
+        segment,
+        (_, readNanos) -> Math.min(readNanos, MAX_PAUSE_NANOS),
+        intact -> {
+          if (intact && coversUnverifiedBytes(segment)) {
+            unverifiedLengths.remove(segment.id());
+          }
+          verifyNextSegment(segments);
+        });
+  }
+}

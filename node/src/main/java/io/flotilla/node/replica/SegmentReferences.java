@@ -1,0 +1,169 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.EntryId;
+import io.flotilla.raft.Payload;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The stored segments that one replica needs, now or after a restart. */
+final class SegmentReferences {
+  /** Every applied entry is at least this one. */
+  private static final EntryId FIRST_ENTRY = new EntryId(0, 1);
+
+  /** A manifest that is durable or on its way, and what it keeps alive. */
+  record Capture(
+      long number,
+      long walSequence,
+      List<SegmentId> segmentIds,
+      Map<SegmentId, Long> openSegmentBytes) {}
+
+  /** Segments to which a rule applies until the replica has applied {@code endEntry}. */
+  private record SegmentSet(Set<SegmentId> ids, EntryId endEntry) {
+    static final SegmentSet EMPTY = new SegmentSet(Set.of(), EntryId.NONE);
+  }
+
+  private final Replica replica;
+
+  /** The durable manifest and its pending successors, oldest first. */
+  private final ArrayDeque<Capture> captures = new ArrayDeque<>();
+
+  /**
+   * The stored segments of the partitions that the recovered log concerns. Its replay can drop a
+   * segment that a later entry needs again, and that this replica has already reported as durable.
+   */
+  private final SegmentSet recovered;
+
+  /** What a catch-up copies before any state of this replica names it. */
+  private SegmentSet copied;
+
+  /** Closed segments that the group has dropped in entries that this replica does not have yet. */
+  private SegmentSet obsolete = SegmentSet.EMPTY;
+
+  /** {@code replica} has just been restored from {@code manifest}. */
+  SegmentReferences(Replica replica, Manifest manifest, SegmentStore store) {
+    this.replica = replica;
+    captures.add(
+        new Capture(
+            0, manifest.walSequence(), listSegmentIds(replica), manifest.openSegmentBytes()));
+    recovered = findRecoveredSegments(manifest.raftState().entries(), store);
+    copied = SegmentSet.EMPTY;
+  }
+
+  /** Returns the segments that the applied state of {@code replica} names. */
+  static List<SegmentId> listSegmentIds(Replica replica) {
+    return streamSegments(replica).map(SegmentExtent::id).toList();
+  }
+
+  static Stream<SegmentExtent> streamSegments(Replica replica) {
+    HostedGroup group = replica.getGroup();
+    return Stream.concat(
+        group.listStoredSegments().stream(), group.listIncomingSegments().stream());
+  }
+
+  /** Records the present state as that of a manifest that is about to be written. */
+  Capture addCapture(long walSequence) {
+    Map<SegmentId, Long> openSegmentBytes = new LinkedHashMap<>();
+    for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
+      if (segment instanceof ActiveSegment.State) {
+        openSegmentBytes.put(segment.id(), segment.sizeBytes());
+      }
+    }
+    captures.add(
+        new Capture(
+            captures.getLast().number + 1, walSequence, listSegmentIds(replica), openSegmentBytes));
+    return captures.getLast();
+  }
+
+  void confirmCapture(Capture durable) {
+    captures.removeIf(older -> older.number < durable.number);
+  }
+
+  /** Returns the first WAL record that a recovery of the replica needs. */
+  long getFirstWalSequence() {
+    return captures.getFirst().walSequence;
+  }
+
+  boolean hasAppliedRecoveredLog() {
+    return hasEnded(recovered);
+  }
+
+  /** Keeps what a learner may have copied before a restart, until a catch-up names its segments. */
+  void keepEarlierCopies(Collection<SegmentId> unreferencedIds) {
+    copied = new SegmentSet(new LinkedHashSet<>(unreferencedIds), FIRST_ENTRY);
+  }
+
+  /** Keeps the segments of the group's state at {@code entry}, which a catch-up is to copy. */
+  void keepCopies(List<SegmentExtent> segments, EntryId entry) {
+    Set<SegmentId> ids = new LinkedHashSet<>();
+    segments.forEach(segment -> ids.add(segment.id()));
+    copied = new SegmentSet(ids, entry);
+    obsolete = SegmentSet.EMPTY;
+  }
+
+  /**
+   * Gives up the closed segments that are not among {@code groupSegmentIds}, the group's at {@code
+   * entry}. That entry is committed and not before the end of this replica's log, so it follows all
+   * that the replica has reported as durable. No catch-up may be running.
+   */
+  void dropObsoleteSegments(Set<SegmentId> groupSegmentIds, EntryId entry) {
+    Set<SegmentId> obsoleteIds = new HashSet<>();
+    streamSegments(replica)
+        .filter(
+            segment -> segment instanceof SegmentInfo && !groupSegmentIds.contains(segment.id()))
+        .forEach(segment -> obsoleteIds.add(segment.id()));
+    // Recovery continues an open segment, so that one stays until a later manifest is durable.
+    captures.forEach(capture -> obsoleteIds.removeAll(capture.openSegmentBytes.keySet()));
+    obsolete = new SegmentSet(obsoleteIds, entry);
+    Set<SegmentId> copiedIds = new LinkedHashSet<>(copied.ids);
+    copiedIds.retainAll(groupSegmentIds);
+    copied = new SegmentSet(copiedIds, copied.endEntry);
+  }
+
+  Set<SegmentId> collectReferencedIds() {
+    Set<SegmentId> ids = new LinkedHashSet<>(listSegmentIds(replica));
+    captures.forEach(capture -> ids.addAll(capture.segmentIds));
+    ids.addAll(getCurrentIds(recovered));
+    ids.addAll(getCurrentIds(copied));
+    ids.removeAll(getCurrentIds(obsolete));
+    return ids;
+  }
+
+  private Set<SegmentId> getCurrentIds(SegmentSet segments) {
+    return hasEnded(segments) ? Set.of() : segments.ids;
+  }
+
+  private boolean hasEnded(SegmentSet segments) {
+    return replica.getAppliedEntry().compareTo(segments.endEntry) >= 0;
+  }
+
+  private SegmentSet findRecoveredSegments(List<Entry> entries, SegmentStore store) {
+    if (entries.isEmpty()) {
+      return SegmentSet.EMPTY;
+    }
+    List<byte[]> commands = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.payload() instanceof Payload.Command command) {
+        commands.add(command.data());
+      }
+    }
+    IntSet partitionIds = replica.getGroup().findOwnedPartitions(commands);
+    Set<SegmentId> ids = new LinkedHashSet<>(store.listSegments());
+    ids.removeIf(id -> !partitionIds.contains(id.partitionId()));
+    return new SegmentSet(ids, new EntryId(entries.getLast().term(), entries.getLast().index()));
+  }
+}

@@ -1,0 +1,58 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.storage.segment.ReadResult;
+import io.flotilla.storage.segment.SegmentExtent;
+import java.util.function.Consumer;
+
+/** Reads a stored segment from start to end. The store verifies each read and reports damage. */
+final class SegmentScan {
+  private static final int READ_BYTES = 256 << 10;
+
+  /** Sets the rate of a scan. */
+  interface Pacing {
+    long getPauseNanos(int readBytes, long readNanos);
+  }
+
+  private final NodeContext context;
+  private final SegmentExtent segment;
+  private final Pacing pacing;
+  private final Consumer<Boolean> callback;
+
+  private SegmentScan(
+      NodeContext context, SegmentExtent segment, Pacing pacing, Consumer<Boolean> callback) {
+    this.context = context;
+    this.segment = segment;
+    this.pacing = pacing;
+    this.callback = callback;
+  }
+
+  /**
+   * {@code callback} gets, after this method has returned, whether all of the segment is intact.
+   */
+  static void scanSegment(
+      NodeContext context, SegmentExtent segment, Pacing pacing, Consumer<Boolean> callback) {
+    new SegmentScan(context, segment, pacing, callback).readFrom(segment.id().baseOffset());
+  }
+
+  private void readFrom(long offset) {
+    long startNanos = context.getNanoTime();
+    context
+        .getStore()
+        .readBatches(
+            segment,
+            offset,
+            READ_BYTES,
+            result -> {
+              boolean intact = result.status() == ReadResult.Status.DATA;
+              context
+                  .getScheduler()
+                  .schedule(
+                      pacing.getPauseNanos(
+                          result.batches().length, context.getNanoTime() - startNanos),
+                      intact && result.nextOffset() < segment.endOffset()
+                          ? () -> readFrom(result.nextOffset())
+                          : () -> callback.accept(intact));
+            });
+  }
+}

@@ -1,0 +1,83 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.EntryId;
+import io.flotilla.storage.segment.SegmentId;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees space on a full disk for the replicas that are behind. Such a replica can neither store the
+ * log nor copy segments, so it would never apply the deletions that make room for both. It asks its
+ * leader which segments the group still has instead.
+ */
+final class SpaceReclaimer {
+  private static final Endpoint<Query, GroupSegments> LIST_SEGMENTS =
+      Endpoint.create("list-group-segments", Lane.BULK, Query.class, GroupSegments.class);
+  private static final long INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  private record Query(int groupId) {}
+
+  private record GroupSegments(EntryId appliedEntry, List<SegmentId> segmentIds) {}
+
+  private final NodeContext context;
+  private final ReplicaHost host;
+
+  SpaceReclaimer(NodeContext context, ReplicaHost host) {
+    this.context = context;
+    this.host = host;
+  }
+
+  void start() {
+    context
+        .getMessenger()
+        .serve(
+            LIST_SEGMENTS,
+            (_, query, responder) -> {
+              Replica replica = host.findReplica(query.groupId);
+              if (replica != null) {
+                responder.accept(
+                    new GroupSegments(
+                        replica.getAppliedEntry(), SegmentReferences.listSegmentIds(replica)));
+              }
+            });
+    context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::queryLeaders);
+  }
+
+  private void queryLeaders() {
+    if (!context.isDiskFull()) {
+      return;
+    }
+    for (Replica replica : host.listReplicas()) {
+      int leaderNodeId = replica.getLeaderNodeId();
+      if (leaderNodeId != GroupResponse.NO_LEADER && leaderNodeId != context.getNodeId()) {
+        context
+            .getMessenger()
+            .call(
+                leaderNodeId,
+                LIST_SEGMENTS,
+                new Query(replica.getGroupId()),
+                INTERVAL_NANOS,
+                segments -> dropObsoleteSegments(replica, segments));
+      }
+    }
+  }
+
+  private void dropObsoleteSegments(Replica replica, @Nullable GroupSegments segments) {
+    if (segments != null
+        && !replica.isFrozen()
+        && !host.isCatchingUp(replica.getGroupId())
+        && segments.appliedEntry.index() >= replica.getStatus().lastIndex()) {
+      host.getCheckpointer()
+          .getReferences(replica)
+          .dropObsoleteSegments(new HashSet<>(segments.segmentIds), segments.appliedEntry);
+      host.getCheckpointer().requestSweep();
+    }
+  }
+}
