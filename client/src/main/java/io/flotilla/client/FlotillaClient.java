@@ -26,7 +26,8 @@ public final class FlotillaClient implements AutoCloseable {
   private final MetadataCache metadata;
   private final OperationRunner runner;
   private final ClusterOperations operations;
-  private final ConnectionPool offsetConnections;
+  private final OffsetRequestBatcher startOffsetRequests;
+  private final OffsetRequestBatcher endOffsetRequests;
   private final Semaphore bufferBytes;
   private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
   private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
@@ -43,7 +44,13 @@ public final class FlotillaClient implements AutoCloseable {
     operations =
         new ClusterOperations(
             metadata, runner, new ConnectionPool(eventLoop, options.requestTimeout(), metadata));
-    offsetConnections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
+    var offsetConnections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
+    startOffsetRequests =
+        new OffsetRequestBatcher(
+            metadata, offsetConnections, OffsetRequestBatcher.EARLIEST_TIMESTAMP);
+    endOffsetRequests =
+        new OffsetRequestBatcher(
+            metadata, offsetConnections, OffsetRequestBatcher.LATEST_TIMESTAMP);
     bufferBytes = new Semaphore(options.maxBufferedBytes());
   }
 
@@ -67,11 +74,11 @@ public final class FlotillaClient implements AutoCloseable {
 
   /** Returns exclusive end offsets that cover every append acknowledged before this call. */
   public CompletableFuture<long[]> fetchEndOffsets(List<Partition> partitions) {
-    return fetchOffsets(partitions, OffsetLookup.LATEST_TIMESTAMP);
+    return fetchOffsets(partitions, endOffsetRequests);
   }
 
   public CompletableFuture<long[]> fetchStartOffsets(List<Partition> partitions) {
-    return fetchOffsets(partitions, OffsetLookup.EARLIEST_TIMESTAMP);
+    return fetchOffsets(partitions, startOffsetRequests);
   }
 
   /** Creates an idempotent producer with its own producer ID and its own connections. */
@@ -101,9 +108,9 @@ public final class FlotillaClient implements AutoCloseable {
     shutDownEventLoops(producerLoops);
   }
 
-  private CompletableFuture<long[]> fetchOffsets(List<Partition> partitions, long timestamp) {
-    return runner.runOperation(
-        new OffsetLookup(metadata, offsetConnections, partitions, timestamp)::runAttempt);
+  private CompletableFuture<long[]> fetchOffsets(
+      List<Partition> partitions, OffsetRequestBatcher batcher) {
+    return runner.runOperation(new OffsetLookup(metadata, batcher, partitions)::runAttempt);
   }
 
   static EventLoopGroup createEventLoops(String name, int threadCount) {

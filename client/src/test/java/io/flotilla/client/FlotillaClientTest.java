@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,25 @@ final class FlotillaClientTest extends ClientFixture {
     cluster.moveLeaders(1);
     assertThat(client.fetchEndOffsets(partitions).join()).containsExactly(1, 0, 0, 0);
     assertThat(client.fetchStartOffsets(partitions).join()).containsExactly(0, 0, 0, 0);
+  }
+
+  @Test
+  @SuppressWarnings("SynchronizeOnNonFinalField")
+  void mergesConcurrentOffsetLookups() {
+    assertAppendedAt(0, "value");
+    List<CompletableFuture<long[]>> lookups = new ArrayList<>();
+    // The nodes answer nothing while this monitor is held.
+    synchronized (cluster) {
+      for (int i = 0; i < 100; i++) {
+        lookups.add(client.fetchEndOffsets(List.of(partitions.get(i % 4))));
+      }
+      // Completes on the same event loop, after it has started the earlier lookups.
+      client.fetchEndOffsets(List.of()).join();
+    }
+    for (int i = 0; i < 100; i++) {
+      assertThat(lookups.get(i).join()).containsExactly(i % 4 == 0 ? 1 : 0);
+    }
+    assertThat(cluster.listOffsetsRequestCount).hasValue(2);
   }
 
   @Test

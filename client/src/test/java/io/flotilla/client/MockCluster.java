@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -38,6 +39,7 @@ final class MockCluster implements AutoCloseable {
 
   final List<MockNode> nodes = new ArrayList<>();
   final List<Integer> fetchRequestSizes = new CopyOnWriteArrayList<>();
+  final AtomicInteger listOffsetsRequestCount = new AtomicInteger();
   volatile Supplier<ProduceFault> produceFaults = () -> ProduceFault.NONE;
   volatile boolean fetchSessionsEnabled = true;
 
@@ -182,6 +184,7 @@ final class MockCluster implements AutoCloseable {
 
   private ApiMessage handleListOffsets(
       int nodeId, ListOffsetsRequestData.ListOffsetsTopic requested) {
+    listOffsetsRequestCount.incrementAndGet();
     var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
     for (var query : requested.partitions()) {
       MockPartition partition = partitions.get(query.partitionIndex());
