@@ -37,27 +37,41 @@ final class ClusterOperations {
   }
 
   CompletableFuture<List<Partition>> createTopics(List<String> topics, int partitionCount) {
-    var request = new CreateTopicsRequestData().setTimeoutMs((int) CREATE_TOPICS_WAIT.toMillis());
-    for (String topic : topics) {
-      request
-          .topics()
-          .add(
-              new CreateTopicsRequestData.CreatableTopic()
-                  .setName(topic)
-                  .setNumPartitions(partitionCount)
-                  .setReplicationFactor((short) -1));
-    }
     return runner
         .runOperation(
             () ->
-                sendToAnyNode(
-                        new MessageRequest<>(
-                            request,
-                            CREATE_TOPICS_VERSION,
-                            CreateTopicsResponseData.class,
-                            CREATE_TOPICS_WAIT))
-                    .thenApply(ClusterOperations::checkCreation))
+                metadata
+                    .refreshTopics(topics)
+                    .thenCompose(
+                        response ->
+                            createAbsentTopics(response.responder(), topics, partitionCount)))
         .thenCompose(_ -> listPartitions(topics, /* awaitCreation= */ true));
+  }
+
+  /** CreateTopics needs the catalog even for a topic that exists, while Metadata does not. */
+  private CompletableFuture<CreateTopicsResponseData> createAbsentTopics(
+      Broker broker, List<String> topics, int partitionCount) {
+    var request = new CreateTopicsRequestData().setTimeoutMs((int) CREATE_TOPICS_WAIT.toMillis());
+    for (String topic : topics) {
+      if (metadata.getPartitions(topic) == null) {
+        request
+            .topics()
+            .add(
+                new CreateTopicsRequestData.CreatableTopic()
+                    .setName(topic)
+                    .setNumPartitions(partitionCount)
+                    .setReplicationFactor((short) -1));
+      }
+    }
+    if (request.topics().isEmpty()) {
+      return CompletableFuture.completedFuture(new CreateTopicsResponseData());
+    }
+    return connections
+        .sendRequest(
+            broker,
+            new MessageRequest<>(
+                request, CREATE_TOPICS_VERSION, CreateTopicsResponseData.class, CREATE_TOPICS_WAIT))
+        .thenApply(ClusterOperations::checkCreation);
   }
 
   CompletableFuture<InitProducerIdResponseData> allocateProducerId() {
