@@ -23,8 +23,8 @@ MAX_FAILOVER_LATENCY = "5s"
 def seal_partitions(cluster, source, destination, moved_indexes, unmoved_index):
     """Returns the ID of a move whose seal is committed and cannot reach the destination."""
     leader_id = source["leader"]
-    entry_rule = network.create_entry_drop_rule(leader_id, set(source["voters"]) - {leader_id})
-    network.set_rules([entry_rule])
+    follower_ids = set(source["voters"]) - {leader_id}
+    network.set_rules(network.create_entry_drop_rules(leader_id, follower_ids, cluster.peer_port))
     time.sleep(1)
     check_condition(not network.has_dropped_packets(), "The idle source group sends large packets")
     partitions = [f"{MOVED_TOPIC}:{index}" for index in moved_indexes]

@@ -80,7 +80,7 @@ def check_missing_majority(cluster, missing_majority, acknowledged_values):
     unreachable_ids = [kept_id, outgoing_id if missing_majority == "old" else incoming_id]
     member_ids = [leader_id, kept_id, outgoing_id, incoming_id]
 
-    network.set_rules([network.create_entry_drop_rule(leader_id, unreachable_ids)])
+    network.set_rules(network.create_entry_drop_rules(leader_id, unreachable_ids, cluster.peer_port))
     cluster.admin.execute_request("POST", f"/v1/operations/{operation_id}/resume")
     wait_until("the configuration is joint", lambda: get_group(cluster)["outgoing_voters"], 30)
     report = {"unreachable_nodes": unreachable_ids}

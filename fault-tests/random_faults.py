@@ -74,8 +74,8 @@ class FaultInjector:
         """Blocks connections that one side opens. Each peer connection carries one direction."""
         sides = list(self._split_ids(self._random.choice((1, 2))))
         self._random.shuffle(sides)
-        peer_port = self._cluster.list_addresses("peer")[0].rpartition(":")[2]
-        return faults.drop_packets([network.create_drop_rule(*sides, f"tcp dport {peer_port}")])
+        condition = f"tcp dport {self._cluster.peer_port}"
+        return faults.drop_packets([network.create_drop_rule(*sides, condition)])
 
     @contextlib.contextmanager
     def pause_and_kill_during_partition(self):

@@ -1,5 +1,6 @@
 """Server processes in network namespaces."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -24,6 +25,10 @@ def add_cluster_arguments(parser):
     parser.add_argument("--base-port", type=int, default=27000, help="first of three ports")
 
 
+def get_ports(arguments):
+    return dict(zip(("kafka", "peer", "admin"), itertools.count(arguments.base_port)))
+
+
 class Node:
     def __init__(self, node_id, arguments):
         self.node_id = node_id
@@ -32,9 +37,7 @@ class Node:
         self.state_directory = self.directory / "state"
         self._log_path = arguments.directory / f"node-{node_id}.log"
         self._host = network.get_host(node_id)
-        self._ports = {
-            name: arguments.base_port + index for index, name in enumerate(("kafka", "peer", "admin"))
-        }
+        self._ports = get_ports(arguments)
         self._process = None
         network.create_namespace(node_id)
 
@@ -88,6 +91,7 @@ class Cluster:
         arguments.directory.mkdir(parents=True)
         self._arguments = arguments
         self._last_node_id = node_count
+        self.peer_port = get_ports(arguments)["peer"]
         self.nodes = {node_id: Node(node_id, arguments) for node_id in range(1, node_count + 1)}
         self.admin = AdminClient(lambda: self.list_addresses("admin"))
         for node_id in self.nodes:

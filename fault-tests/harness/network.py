@@ -1,14 +1,17 @@
 """One network namespace per node, routed through the namespace of the test."""
 
+import collections
 import os
+import re
 import subprocess
 import sys
+import time
 
 # The test is the router, and also the address of every client.
 CLIENT_ID = 254
 CLIENT_HOST = f"192.0.2.{CLIENT_ID}"
 
-MAX_HEARTBEAT_PACKET_BYTES = 200
+MAX_SHORT_PACKET_BYTES = 200
 
 
 def enter_private_namespaces():
@@ -71,9 +74,29 @@ def create_partition_rules(first_ids, second_ids):
     return [create_drop_rule(first_ids, second_ids), create_drop_rule(second_ids, first_ids)]
 
 
-def create_entry_drop_rule(leader_id, follower_ids):
-    """Drops the log entries of an idle group, but not its heartbeats, which are shorter."""
-    return create_drop_rule([leader_id], follower_ids, f"ip length > {MAX_HEARTBEAT_PACKET_BYTES}")
+def count_sent_segments(sender_id, receiver_id, peer_port):
+    """Returns the number of data segments that each peer connection has sent, by its local port."""
+    command = ["ss", "--net", get_namespace(sender_id), "--tcp", "--info", "--numeric", "--oneline"]
+    output = run_command(*command, "dst", f"{get_host(receiver_id)}:{peer_port}")
+    matches = re.findall(rf"{re.escape(get_host(sender_id))}\]?:(\d+) .* data_segs_out:(\d+)", output)
+    return collections.Counter({int(port): int(count) for port, count in matches})
+
+
+def create_entry_drop_rules(leader_id, follower_ids, peer_port):
+    """Drops the log entries of an idle group, but not its heartbeats and short requests.
+
+    Heartbeats have their own connection, which is the busiest one while the group is idle. It is
+    exempt from the size limit, because TCP can put several heartbeats into one packet.
+    """
+    rules = []
+    for follower_id in follower_ids:
+        earlier_counts = count_sent_segments(leader_id, follower_id, peer_port)
+        time.sleep(0.5)
+        counts = count_sent_segments(leader_id, follower_id, peer_port) - earlier_counts
+        heartbeat_port = max(counts, key=counts.get)
+        condition = f"tcp sport != {heartbeat_port} ip length > {MAX_SHORT_PACKET_BYTES}"
+        rules.append(create_drop_rule([leader_id], [follower_id], condition))
+    return rules
 
 
 def set_rules(rules):
