@@ -114,7 +114,7 @@ final class MockCluster implements AutoCloseable {
     for (var requested : request.topics()) {
       var topic = new MetadataResponseData.MetadataResponseTopic().setName(requested.name());
       response.topics().add(topic);
-      if (!requested.name().equals(TOPIC)) {
+      if (!requested.name().equals(TOPIC) || partitions.isEmpty()) {
         topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         continue;
       }
