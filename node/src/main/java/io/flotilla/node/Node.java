@@ -112,6 +112,16 @@ public final class Node {
     return host.listReplicas();
   }
 
+  /** Returns whether a restart would find a marker that vouches for the data directory. */
+  public boolean isMarkerConfirmed() {
+    return host.isMarkerConfirmed();
+  }
+
+  /** Returns the segment store, for inspection. */
+  public SegmentStore getSegmentStore() {
+    return context.getStore();
+  }
+
   /** Transfers all leaderships, or gives up after a timeout, and then runs {@code onComplete}. */
   public void shutDown(Runnable onComplete) {
     reporter.reportStopping();

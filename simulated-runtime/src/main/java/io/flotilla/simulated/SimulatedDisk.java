@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *       not persist its name, nor syncing a directory the contents of its files.
  *   <li>An armed fault strikes before its operation has any effect. Every call counts as an
  *       operation, except {@code close}, {@code exists} and the size queries.
+ *   <li>A failed fsync drops or tears the unsynced writes of its file, so a retry saves nothing.
  *   <li>A write that would exceed the capacity fails without effect.
  *   <li>Synced data changes only by {@link #flipBit}, {@link #restoreFrom} and {@link #erase}.
  * </ul>
@@ -39,6 +40,7 @@ public final class SimulatedDisk implements Disk {
   private Namespace namespace = new Namespace();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long operationCount;
+  private boolean damaged;
   private long powerLossOperationNumber = NOT_ARMED;
   private long errorOperationNumber = NOT_ARMED;
 
@@ -76,6 +78,11 @@ public final class SimulatedDisk implements Disk {
     errorOperationNumber = NOT_ARMED;
   }
 
+  /** Returns whether synced data was ever flipped, erased or restored. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
   public long getOperationCount() {
     return operationCount;
   }
@@ -106,12 +113,14 @@ public final class SimulatedDisk implements Disk {
   public void flipBit(String path, long position, int bitIndex) throws IOException {
     Inode inode = namespace.getFile(path);
     inode.flipBit((int) Objects.checkIndex(position, inode.getSize()), bitIndex);
+    damaged = true;
   }
 
   /** Removes all files and directories. */
   public void erase() {
     closeFiles();
     namespace = new Namespace();
+    damaged = true;
   }
 
   /** Returns an independent disk with the current contents, all of them durable. */
@@ -125,6 +134,7 @@ public final class SimulatedDisk implements Disk {
   public void restoreFrom(SimulatedDisk source) {
     closeFiles();
     namespace = source.namespace.copy();
+    damaged = true;
   }
 
   @Override
@@ -207,6 +217,16 @@ public final class SimulatedDisk implements Disk {
   void startFileOperation(SimulatedFile file, String operation, String path) throws IOException {
     checkOpen(file);
     startOperation(operation, path);
+  }
+
+  void syncFile(SimulatedFile file, String path, Inode inode) throws IOException {
+    try {
+      startFileOperation(file, "sync", path);
+    } catch (DiskFaultException e) {
+      inode.losePower(random);
+      throw e;
+    }
+    inode.sync();
   }
 
   void checkCapacity(String path, long growthBytes) throws DiskFaultException {

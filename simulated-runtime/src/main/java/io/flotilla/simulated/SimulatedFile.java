@@ -60,8 +60,7 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
-    disk.startFileOperation(this, "sync", path);
-    inode.sync();
+    disk.syncFile(this, path, inode);
   }
 
   @Override

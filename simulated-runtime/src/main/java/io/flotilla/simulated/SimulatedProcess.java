@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node on a {@link SimulatedMachine}. Its tasks, timers and I/O end with it. */
 public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport {
-  private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
+  public static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
 
   private final Simulation simulation;
   private final SimulatedMachine machine;
@@ -32,6 +32,7 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
       e -> {
         throw e;
       };
+  private Consumer<byte[]> sendListener = _ -> {};
   private boolean alive = true;
   private boolean paused;
   private boolean ioStalled;
@@ -71,6 +72,11 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   /** Handles the exceptions that leave a task. By default they leave the simulation. */
   public void setExceptionHandler(Consumer<RuntimeException> exceptionHandler) {
     this.exceptionHandler = exceptionHandler;
+  }
+
+  /** {@code listener} gets each frame that the process sends, before the network does. */
+  public void setSendListener(Consumer<byte[]> listener) {
+    sendListener = listener;
   }
 
   public void shiftWallClock(long deltaMillis) {
@@ -173,6 +179,7 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
               .formatted(frame.length, MAX_FRAME_BYTES));
     }
     if (alive) {
+      sendListener.accept(frame);
       simulation.getNetwork().sendFrame(machine, address, lane, frame);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.node.Node;
 import io.flotilla.simulated.Simulation;
@@ -12,6 +13,7 @@ import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulationLog;
 import io.flotilla.simulator.fault.FaultInjector;
+import io.flotilla.simulator.invariant.InvariantMonitor;
 import io.flotilla.simulator.workload.AdminCaller;
 import io.flotilla.simulator.workload.OperatorWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
@@ -48,6 +50,7 @@ public final class ClusterRun {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final boolean faultFree;
+  private final Retention retention;
   private final Checkers checkers;
 
   private ClusterRun(long seed, @Nullable Consumer<String> printer) {
@@ -56,7 +59,17 @@ public final class ClusterRun {
     cluster = new SimulatedCluster(simulation, log);
     random = simulation.getRandom();
     faultFree = random.nextInt(8) == 0;
-    checkers = new Checkers(cluster, faultFree);
+    retention = drawRetention(random);
+    checkers = new Checkers(cluster, faultFree, retention);
+  }
+
+  /** Most runs keep everything, because an expired batch cannot be compared with its append. */
+  private static Retention drawRetention(RandomGenerator random) {
+    return switch (random.nextInt(8)) {
+      case 0 -> new Retention(500L << random.nextInt(6), Retention.UNLIMITED);
+      case 1 -> new Retention(Retention.UNLIMITED, 2048L << random.nextInt(6));
+      default -> Retention.FOREVER;
+    };
   }
 
   /** Runs {@code seed}. {@code printer} gets the log, which does not affect the run. */
@@ -73,6 +86,7 @@ public final class ClusterRun {
   }
 
   private void runPhases() {
+    InvariantMonitor.install(cluster);
     var faults = new FaultInjector(cluster);
     Topic topic = initializeCluster(faults);
     List<Workload> workloads = createWorkloads(topic);
@@ -105,7 +119,12 @@ public final class ClusterRun {
         new AdminRequest.Init(random.nextInt(1, 4), nodeCount, REPLICATION_FACTOR),
         AdminResponse.Initialized.class);
     admin.executeAndWait(
-        new AdminRequest.CreateTopics("setup", List.of(TOPIC_NAME), random.nextInt(1, 7)),
+        new AdminRequest.CreateTopics(
+            "setup",
+            List.of(TOPIC_NAME),
+            random.nextInt(1, 7),
+            retention.maxAgeMillis(),
+            retention.maxBytes()),
         AdminResponse.TopicList.class);
     simulation.runFor(Math.max(0, calmNanos - simulation.getNanoTime()));
     waitUntilDone(() -> findTopic() == null ? "Topic: not known on the first node" : null);
@@ -141,7 +160,7 @@ public final class ClusterRun {
       var reader = new ReaderWorkload(cluster, checkers, partitionId);
       reader.start();
       finishWorkloads(List.of(reader));
-      checkers.checkFinalLog(partitionId, reader.getBatches());
+      checkers.checkFinalLog(partitionId, reader.getStartOffset(), reader.getBatches());
     }
   }
 

@@ -32,10 +32,14 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Runs one seed and prints its log.")
   @Nullable Long replaySeed;
 
+  @Option(names = "--fail-fast", description = "Starts no further seed after a failure.")
+  boolean failFast;
+
   @Option(names = "--help", usageHelp = true, description = "Prints this text.")
   boolean helpRequested;
 
   private final Map<String, Long> counters = new TreeMap<>();
+  private long finishedCount;
   private long failureCount;
 
   public static void main(String[] arguments) {
@@ -60,7 +64,7 @@ public final class SimulatorMain implements Callable<Integer> {
       }
     }
     counters.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
-    System.out.printf("%d of %d seeds failed.%n", failureCount, seedCount);
+    System.out.printf("%d of %d seeds failed.%n", failureCount, finishedCount);
     return failureCount == 0 ? 0 : 1;
   }
 
@@ -76,13 +80,18 @@ public final class SimulatorMain implements Callable<Integer> {
 
   private void runSeeds(AtomicLong startedCount) {
     for (long i = startedCount.getAndIncrement();
-        i < seedCount;
+        i < seedCount && !isAborted();
         i = startedCount.getAndIncrement()) {
       recordResult(ClusterRun.runSeed(firstSeed + i, null));
     }
   }
 
+  private synchronized boolean isAborted() {
+    return failFast && failureCount > 0;
+  }
+
   private synchronized void recordResult(RunResult result) {
+    finishedCount++;
     result.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
     if (result.failure() != null) {
       failureCount++;

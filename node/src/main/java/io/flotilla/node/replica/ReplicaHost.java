@@ -166,6 +166,10 @@ public final class ReplicaHost {
     checkpointer.publishDeletion(groupId, replicaId, deleted, retainedIds, callback);
   }
 
+  public boolean isMarkerConfirmed() {
+    return log.getWal().isMarkerConfirmed();
+  }
+
   SharedLog getLog() {
     return log;
   }

@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Every acknowledged append is in the final log, at its offset and with its bytes. */
+/**
+ * Every acknowledged append that has not expired is in the final log, at its offset and with its
+ * bytes.
+ */
 final class AcknowledgedAppendsSurvive implements Checker {
   private record Acknowledgment(ProducedBatch batch, long baseOffset) {}
 
@@ -20,12 +23,13 @@ final class AcknowledgedAppendsSurvive implements Checker {
   }
 
   @Override
-  public void checkFinalLog(int partitionId, List<StoredBatch> batches) {
+  public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
     Map<Long, StoredBatch> batchesByOffset = new HashMap<>();
     batches.forEach(batch -> batchesByOffset.put(batch.getBaseOffset(), batch));
     for (Acknowledgment expected : acknowledgments) {
       StoredBatch stored = batchesByOffset.get(expected.baseOffset);
       if (expected.batch.partitionId() == partitionId
+          && expected.baseOffset >= startOffset
           && (stored == null || !expected.batch.hasContentOf(stored))) {
         throw new PromiseViolation(
             "Acknowledged append is lost",

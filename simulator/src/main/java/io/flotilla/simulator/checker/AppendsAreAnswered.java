@@ -23,7 +23,7 @@ final class AppendsAreAnswered implements Checker {
   }
 
   @Override
-  public void checkFinalLog(int partitionId, List<StoredBatch> batches) {
+  public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
     for (AppendAttempt attempt : openAttempts.values()) {
       SimulatedNode node = attempt.node();
       if (node.findNode() != null && node.getStartNanos() < attempt.arrivalNanos()) {

@@ -18,6 +18,8 @@ public interface Checker {
 
   default void handleRead(ReadResult read) {}
 
-  /** Called for each partition after all appends have ended, with its history from offset 0. */
-  default void checkFinalLog(int partitionId, List<StoredBatch> batches) {}
+  default void handleStartOffset(int partitionId, long startOffset) {}
+
+  /** Called for each partition after all appends have ended, with all its retained batches. */
+  default void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {}
 }

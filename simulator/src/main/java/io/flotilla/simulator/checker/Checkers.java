@@ -1,6 +1,7 @@
 package io.flotilla.simulator.checker;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -13,10 +14,11 @@ public final class Checkers implements Checker {
   private long attemptCount;
 
   /** With {@code faultFree}, the pause of a partition during a move is limited too. */
-  public Checkers(SimulatedCluster cluster, boolean faultFree) {
+  public Checkers(SimulatedCluster cluster, boolean faultFree, Retention retention) {
     List<Checker> selected = new ArrayList<>();
     selected.add(new AcknowledgedAppendsSurvive());
     selected.add(new OffsetsAreDense());
+    selected.add(new ExpiryKeepsLimits(retention, cluster::getMaxWallClockMillis));
     selected.add(new ReadsSeeAcknowledgedAppends(cluster::getNanoTime));
     selected.add(new SingleOwner());
     selected.add(new AppendsAreAnswered());
@@ -57,7 +59,12 @@ public final class Checkers implements Checker {
   }
 
   @Override
-  public void checkFinalLog(int partitionId, List<StoredBatch> batches) {
-    checkers.forEach(checker -> checker.checkFinalLog(partitionId, batches));
+  public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
+    checkers.forEach(checker -> checker.checkFinalLog(partitionId, startOffset, batches));
+  }
+
+  @Override
+  public void handleStartOffset(int partitionId, long startOffset) {
+    checkers.forEach(checker -> checker.handleStartOffset(partitionId, startOffset));
   }
 }

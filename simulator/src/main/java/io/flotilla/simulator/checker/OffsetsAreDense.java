@@ -50,12 +50,13 @@ final class OffsetsAreDense implements Checker {
   }
 
   @Override
-  public void checkFinalLog(int partitionId, List<StoredBatch> batches) {
-    handleRead(new ReadResult(partitionId, 0, 0, Long.MAX_VALUE, batches));
+  public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
+    handleRead(new ReadResult(partitionId, 0, startOffset, Long.MAX_VALUE, batches));
     Map<Long, Long> nextSequences = new HashMap<>();
     for (StoredBatch batch : batches) {
       BatchId id = batch.getId();
-      long expectedSequence = nextSequences.getOrDefault(id.producerId(), 0L);
+      long expectedSequence =
+          nextSequences.getOrDefault(id.producerId(), startOffset == 0 ? 0L : id.baseSequence());
       if (id.baseSequence() != expectedSequence) {
         throw new PromiseViolation(
             "Producer order is broken",

@@ -1,8 +1,10 @@
 package io.flotilla.simulator.checker;
 
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 
@@ -32,7 +34,9 @@ public record ProducedBatch(
     random.nextBytes(bytes);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     buffer.putLong(0).putInt(bytes.length - LENGTH_END_POSITION).putInt(-1).put((byte) 2).putInt(0);
-    buffer.putShort((short) 0).putInt(recordCount - 1).putLong(nowNanos).putLong(nowNanos);
+    long timestamp =
+        SimulatedProcess.INITIAL_WALL_CLOCK_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    buffer.putShort((short) 0).putInt(recordCount - 1).putLong(timestamp).putLong(timestamp);
     buffer.putLong(producerId).putShort((short) 0).putInt(baseSequence).putInt(recordCount);
     CRC32C crc = new CRC32C();
     crc.update(bytes, ATTRIBUTES_POSITION, bytes.length - ATTRIBUTES_POSITION);

@@ -42,12 +42,12 @@ final class ReadsSeeAcknowledgedAppends implements Checker {
   }
 
   @Override
-  public void checkFinalLog(int partitionId, List<StoredBatch> batches) {
+  public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
     checkOffset(
         "Final log is short",
         partitionId,
         Long.MAX_VALUE,
-        batches.isEmpty() ? 0 : batches.getLast().getEndOffset());
+        batches.isEmpty() ? startOffset : batches.getLast().getEndOffset());
   }
 
   private void checkOffset(String kind, int partitionId, long startNanos, long offset) {

@@ -4,6 +4,7 @@ import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
+import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulated.Simulation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +20,9 @@ public final class SimulatedCluster {
   private final SimulationLog log;
   private final NodeTuning tuning;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SendListener> sendListeners = new ArrayList<>();
   private double clientLossProbability;
+  private long maxClockShiftMillis;
   private boolean machineDestroyed;
 
   public SimulatedCluster(Simulation simulation, SimulationLog log) {
@@ -141,6 +144,31 @@ public final class SimulatedCluster {
   /** Sets the probability that a message breaks its client connection. */
   public void setClientLossProbability(double probability) {
     clientLossProbability = probability;
+  }
+
+  public void shiftWallClock(SimulatedProcess process, long deltaMillis) {
+    process.shiftWallClock(deltaMillis);
+    maxClockShiftMillis += Math.max(0, process.getWallClockMillis() - getMaxWallClockMillis());
+  }
+
+  /** Returns an upper bound of the wall clocks of all past and present processes. */
+  public long getMaxWallClockMillis() {
+    return SimulatedProcess.INITIAL_WALL_CLOCK_MILLIS
+        + getNanoTime() / 1_000_000
+        + maxClockShiftMillis;
+  }
+
+  public void addSendListener(SendListener listener) {
+    sendListeners.add(listener);
+  }
+
+  public void removeSendListener(SendListener listener) {
+    sendListeners.remove(listener);
+  }
+
+  void handleSend(SimulatedNode sender, byte[] frame) {
+    List<ControlMessage> messages = ControlMessage.parseFrame(frame);
+    sendListeners.forEach(listener -> listener.handleSend(sender, messages));
   }
 
   double getClientLossProbability() {

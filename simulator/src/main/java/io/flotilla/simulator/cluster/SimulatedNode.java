@@ -8,6 +8,7 @@ import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.SimulatedProcess;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,27 +48,39 @@ public final class SimulatedNode {
 
   /** Returns the status of each local replica by group ID. */
   public Map<Integer, RaftStatus> getReplicaStatuses() {
-    Node running = findNode();
     Map<Integer, RaftStatus> statuses = new TreeMap<>();
-    if (running != null) {
-      running
-          .listReplicas()
-          .forEach(replica -> statuses.put(replica.getGroupId(), replica.getStatus()));
-    }
+    listReplicas().forEach(replica -> statuses.put(replica.getGroupId(), replica.getStatus()));
     return statuses;
   }
 
   /** Returns the status of {@code member} of {@code groupId}, or null if it is not running here. */
   public @Nullable RaftStatus findStatus(int groupId, Member member) {
+    Replica replica = findReplica(member);
+    return replica == null || replica.getGroupId() != groupId ? null : replica.getStatus();
+  }
+
+  /** Returns the replicas of the live process. */
+  public List<Replica> listReplicas() {
     Node running = findNode();
-    return running == null
-        ? null
-        : running.listReplicas().stream()
-            .filter(
-                replica -> replica.getGroupId() == groupId && replica.getMember().equals(member))
-            .findFirst()
-            .map(Replica::getStatus)
-            .orElse(null);
+    return running == null ? List.of() : running.listReplicas();
+  }
+
+  public @Nullable Replica findReplica(Member member) {
+    return listReplicas().stream()
+        .filter(replica -> replica.getMember().equals(member))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether a fault has ever changed synced data of this machine. */
+  public boolean hasDamagedDisk() {
+    return machine.getDataDisk().isDamaged() || machine.getStateDisk().isDamaged();
+  }
+
+  /** Returns false from the loss of a marker until the node has durably replaced it. */
+  public boolean isRunningOnConfirmedDisk() {
+    Node running = findNode();
+    return running != null && running.isMarkerConfirmed();
   }
 
   public boolean isDecommissioned() {
@@ -102,6 +115,7 @@ public final class SimulatedNode {
             cluster.listSeedAddresses(),
             cluster.getTuning());
     process.setExceptionHandler(this::handleException);
+    process.setSendListener(frame -> cluster.handleSend(this, frame));
     node = process.runBlocking(() -> Node.start(options, process));
   }
 

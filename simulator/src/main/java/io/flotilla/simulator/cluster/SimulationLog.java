@@ -1,7 +1,10 @@
 package io.flotilla.simulator.cluster;
 
 import io.flotilla.simulated.Simulation;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +19,7 @@ public final class SimulationLog {
   private final Simulation simulation;
   private final @Nullable Consumer<String> printer;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final Map<String, Consumer<List<@Nullable Object>>> listeners = new HashMap<>();
 
   public SimulationLog(Simulation simulation, @Nullable Consumer<String> printer) {
     this.simulation = simulation;
@@ -30,12 +34,19 @@ public final class SimulationLog {
   /** Counts an event under the text before the first colon of the SLF4J-style {@code format}. */
   public void recordEvent(String format, @Nullable Object... arguments) {
     int colonPosition = format.indexOf(':');
-    incrementCounter(colonPosition < 0 ? format : format.substring(0, colonPosition));
+    String name = colonPosition < 0 ? format : format.substring(0, colonPosition);
+    incrementCounter(name);
+    listeners.getOrDefault(name, _ -> {}).accept(Arrays.asList(arguments));
     if (printer != null) {
       String message = MessageFormatter.arrayFormat(format, arguments).getMessage();
       printer.accept(
           String.format(Locale.ROOT, "%10.6f %s", simulation.getNanoTime() / 1e9, message));
     }
+  }
+
+  /** {@code listener} gets the arguments of each event that is counted under {@code name}. */
+  public void setEventListener(String name, Consumer<List<@Nullable Object>> listener) {
+    listeners.put(name, listener);
   }
 
   public void incrementCounter(String name) {

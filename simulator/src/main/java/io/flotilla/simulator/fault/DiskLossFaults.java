@@ -2,6 +2,7 @@ package io.flotilla.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -25,15 +26,19 @@ final class DiskLossFaults {
   /** Longer than an election timeout, so that leaders have noticed the previous loss. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long MAX_ROLLBACK_MILLIS = 600;
+
   private final SimulatedCluster cluster;
   private final Targets targets;
+  private final NetworkFaults network;
   private final Map<SimulatedNode, SimulatedDisk> backups = new LinkedHashMap<>();
   private long lastLossNanos;
 
   /** Nothing shows when a flipped bit has been repaired, so no other loss follows it. */
   private boolean corrupted;
 
-  DiskLossFaults(SimulatedCluster cluster, Targets targets) {
+  DiskLossFaults(SimulatedCluster cluster, Targets targets, NetworkFaults network) {
+    this.network = network;
     this.cluster = cluster;
     this.targets = targets;
   }
@@ -42,6 +47,7 @@ final class DiskLossFaults {
     return List.of(
         () -> loseDisk("Fault emptied disk", targets.pickNode(), SimulatedDisk::erase),
         this::rollBackDisk,
+        this::rollBackDecidingVoter,
         this::destroyMachine,
         this::corruptFile);
   }
@@ -97,7 +103,7 @@ final class DiskLossFaults {
     if (corrupted
         || node.isDecommissioned()
         || cluster.getNanoTime() - lastLossNanos < MIN_INTERVAL_NANOS
-        || cluster.listNodes().stream().anyMatch(other -> other.findNode() == null)
+        || !cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
         || !cluster.isFullyReplicated()) {
       return false;
     }
@@ -117,10 +123,58 @@ final class DiskLossFaults {
     return loseDisk("Fault rolled-back disk", node, disk -> disk.restoreFrom(backup));
   }
 
+  /**
+   * Lets a leader commit with one follower only, rolls that follower's disk back, and isolates the
+   * leader instead of the other follower. Those two form a majority without the committed entries.
+   */
+  private Runnable rollBackDecidingVoter() {
+    List<RaftStatus> groups = List.copyOf(cluster.getGroupStatuses().values());
+    if (groups.isEmpty()) {
+      return () -> {};
+    }
+    RaftStatus group = cluster.pickElement(groups);
+    List<SimulatedNode> followers =
+        group.configuration().voters().stream()
+            .filter(voter -> !voter.equals(group.leader()))
+            .map(voter -> cluster.getNode(voter.nodeId()))
+            .toList();
+    if (group.leader() == null || followers.size() < 2 || !tryBeginLoss(followers.getFirst())) {
+      return () -> {};
+    }
+    SimulatedNode leader = cluster.getNode(group.leader().nodeId());
+    SimulatedNode victim = followers.getFirst();
+    SimulatedDisk backup = victim.getMachine().getDataDisk().copy();
+    Runnable healFollower = network.isolateNodes(List.of(followers.getLast()));
+    cluster.scheduleWithin(
+        100,
+        MAX_ROLLBACK_MILLIS,
+        () -> {
+          lastLossNanos = cluster.getNanoTime();
+          // A marker that loses its last updates with the disk, while the leader is unreachable, is
+          // a
+          // majority failure. So the marker is either synced here or erased by damageDisk.
+          SimulatedDisk stateDisk = victim.getMachine().getStateDisk();
+          stateDisk.restoreFrom(stateDisk.copy());
+          damageDisk(
+              "Fault rolled-back disk of a deciding voter",
+              victim,
+              disk -> disk.restoreFrom(backup));
+          cluster.scheduleWithin(500, 2_000, network.isolateNodes(List.of(leader)));
+          healFollower.run();
+          victim.start();
+        });
+    return () -> {};
+  }
+
   private Runnable loseDisk(String name, SimulatedNode node, Consumer<SimulatedDisk> damage) {
     if (!tryBeginLoss(node)) {
       return () -> {};
     }
+    damageDisk(name, node, damage);
+    return node::start;
+  }
+
+  private void damageDisk(String name, SimulatedNode node, Consumer<SimulatedDisk> damage) {
     boolean markerLost = cluster.getRandom().nextBoolean();
     cluster.getLog().recordEvent(name + ": nodeId={} markerLost={}", node.getNodeId(), markerLost);
     SimulatedMachine machine = node.getMachine();
@@ -129,6 +183,5 @@ final class DiskLossFaults {
     if (markerLost) {
       machine.getStateDisk().erase();
     }
-    return node::start;
   }
 }

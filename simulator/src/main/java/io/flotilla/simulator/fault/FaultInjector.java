@@ -43,7 +43,8 @@ public final class FaultInjector {
     List<Fault> all = new ArrayList<>(networkFaults.listFaults());
     all.addAll(messageFaults.listFaults());
     all.addAll(new ProcessFaults(cluster, targets).listFaults());
-    all.addAll(new DiskLossFaults(cluster, targets).listFaults());
+    all.addAll(new ElectionFaults(cluster, targets, networkFaults).listFaults());
+    all.addAll(new DiskLossFaults(cluster, targets, networkFaults).listFaults());
     Fault required = cluster.pickElement(all);
     double inclusionProbability = random.nextDouble(0.05, 1);
     this.faults =

@@ -166,7 +166,7 @@ final class ProcessFaults {
   }
 
   private void shiftClock(SimulatedProcess process) {
-    process.shiftWallClock(
-        cluster.getRandom().nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS));
+    cluster.shiftWallClock(
+        process, cluster.getRandom().nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS));
   }
 }

@@ -77,16 +77,31 @@ public final class OperatorWorkload implements Workload {
     }
     if (runs.isEmpty()
         || (runs.size() < MAX_CONCURRENT_OPERATIONS && cluster.getRandom().nextInt(3) == 0)) {
-      OperationSpec spec =
-          drawOperation(AdminCaller.requireType(response, AdminResponse.Status.class));
-      leavingNodeIds.addAll(listRetiredNodes(spec));
-      runs.add(new OperationRun(cluster, spec));
-      if (runs.size() > 1) {
-        runs.forEach(OperationRun::markOverlapped);
+      AdminResponse.Status status = AdminCaller.requireType(response, AdminResponse.Status.class);
+      OperationSpec spec = drawOperation(status);
+      startOperation(spec);
+      if (spec instanceof OperationSpec.Move move && cluster.getRandom().nextInt(4) == 0) {
+        chainMoves(move, status);
       }
-      runs.getLast().start();
     }
     start();
+  }
+
+  private void startOperation(OperationSpec spec) {
+    leavingNodeIds.addAll(listRetiredNodes(spec));
+    runs.add(new OperationRun(cluster, spec));
+    if (runs.size() > 1) {
+      runs.forEach(OperationRun::markOverlapped);
+    }
+    runs.getLast().start();
+  }
+
+  /** Queued moves begin at the previous handoff, and so before its history is adopted. */
+  private void chainMoves(OperationSpec.Move first, AdminResponse.Status status) {
+    for (int count = cluster.getRandom().nextInt(1, 3); count > 0; count--) {
+      startOperation(
+          new OperationSpec.Move(first.partitions(), cluster.pickElement(status.groups()).id()));
+    }
   }
 
   private OperationSpec drawOperation(AdminResponse.Status status) {

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one partition from offset 0 to its tail, and asks for its bounds in between. Now and then
+ * Reads one partition from its start to its tail, and asks for its bounds in between. Now and then
  * it starts again, so that history is read during moves. After {@link #stop} it reads to the end.
  */
 public final class ReaderWorkload implements Workload {
@@ -29,6 +29,7 @@ public final class ReaderWorkload implements Workload {
   private final PartitionClient client;
   private final List<StoredBatch> batches = new ArrayList<>();
   private Session session = new Session();
+  private long startOffset;
   private boolean stopping;
   private boolean finished;
 
@@ -59,13 +60,17 @@ public final class ReaderWorkload implements Workload {
     return finished ? null : "Reader: partitionId=%d offset=%d".formatted(partitionId, getOffset());
   }
 
-  /** Returns the batches from offset 0 to the current position. */
+  public long getStartOffset() {
+    return startOffset;
+  }
+
+  /** Returns the batches from the start offset to the current position. */
   public List<StoredBatch> getBatches() {
     return List.copyOf(batches);
   }
 
   private long getOffset() {
-    return batches.isEmpty() ? 0 : batches.getLast().getEndOffset();
+    return batches.isEmpty() ? startOffset : batches.getLast().getEndOffset();
   }
 
   private void sendNextRequest() {
@@ -99,6 +104,7 @@ public final class ReaderWorkload implements Workload {
                 node.getLogService().getOffsets(partitionId, leaderEpoch, responder),
             offsets -> {
               if (acceptResponse(offsets.error(), offsets.route())) {
+                checker.handleStartOffset(partitionId, offsets.startOffset());
                 checker.handleRead(
                     new ReadResult(
                         partitionId, startNanos, getOffset(), offsets.endOffset(), List.of()));
@@ -140,7 +146,13 @@ public final class ReaderWorkload implements Workload {
       return;
     }
     LogReader.PartitionData data = response.getFirst();
-    if (acceptResponse(data.error(), data.route())) {
+    if (data.error() == LogError.OFFSET_OUT_OF_RANGE && data.startOffset() > getOffset()) {
+      cluster.getLog().incrementCounter("Read of an expired offset");
+      checker.handleStartOffset(partitionId, data.startOffset());
+      startOffset = data.startOffset();
+      batches.clear();
+      scheduleNextRequest();
+    } else if (acceptResponse(data.error(), data.route())) {
       List<StoredBatch> received = StoredBatch.parseBatches(partitionId, data.batches());
       checker.handleRead(
           new ReadResult(partitionId, startNanos, getOffset(), data.endOffset(), received));

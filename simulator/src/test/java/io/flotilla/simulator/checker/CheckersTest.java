@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,8 +24,9 @@ final class CheckersTest {
   void lostAppendIsDetected() {
     var checker = new AcknowledgedAppendsSurvive();
     acknowledgeBatch(checker, first, 0);
-    checker.checkFinalLog(PARTITION_ID, List.of(storeBatch(first, 0, 1)));
-    assertThatThrownBy(() -> checker.checkFinalLog(PARTITION_ID, List.of(storeBatch(second, 0, 1))))
+    checker.checkFinalLog(PARTITION_ID, 0, List.of(storeBatch(first, 0, 1)));
+    assertThatThrownBy(
+            () -> checker.checkFinalLog(PARTITION_ID, 0, List.of(storeBatch(second, 0, 1))))
         .hasMessageStartingWith("Acknowledged append is lost");
   }
 
@@ -42,12 +44,13 @@ final class CheckersTest {
   void gapAndReorderingAreDetected() {
     assertThatThrownBy(
             () ->
-                createOffsetChecker().checkFinalLog(PARTITION_ID, List.of(storeBatch(first, 1, 1))))
+                createOffsetChecker()
+                    .checkFinalLog(PARTITION_ID, 0, List.of(storeBatch(first, 1, 1))))
         .hasMessageStartingWith("Read is not contiguous");
     assertThatThrownBy(
             () ->
                 createOffsetChecker()
-                    .checkFinalLog(PARTITION_ID, List.of(storeBatch(second, 0, 1))))
+                    .checkFinalLog(PARTITION_ID, 0, List.of(storeBatch(second, 0, 1))))
         .hasMessageStartingWith("Producer order is broken");
   }
 
@@ -68,8 +71,20 @@ final class CheckersTest {
         .hasMessageStartingWith("Epoch has two owners");
     List<StoredBatch> batches =
         List.of(storeBatch(first, 0, 6), storeBatch(second, first.recordCount(), 5));
-    assertThatThrownBy(() -> checker.checkFinalLog(PARTITION_ID, batches))
+    assertThatThrownBy(() -> checker.checkFinalLog(PARTITION_ID, 0, batches))
         .hasMessageStartingWith("Leader epoch decreases");
+  }
+
+  @Test
+  void earlyExpiryIsDetected() {
+    long nowMillis = RecordBatches.getMaxTimestamp(first.bytes(), 0) + 100;
+    var expired = new ExpiryKeepsLimits(new Retention(99, Retention.UNLIMITED), () -> nowMillis);
+    acknowledgeBatch(expired, first, 0);
+    expired.handleStartOffset(PARTITION_ID, first.recordCount());
+    var retained = new ExpiryKeepsLimits(new Retention(100, Retention.UNLIMITED), () -> nowMillis);
+    acknowledgeBatch(retained, first, 0);
+    assertThatThrownBy(() -> retained.handleStartOffset(PARTITION_ID, first.recordCount()))
+        .hasMessageStartingWith("Batch is deleted early");
   }
 
   @Test

@@ -174,6 +174,11 @@ public final class Wal {
     markerConfirmed = true;
   }
 
+  /** Returns whether the synced marker declares the data directory current. */
+  public boolean isMarkerConfirmed() {
+    return syncedMarkerValue.confirmed();
+  }
+
   /** Returns the sequence number that the next append gets. */
   public long getNextSequence() {
     return nextSequence;

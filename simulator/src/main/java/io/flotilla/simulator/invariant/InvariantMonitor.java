@@ -1,0 +1,52 @@
+package io.flotilla.simulator.invariant;
+
+import io.flotilla.node.replica.Replica;
+import io.flotilla.raft.Member;
+import io.flotilla.simulator.cluster.ControlMessage;
+import io.flotilla.simulator.cluster.SendListener;
+import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Passes the state and the messages of each sending node to all invariants. */
+public final class InvariantMonitor implements SendListener {
+  private record Version(long startNanos, long term, int leaderNodeId, long appliedIndex) {}
+
+  private final List<Invariant> invariants;
+  private final Map<Member, Version> inspectedVersions = new HashMap<>();
+
+  private InvariantMonitor(SimulatedCluster cluster) {
+    invariants =
+        List.of(
+            new RestartKeepsResponses(),
+            new CommitIsDurable(),
+            new AppliedEntriesAgree(),
+            new VotersHoldHistory(cluster),
+            new HoldersKeepHistory(),
+            RareStateCounter.create(cluster));
+  }
+
+  public static void install(SimulatedCluster cluster) {
+    cluster.addSendListener(new InvariantMonitor(cluster));
+  }
+
+  @Override
+  public void handleSend(SimulatedNode sender, List<ControlMessage> messages) {
+    for (Replica replica : sender.listReplicas()) {
+      var version =
+          new Version(
+              sender.getStartNanos(),
+              replica.getTerm(),
+              replica.getLeaderNodeId(),
+              replica.getAppliedIndex());
+      if (!version.equals(inspectedVersions.put(replica.getMember(), version))) {
+        invariants.forEach(invariant -> invariant.inspectReplica(sender, replica));
+      }
+    }
+    for (ControlMessage message : messages) {
+      invariants.forEach(invariant -> invariant.inspectMessage(sender, message));
+    }
+  }
+}
