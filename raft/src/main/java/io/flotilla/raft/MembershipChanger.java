@@ -115,7 +115,9 @@ final class MembershipChanger {
       return MembershipResult.NOT_A_LEARNER;
     }
     if (voter.equals(context.self())) {
-      return MembershipResult.LEADER_WOULD_BE_DEMOTED;
+      return mayResignFor(learner)
+          ? MembershipResult.LEADER_WOULD_BE_DEMOTED
+          : MembershipResult.CHANGE_IN_PROGRESS;
     }
     if (!replicator.testMember(learner, this::hasSustainedProgress)) {
       return MembershipResult.LEARNER_LAGGING;
@@ -134,6 +136,17 @@ final class MembershipChanger {
 
   private boolean isKeepingUp(Member member) {
     return replicator.testMember(member, ReplicationStream::isKeepingUp);
+  }
+
+  /**
+   * A leadership transfer restarts the promotion interval of every learner. So other learners get a
+   * second interval first, or two outgoing voters would pass the leadership back and forth.
+   */
+  private boolean mayResignFor(Member learner) {
+    long minKeepingUpNanos = 2 * context.options().promotionIntervalNanos();
+    return context.getConfiguration().learners().size() == 1
+        || replicator.testMember(
+            learner, stream -> stream.getKeepingUpNanos() >= minKeepingUpNanos);
   }
 
   private boolean hasSustainedProgress(ReplicationStream stream) {

@@ -188,6 +188,29 @@ final class MembershipScenarioTest extends ScenarioBase {
     cluster.waitForSuccess(operationId);
   }
 
+  @Test
+  void concurrentReplacementsDoNotPassLeadershipBackAndForth() {
+    SimulatedNode spare = addSpareNode();
+    // A resigning leader prefers the first of equally current voters.
+    List<SimulatedNode> voters =
+        cluster.getConfiguration(SOURCE).voters().stream()
+            .map(voter -> cluster.listNodes().get(voter.nodeId() - 1))
+            .toList();
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    long operationId = cluster.submitReplacement(voters.get(0), spare);
+    // A second voter is down until its repair has begun.
+    voters.get(1).getMachine().losePower();
+    Replica observer = ScenarioCluster.findReplica(voters.get(2), SOURCE);
+    cluster.waitUntil(() -> observer.getAppliedConfiguration().learners().size() == 2);
+    voters.get(1).start();
+    cluster.transferLeadership(SOURCE, voters.get(0));
+    long initialTerm = observer.getTerm();
+    frames.stopDropping();
+    cluster.waitForSuccess(operationId);
+
+    assertThat(observer.getTerm()).isLessThanOrEqualTo(initialTerm + 3);
+  }
+
   private SimulatedNode addSpareNode() {
     return cluster.addNodes(1).getFirst();
   }
