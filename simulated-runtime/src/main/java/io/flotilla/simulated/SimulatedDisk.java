@@ -41,6 +41,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long operationCount;
   private boolean damaged;
+  private Runnable syncListener = () -> {};
   private long powerLossOperationNumber = NOT_ARMED;
   private long errorOperationNumber = NOT_ARMED;
 
@@ -81,6 +82,11 @@ public final class SimulatedDisk implements Disk {
   /** Returns whether synced data was ever flipped, erased or restored. */
   public boolean isDamaged() {
     return damaged;
+  }
+
+  /** {@code listener} runs after each successful fsync of a file. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
   }
 
   public long getOperationCount() {
@@ -227,6 +233,7 @@ public final class SimulatedDisk implements Disk {
       throw e;
     }
     inode.sync();
+    syncListener.run();
   }
 
   void checkCapacity(String path, long growthBytes) throws DiskFaultException {

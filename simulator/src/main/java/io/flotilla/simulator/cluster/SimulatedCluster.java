@@ -167,7 +167,7 @@ public final class SimulatedCluster {
   }
 
   void handleSend(SimulatedNode sender, byte[] frame) {
-    List<ControlMessage> messages = ControlMessage.parseFrame(frame);
+    List<SentMessage> messages = SentMessage.parseFrame(frame);
     sendListeners.forEach(listener -> listener.handleSend(sender, messages));
   }
 

@@ -20,12 +20,14 @@ public final class SimulatedNode {
   private final SimulatedMachine machine;
   private @Nullable Node node;
   private long startNanos;
+  private long lastSyncNanos;
   private boolean decommissioned;
 
   SimulatedNode(SimulatedCluster cluster, int nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
     this.machine = cluster.getSimulation().createMachine("node" + nodeId + ":9440");
+    machine.getDataDisk().setSyncListener(() -> lastSyncNanos = cluster.getNanoTime());
   }
 
   public int getNodeId() {
@@ -44,6 +46,11 @@ public final class SimulatedNode {
   /** Returns when the latest process started. */
   public long getStartNanos() {
     return startNanos;
+  }
+
+  /** Returns the time of the latest fsync in the data directory. */
+  public long getLastSyncNanos() {
+    return lastSyncNanos;
   }
 
   /** Returns the status of each local replica by group ID. */

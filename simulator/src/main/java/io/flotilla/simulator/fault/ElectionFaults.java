@@ -1,8 +1,8 @@
 package io.flotilla.simulator.fault;
 
 import io.flotilla.raft.RaftMessage;
-import io.flotilla.simulator.cluster.ControlMessage;
 import io.flotilla.simulator.cluster.SendListener;
+import io.flotilla.simulator.cluster.SentMessage;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -28,7 +28,7 @@ final class ElectionFaults {
     return List.of(
         () ->
             disturbElections(
-                "Fault power loss after a vote", ControlMessage::isGrantedVote, this::cyclePower),
+                "Fault power loss after a vote", SentMessage::isGrantedVote, this::cyclePower),
         () ->
             disturbElections(
                 "Fault isolation of candidates",
@@ -36,13 +36,13 @@ final class ElectionFaults {
                 this::isolateBriefly));
   }
 
-  private static boolean isVoteRequest(ControlMessage sent) {
+  private static boolean isVoteRequest(SentMessage sent) {
     return sent.message() instanceof RaftMessage.VoteRequest request
         && request.kind() != RaftMessage.VoteKind.PRE_VOTE;
   }
 
   private Runnable disturbElections(
-      String name, Predicate<ControlMessage> trigger, Consumer<SimulatedNode> action) {
+      String name, Predicate<SentMessage> trigger, Consumer<SimulatedNode> action) {
     cluster.getLog().recordEvent(name);
     SendListener listener =
         (sender, messages) -> {

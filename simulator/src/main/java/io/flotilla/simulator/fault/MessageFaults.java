@@ -28,10 +28,14 @@ final class MessageFaults {
 
   private record Trigger(Kind kind, Consumer<List<String>> action) {}
 
+  private record Delay(Kind kind, int maxMillis) {}
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final Map<Kind, List<Frame>> samples = new LinkedHashMap<>();
   private final List<Kind> droppedKinds = new ArrayList<>();
+  private final List<Delay> delays = new ArrayList<>();
+  private boolean releasingDelayedFrame;
   private Consumer<String> replicationListener = _ -> {};
   private @Nullable Trigger trigger;
 
@@ -47,7 +51,7 @@ final class MessageFaults {
   }
 
   List<Fault> listFaults() {
-    return List.of(this::dropKind, this::replayFrames);
+    return List.of(this::dropKind, this::delayKind, this::replayFrames);
   }
 
   /**
@@ -75,6 +79,32 @@ final class MessageFaults {
     return () -> droppedKinds.remove(kind);
   }
 
+  private Runnable delayKind() {
+    if (samples.isEmpty()) {
+      return () -> {};
+    }
+    var delay = new Delay(pickKind(), 20 << cluster.getRandom().nextInt(7));
+    cluster.getLog().recordEvent("Fault delay of one kind of message: {}", delay);
+    delays.add(delay);
+    return () -> delays.remove(delay);
+  }
+
+  private boolean tryDelayFrame(Kind kind, Frame frame) {
+    for (Delay delay : delays) {
+      if (delay.kind.equals(kind)) {
+        cluster.scheduleWithin(0, delay.maxMillis, () -> releaseDelayedFrame(frame));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void releaseDelayedFrame(Frame frame) {
+    releasingDelayedFrame = true;
+    network.injectFrame(frame.senderAddress, frame.recipientAddress, frame.lane, frame.bytes);
+    releasingDelayedFrame = false;
+  }
+
   private Runnable replayFrames() {
     cluster.getLog().recordEvent("Fault replay of old messages");
     List<Frame> frames = samples.values().stream().map(cluster::pickElement).toList();
@@ -91,6 +121,9 @@ final class MessageFaults {
 
   private boolean acceptFrame(
       String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
+    if (releasingDelayedFrame) {
+      return true;
+    }
     if (lane == Lane.REPLICATION) {
       replicationListener.accept(senderAddress);
     }
@@ -108,6 +141,6 @@ final class MessageFaults {
       trigger = null;
       armed.action.accept(List.of(senderAddress, recipientAddress));
     }
-    return !droppedKinds.contains(kind);
+    return !droppedKinds.contains(kind) && !tryDelayFrame(kind, frame);
   }
 }

@@ -1,7 +1,7 @@
 package io.flotilla.simulator.invariant;
 
 import io.flotilla.node.replica.Replica;
-import io.flotilla.simulator.cluster.ControlMessage;
+import io.flotilla.simulator.cluster.SentMessage;
 import io.flotilla.simulator.cluster.SimulatedNode;
 
 /** Observes the replicas of a run and throws {@link PromiseViolation}. */
@@ -12,5 +12,5 @@ interface Invariant {
    */
   default void inspectReplica(SimulatedNode node, Replica replica) {}
 
-  default void inspectMessage(SimulatedNode node, ControlMessage message) {}
+  default void inspectMessage(SimulatedNode node, SentMessage message) {}
 }

@@ -2,8 +2,8 @@ package io.flotilla.simulator.invariant;
 
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Member;
-import io.flotilla.simulator.cluster.ControlMessage;
 import io.flotilla.simulator.cluster.SendListener;
+import io.flotilla.simulator.cluster.SentMessage;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
@@ -21,6 +21,7 @@ public final class InvariantMonitor implements SendListener {
     invariants =
         List.of(
             new RestartKeepsResponses(),
+            new AcknowledgmentFollowsFsync(cluster::getNanoTime),
             new CommitIsDurable(),
             new AppliedEntriesAgree(),
             new VotersHoldHistory(cluster),
@@ -33,7 +34,7 @@ public final class InvariantMonitor implements SendListener {
   }
 
   @Override
-  public void handleSend(SimulatedNode sender, List<ControlMessage> messages) {
+  public void handleSend(SimulatedNode sender, List<SentMessage> messages) {
     for (Replica replica : sender.listReplicas()) {
       var version =
           new Version(
@@ -45,7 +46,7 @@ public final class InvariantMonitor implements SendListener {
         invariants.forEach(invariant -> invariant.inspectReplica(sender, replica));
       }
     }
-    for (ControlMessage message : messages) {
+    for (SentMessage message : messages) {
       invariants.forEach(invariant -> invariant.inspectMessage(sender, message));
     }
   }

@@ -5,7 +5,7 @@ import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.checker.PromiseViolation;
-import io.flotilla.simulator.cluster.ControlMessage;
+import io.flotilla.simulator.cluster.SentMessage;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class RestartKeepsResponses implements Invariant {
   private final Map<Integer, Long> directoryIds = new HashMap<>();
 
   @Override
-  public void inspectMessage(SimulatedNode node, ControlMessage sent) {
+  public void inspectMessage(SimulatedNode node, SentMessage sent) {
     if (node.hasDamagedDisk()) {
       return;
     }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Submits one operation and follows it to its end. It may pause, resume or cancel it on the way.
  */
 final class OperationRun {
+  private static final int EARLY_CANCELLATION_PERIOD = 6;
+
   private final SimulatedCluster cluster;
   private final AdminCaller admin;
   private final OperationSpec spec;
@@ -43,6 +45,9 @@ final class OperationRun {
         response -> {
           if (response instanceof AdminResponse.Submitted submitted) {
             pollOperation(submitted.operationId());
+            if (cluster.getRandom().nextInt(EARLY_CANCELLATION_PERIOD) == 0) {
+              cancelEarly(submitted.operationId());
+            }
           } else {
             cluster.getLog().recordEvent("Operation refused: spec={} response={}", spec, response);
             finished = true;
@@ -53,6 +58,20 @@ final class OperationRun {
   @Override
   public String toString() {
     return "Operation: spec=%s latest=%s".formatted(spec, latest);
+  }
+
+  /**
+   * The first seal follows a submission within milliseconds, and this cancellation races with it.
+   */
+  private void cancelEarly(long operationId) {
+    cluster.scheduleWithin(
+        0,
+        2 << cluster.getRandom().nextInt(5),
+        () -> {
+          cluster.getLog().recordEvent("Operation CANCEL: operationId={}", operationId);
+          admin.execute(
+              new AdminRequest.ControlOperation(operationId, AdminRequest.Action.CANCEL), _ -> {});
+        });
   }
 
   private void pollOperation(long operationId) {

@@ -6,20 +6,21 @@ import io.flotilla.raft.RaftMessage;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A Raft message of the control lane, with the wire layout of a node's envelope. */
-public record ControlMessage(
+/** A Raft message, with the wire layout of a node's envelope. */
+public record SentMessage(
     int groupId, Member sender, long recipientReplicaId, RaftMessage message) {
   private static final int ENDPOINT_POSITION = 16;
   private static final int HEADER_BYTES = 28;
-  private static final int ENDPOINT_HASH = "raft-control".hashCode();
+  private static final List<Integer> ENDPOINT_HASHES =
+      List.of("raft-control".hashCode(), "raft-replication".hashCode());
   private static final Codec<Frame> CODEC = Codec.create(Frame.class);
 
-  private record Frame(boolean senderDiskFull, List<ControlMessage> messages) {}
+  private record Frame(boolean senderDiskFull, List<SentMessage> messages) {}
 
   /** Returns no messages for a frame of another endpoint. */
-  static List<ControlMessage> parseFrame(byte[] frame) {
+  static List<SentMessage> parseFrame(byte[] frame) {
     ByteBuffer source = ByteBuffer.wrap(frame);
-    return source.getInt(ENDPOINT_POSITION) == ENDPOINT_HASH
+    return ENDPOINT_HASHES.contains(source.getInt(ENDPOINT_POSITION))
         ? CODEC.decode(source.position(HEADER_BYTES)).messages
         : List.of();
   }
