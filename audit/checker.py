@@ -37,7 +37,6 @@ class History:
         self.intervals = by_type[Interval]
         self.observations = by_type[Observation]
         self.reader_events = [event for event in events if isinstance(event, Seek | Read)]
-        self.acknowledged = [append for append in self.appends if append.outcome == ACKNOWLEDGED]
         self.append_by_digest = {append.digest: append for append in self.appends}
         self.first_logs = [log for log in self.stored_logs if log.scan_index == 0]
         self.digest_by_offset = {
@@ -48,6 +47,17 @@ class History:
             for log in self.first_logs
             for offset, digest in zip(log.offsets, log.digests)
         }
+        self.acknowledged = [
+            self._complete_offset(append)
+            for append in self.appends
+            if append.outcome == ACKNOWLEDGED
+        ]
+
+    def _complete_offset(self, append):
+        """Gives an append without an offset its stored one, or -1, so every check covers it."""
+        if append.offset is not None:
+            return append
+        return append._replace(offset=self.offset_by_digest.get(append.digest, -1))
 
     def get_stored_digest(self, partition, offset):
         return self.digest_by_offset.get(partition, {}).get(offset)
@@ -94,8 +104,8 @@ def check_dense_offsets(history):
             None
             if is_dense
             else (
-                f"partition={log.partition} scan_index={log.scan_index} end_offset={log.end_offset} "
-                f"record_count={len(log.offsets)}"
+                f"partition={log.partition} scan_index={log.scan_index} "
+                f"end_offset={log.end_offset} record_count={len(log.offsets)}"
             )
         )
 

@@ -89,7 +89,7 @@ class Cluster:
 
     def kill_cluster(self):
         """Also ends the nodes that an interrupted command has started."""
-        if self.directory.exists():
+        if (self.directory / "logs").exists():
             self._refresh_nodes()
         self.kill_nodes(self.list_running_ids())
 

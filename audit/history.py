@@ -20,7 +20,10 @@ UNKNOWN = "unknown"
 
 
 class Append(NamedTuple):
-    """One record. `is_idempotent` producers retry it and promise the order of `start_time`."""
+    """One record. `is_idempotent` producers retry it and promise the order of `start_time`.
+
+    `offset` is None if librdkafka inferred the acknowledgment from that of a later batch.
+    """
 
     producer: str
     is_idempotent: bool
@@ -29,7 +32,7 @@ class Append(NamedTuple):
     start_time: float
     end_time: float
     outcome: str
-    offset: int
+    offset: int | None
     error: str
 
 

@@ -92,7 +92,11 @@ def run_audit():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="flotilla-audit-"))
     logging.info("seed=%d directory=%s", arguments.seed, directory)
-    history = record_history(arguments, directory)
+    try:
+        history = record_history(arguments, directory)
+    except (ChildProcessError, KeyboardInterrupt) as error:
+        print(f"error: {error!r}; the logs are in {directory}", file=sys.stderr)
+        return 1
     log_longest_latencies(history)
     verdicts = check_history(history)
     print_verdicts(verdicts)

@@ -78,10 +78,7 @@ def run_producer(profile, context, recorder):
 
     def handle_delivery(digest, error, message):
         if error is None:
-            # After DUPLICATE_SEQUENCE_NUMBER there is no offset; -1 then fails the durability check.
-            record_result(
-                digest, ACKNOWLEDGED, -1 if message.offset() is None else message.offset(), ""
-            )
+            record_result(digest, ACKNOWLEDGED, message.offset(), "")
         else:
             record_result(digest, UNKNOWN, -1, str(error))
 

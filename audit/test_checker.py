@@ -67,6 +67,14 @@ class CheckerTest(unittest.TestCase):
     def test_detects_lost_record(self):
         self.assert_failures(["P1"], log=create_log(A, B))
 
+    def test_checks_acknowledgment_without_offset(self):
+        third = create_append(C, 4.5, 5, None)
+        self.assert_failures([], third=third)
+        self.assert_failures(["P1", "P2-order"], third=third, log=create_log(A, B))
+        first = create_append(A, 1, 2, None, is_idempotent=False)
+        second = create_append(B, 3, 4, 0)
+        self.assert_failures(["P2-order"], first=first, second=second, log=create_log(B, A, C))
+
     def test_detects_record_lost_in_later_scan(self):
         self.assert_failures(["P1"], later_log=create_log(A, B, scan_index=1))
 

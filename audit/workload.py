@@ -89,7 +89,7 @@ class Workload:
         self._kafka_ports[:] = ports + [0] * (MAX_NODE_COUNT - len(ports))
 
     def stop_clients(self):
-        """Lets the clients finish their pending requests. Returns the names of those that failed."""
+        """Lets the clients finish their requests. Returns the names of those that failed."""
         self._stop_event.set()
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
         self._java_producer.communicate(b"\n", timeout=STOP_TIMEOUT_SECONDS)
