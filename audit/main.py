@@ -57,7 +57,7 @@ def record_history(arguments, directory):
     finally:
         cluster.kill_cluster()
         if not arguments.keep:
-            for data_directory in [*directory.glob("cluster/node-*"), *directory.glob("backups")]:
+            for data_directory in [*directory.glob("cluster/node-*/"), *directory.glob("backups")]:
                 shutil.rmtree(data_directory)
     return History(load_events(history_directory))
 
