@@ -38,7 +38,10 @@ def seal_partitions(cluster, source, destination, moved_indexes, unmoved_index):
 
 
 def check_no_owner(cluster, node_ids, partition_index):
-    results = [cluster.append_record(node_id, MOVED_TOPIC, partition_index, "refused") for node_id in node_ids]
+    results = [
+        cluster.append_record(node_id, MOVED_TOPIC, partition_index, "refused")
+        for node_id in node_ids
+    ]
     check_condition(
         all(result.error_code in produce.REFUSAL_ERROR_CODES for result in results),
         f"Expected a sealed and inactive partition: node_ids={node_ids} results={results}",
@@ -46,7 +49,7 @@ def check_no_owner(cluster, node_ids, partition_index):
 
 
 def measure_activation(cluster, source, destination, moved_indexes):
-    """Kills the source's leader too, heals the network, and times the destination's first appends."""
+    """Kills the source's leader too, heals the network, and times the first appends."""
     with faults.kill_nodes(cluster, [source["leader"]]):
         network.set_rules([])
         start_time = time.monotonic()
@@ -76,7 +79,7 @@ def check_failovers(cluster, arguments, probe_indexes_by_voters):
                 lambda node_id: faults.pause_node(cluster.nodes[node_id]),
             ):
                 for node_id in voter_ids:
-                    wait_until(f"node {node_id} answers", cluster.nodes[node_id].is_live, 60)
+                    cluster.nodes[node_id].wait_until_live()
                 time.sleep(3)
                 leader_id, _ = cluster.wait_for_append(voter_ids, MOVED_TOPIC, index, "probe")
                 with create_fault(leader_id):
@@ -85,7 +88,9 @@ def check_failovers(cluster, arguments, probe_indexes_by_voters):
                     time.sleep(2)
         time.sleep(2)
         load = summarize_load(workload.stop_load())
-        verification = workload.verify_history(bootstrap_addresses, f"--max-latency={MAX_FAILOVER_LATENCY}")
+        verification = workload.verify_history(
+            bootstrap_addresses, f"--max-latency={MAX_FAILOVER_LATENCY}"
+        )
     check_condition(
         load["reads"]["tail_record_count"] > 0 and load["reads"]["unread_record_count"] == 0,
         f"The tail readers did not receive every append: {load}",

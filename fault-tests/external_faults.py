@@ -41,7 +41,9 @@ def run_external_faults(arguments):
         log_event("ready for faults")
         operation_task = start_operations(driver)
         deadline = time.monotonic() + arguments.duration
-        while time.monotonic() < deadline and not (arguments.stop_file and arguments.stop_file.exists()):
+        while time.monotonic() < deadline and not (
+            arguments.stop_file and arguments.stop_file.exists()
+        ):
             workload.check_running()
             operation_task.raise_error()
             time.sleep(0.5)

@@ -39,7 +39,9 @@ def check_appends_fail(cluster, node_ids):
 def check_command_fails(cluster):
     bootstrap_flag = f"--bootstrap={','.join(cluster.list_addresses('kafka'))}"
     command = [LAUNCHER, "append", bootstrap_flag, "--timeout=3s", TOPIC]
-    result = subprocess.run(command, input="unacknowledged\n", text=True, capture_output=True, timeout=30)
+    result = subprocess.run(
+        command, input="unacknowledged\n", text=True, capture_output=True, timeout=30
+    )
     check_condition(
         result.returncode == 1 and not result.stdout and result.stderr,
         f"Expected an error message and exit status 1: {result}",
@@ -80,7 +82,9 @@ def check_missing_majority(cluster, missing_majority, acknowledged_values):
     unreachable_ids = [kept_id, outgoing_id if missing_majority == "old" else incoming_id]
     member_ids = [leader_id, kept_id, outgoing_id, incoming_id]
 
-    network.set_rules(network.create_entry_drop_rules(leader_id, unreachable_ids, cluster.peer_port))
+    network.set_rules(
+        network.create_entry_drop_rules(leader_id, unreachable_ids, cluster.peer_port)
+    )
     cluster.admin.execute_request("POST", f"/v1/operations/{operation_id}/resume")
     wait_until("the configuration is joint", lambda: get_group(cluster)["outgoing_voters"], 30)
     report = {"unreachable_nodes": unreachable_ids}
@@ -122,7 +126,9 @@ def run_joint_quorum(arguments):
     acknowledged_values = {}
     append_value(cluster, "before the replacements", acknowledged_values)
     report = {
-        f"{majority}_majority_unreachable": check_missing_majority(cluster, majority, acknowledged_values)
+        f"{majority}_majority_unreachable": check_missing_majority(
+            cluster, majority, acknowledged_values
+        )
         for majority in ("old", "new")
     }
     stored_values = dict(enumerate(cluster.read_records(TOPIC, 0)))

@@ -49,6 +49,9 @@ class FaultInjector:
         self.counts[create_fault.__name__] += 1
         time.sleep(self._random.uniform(0.5, 3))
 
+    def has_finished_round(self):
+        return self.counts.total() > 0 and not self._remaining_faults
+
     def kill_node(self):
         return faults.kill_nodes(self._cluster, self._choose_ids(1))
 
@@ -131,7 +134,9 @@ class FaultInjector:
         self._wait_for_redundancy()
         status = self._cluster.admin.get_status()
         voter_ids = {
-            node_id for group in [status["catalog"], *status["groups"]] for node_id in group["voters"]
+            node_id
+            for group in [status["catalog"], *status["groups"]]
+            for node_id in group["voters"]
         }
         node_id = self._random.choice(sorted(voter_ids))
         log_event(f"disk fault: node_id={node_id}")
@@ -184,7 +189,10 @@ def run_random_faults(arguments):
     injector = FaultInjector(cluster, arguments.seed)
     replacer = NodeReplacer(cluster, arguments.seed)
     driver = OperationDriver(
-        cluster.admin, random.Random(arguments.seed), arguments.partitions, replacer.find_replacement
+        cluster.admin,
+        random.Random(arguments.seed),
+        arguments.partitions,
+        replacer.find_replacement,
     )
     bootstrap_addresses = cluster.list_addresses("kafka")
     max_seconds = arguments.duration + 600
@@ -192,7 +200,7 @@ def run_random_faults(arguments):
         wait_until("the load has started", workload.has_started, 60)
         operation_task = start_operations(driver)
         deadline = time.monotonic() + arguments.duration
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline or not injector.has_finished_round():
             injector.inject_next_fault()
             replacer.update_nodes()
             cluster.check_processes()
@@ -208,7 +216,12 @@ def run_random_faults(arguments):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--duration", type=int, default=300, help="seconds of faults")
+    parser.add_argument(
+        "--duration",
+        type=int,
+        default=300,
+        help="seconds of faults, after which the current round finishes",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=6)
     add_workload_arguments(parser, partition_count=200)

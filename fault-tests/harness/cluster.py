@@ -44,8 +44,12 @@ class Node:
     def get_address(self, port_name):
         return f"{self._host}:{self._ports[port_name]}"
 
-    def is_live(self):
-        return send_request(self.get_address("admin"), "GET", "/health/live")[0] == 200
+    def wait_until_live(self):
+        def is_live():
+            self.check_process()
+            return send_request(self.get_address("admin"), "GET", "/health/live")[0] == 200
+
+        wait_until(f"node {self.node_id} listens", is_live, 120)
 
     def start_process(self, join_addresses):
         command = ["ip", "netns", "exec", network.get_namespace(self.node_id), LAUNCHER, "server"]
@@ -87,6 +91,8 @@ class Cluster:
     """An initialized cluster. Only the thread that creates it may change it."""
 
     def __init__(self, arguments, node_count, group_count):
+        # A build can need the network. After it, the launcher finds nothing to do.
+        network.run_command(LAUNCHER, "--version")
         network.enter_private_namespaces()
         arguments.directory.mkdir(parents=True)
         self._arguments = arguments
@@ -96,6 +102,8 @@ class Cluster:
         self.admin = AdminClient(lambda: self.list_addresses("admin"))
         for node_id in self.nodes:
             self.start_node(node_id)
+        for node in self.nodes.values():
+            node.wait_until_live()
         network.run_command(
             LAUNCHER,
             "init",
@@ -143,8 +151,12 @@ class Cluster:
         body = {"names": [name], "partition_count": partition_count}
         self.admin.execute_request("POST", "/v1/topics", body)
         for first_index, group_id in enumerate(group_ids):
-            partitions = [f"{name}:{index}" for index in range(first_index, partition_count, len(group_ids))]
-            self.admin.run_operation({"type": "move", "partitions": partitions, "to_group": group_id})
+            partitions = [
+                f"{name}:{index}" for index in range(first_index, partition_count, len(group_ids))
+            ]
+            self.admin.run_operation(
+                {"type": "move", "partitions": partitions, "to_group": group_id}
+            )
 
     def append_record(self, node_id, topic, partition_index, value):
         address = self.nodes[node_id].get_address("kafka")

@@ -30,7 +30,9 @@ def enter_private_namespaces():
 
 
 def run_command(*command, input_text=None):
-    return subprocess.run(command, input=input_text, text=True, check=True, stdout=subprocess.PIPE).stdout
+    return subprocess.run(
+        command, input=input_text, text=True, check=True, stdout=subprocess.PIPE
+    ).stdout
 
 
 def run_ip_commands(*commands, namespace=None):
@@ -78,7 +80,9 @@ def count_sent_segments(sender_id, receiver_id, peer_port):
     """Returns the number of data segments that each peer connection has sent, by its local port."""
     command = ["ss", "--net", get_namespace(sender_id), "--tcp", "--info", "--numeric", "--oneline"]
     output = run_command(*command, "dst", f"{get_host(receiver_id)}:{peer_port}")
-    matches = re.findall(rf"{re.escape(get_host(sender_id))}\]?:(\d+) .* data_segs_out:(\d+)", output)
+    matches = re.findall(
+        rf"{re.escape(get_host(sender_id))}\]?:(\d+) .* data_segs_out:(\d+)", output
+    )
     return collections.Counter({int(port): int(count) for port, count in matches})
 
 
@@ -105,7 +109,12 @@ def set_rules(rules):
         f"chain {hook}_filter {{\ntype filter hook {hook} priority 0\n" + "\n".join(rules) + "\n}"
         for hook in ("prerouting", "output")
     ]
-    run_command("nft", "-f", "-", input_text="\n".join(["flush ruleset", "table ip faults {", *chains, "}\n"]))
+    run_command(
+        "nft",
+        "-f",
+        "-",
+        input_text="\n".join(["flush ruleset", "table ip faults {", *chains, "}\n"]),
+    )
 
 
 def has_dropped_packets():

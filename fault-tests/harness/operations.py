@@ -65,7 +65,7 @@ class OperationDriver:
         return name, {"type": "resize", "groups": group_count, "retire_nodes": []}
 
     def _interrupt_operation(self, operation_id):
-        """Sometimes pauses or cancels the operation. Returns whether it requested a cancellation."""
+        """Sometimes pauses or cancels the operation. Returns whether it tried to cancel."""
         actions = self._random.choices(((), ("pause", "resume"), ("cancel",)), weights=(8, 1, 1))[0]
         for action in actions:
             time.sleep(self._random.uniform(0, 0.5))

@@ -30,7 +30,10 @@ class Workload:
             f"--{name}={getattr(arguments, name)}"
             for name in ("rate", "partitions", "clients", "client")
         ]
-        with self._report_path.open("w") as report, (output_directory / "bench.log").open("w") as log:
+        with (
+            self._report_path.open("w") as report,
+            (output_directory / "bench.log").open("w") as log,
+        ):
             self._process = subprocess.Popen(command, stdout=report, stderr=log)
 
     def __enter__(self):
@@ -62,7 +65,9 @@ class Workload:
         command = [LAUNCHER, "verify", "--json", f"--bootstrap={','.join(bootstrap_addresses)}"]
         with self._verification_path.open("w") as output:
             result = subprocess.run(
-                [*command, *flags, self._history_path], stdout=output, timeout=VERIFY_TIMEOUT_SECONDS
+                [*command, *flags, self._history_path],
+                stdout=output,
+                timeout=VERIFY_TIMEOUT_SECONDS,
             )
         text = self._verification_path.read_text()
         check_condition(result.returncode == 0, f"verify has failed: {text}")

@@ -12,7 +12,7 @@ class ServerOptionsTest {
   void appliesDefaults() {
     ServerOptions options = createBuilder().build();
 
-    assertThat(options.stateDirectory()).isEqualTo(Path.of("/srv/node1.state"));
+    assertThat(options.stateDirectory()).isEqualTo(Path.of("/srv/flotilla.state"));
     assertThat(options.getPeerAddress()).isEqualTo("127.0.0.1:9440");
     assertThat(options.host()).isEqualTo("127.0.0.1");
   }
@@ -30,7 +30,7 @@ class ServerOptionsTest {
     ServerOptions.Builder builder = createBuilder().setListenHost("0.0.0.0");
     assertRefused(builder, "--insecure");
     assertRefused(builder.setInsecure(true), "--advertised-host");
-    assertThat(builder.setAdvertisedHost("node1").build().host()).isEqualTo("node1");
+    assertThat(builder.setAdvertisedHost("host-a").build().host()).isEqualTo("host-a");
   }
 
   @Test
@@ -39,14 +39,14 @@ class ServerOptionsTest {
         ServerOptions.createBuilder(0, Path.of("d")), "--node-id must be positive, but is 0");
     assertRefused(createBuilder().setPorts(1, 70000, 3), "--peer-port must be from 1 to 65535");
     assertRefused(createBuilder().setPorts(1, 2, 1), "must differ");
-    assertRefused(createBuilder().setJoinAddresses(List.of("node2")), "contains 'node2'");
-    assertRefused(createBuilder().setAdvertisedHost("node1:9092"), "is 'node1:9092'");
+    assertRefused(createBuilder().setJoinAddresses(List.of("host-b")), "contains 'host-b'");
+    assertRefused(createBuilder().setAdvertisedHost("host-a:9092"), "is 'host-a:9092'");
     assertRefused(
-        createBuilder().setStateDirectory(Path.of("/srv/node1/state")), "must be outside");
+        createBuilder().setStateDirectory(Path.of("/srv/flotilla/state")), "must be outside");
   }
 
   private static ServerOptions.Builder createBuilder() {
-    return ServerOptions.createBuilder(1, Path.of("/srv/node1/"));
+    return ServerOptions.createBuilder(1, Path.of("/srv/flotilla/"));
   }
 
   private static void assertRefused(ServerOptions.Builder builder, String expectedMessage) {
