@@ -32,6 +32,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulator</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

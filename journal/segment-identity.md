@@ -20,10 +20,13 @@ late release harmless; only the files have lost it. No timing was involved in th
 
 - After a restart, the state in the manifest is older than the log. Replaying a release can drop a segment that a later
   `Activate` needs again, and for which this voter has already reported "fsynced". If all voters restart together, the
-  last copy goes. So nothing is swept until every replica has applied its recovered log, and a voter reports progress
-  only once the entries behind the report are in its durable WAL.
-- A replica that is catching up has segments that no state names yet.
-- After lost writes the node has no replicas, so everything is unreferenced. The sweep waits for an hour.
+  last copy goes. So a replica keeps all segments of the partitions that it owns or that its recovered log activates
+  until it has applied that log, and a voter reports progress only once the entries behind the report are in its durable WAL.
+- A replica that is catching up has segments that no state names yet. It keeps those of the leader's latest capture; a
+  learner that restarts keeps all unreferenced ones until its next capture.
+- After lost writes the node has no replicas, so everything is unreferenced. Those segments are
+  [retained until it is rebuilt](lost-writes-and-full-disks.md).
 
-A stuck catch-up therefore postpones deletion for the whole node. Forced recovery with data loss would reuse offsets,
+The first version stopped the whole sweep in the first two cases, so one catch-up or one group without a quorum
+postponed deletion for all groups of the node. Forced recovery with data loss would reuse offsets,
 and will have to start a new base offset or change the key.

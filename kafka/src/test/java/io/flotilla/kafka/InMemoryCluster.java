@@ -72,6 +72,10 @@ final class InMemoryCluster implements TopicService {
   final ScheduledExecutorService nodeThread = Executors.newSingleThreadScheduledExecutor();
   final List<InMemoryPartition> partitions = new ArrayList<>();
   final List<InMemoryReader> readers = new ArrayList<>();
+
+  /** Treats every creation as a validation, so that no partition count allocates memory. */
+  volatile boolean validatingOnly;
+
   final List<Runnable> heldAppends = new ArrayList<>();
   final AtomicInteger refreshCount = new AtomicInteger();
   final AtomicInteger openedReaderCount = new AtomicInteger();
@@ -194,7 +198,9 @@ final class InMemoryCluster implements TopicService {
         results.add(new CreationResult(name, Outcome.ALREADY_EXISTS, name + " exists", null));
       } else {
         Topic topic =
-            validateOnly ? null : addTopic(name, newTopic.partitionCount(), newTopic.retention());
+            validateOnly || validatingOnly
+                ? null
+                : addTopic(name, newTopic.partitionCount(), newTopic.retention());
         results.add(new CreationResult(name, Outcome.CREATED, "", topic));
       }
     }

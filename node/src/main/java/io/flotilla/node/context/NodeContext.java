@@ -1,5 +1,6 @@
 package io.flotilla.node.context;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.Cluster;
@@ -24,6 +25,14 @@ import java.util.List;
 /** The services of one node, used on the node thread. */
 public final class NodeContext {
   private static final long DISK_SPACE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * With less than {@link #LOW_SPACE_RESERVES} free, one second of appends could overrun the
+   * reserve.
+   */
+  private static final long LOW_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final int LOW_SPACE_RESERVES = 16;
 
   /** A recent measurement of the data disk. */
   public record DiskSpace(long freeBytes, long totalBytes) {}
@@ -164,7 +173,9 @@ public final class NodeContext {
   private void scheduleMeasurement(IoExecutor executor, IoExecutor.IoTask<DiskSpace> measurement) {
     getScheduler()
         .schedule(
-            DISK_SPACE_INTERVAL_NANOS,
+            diskSpace.freeBytes < LOW_SPACE_RESERVES * tuning.reservedDiskBytes()
+                ? LOW_SPACE_INTERVAL_NANOS
+                : DISK_SPACE_INTERVAL_NANOS,
             () ->
                 executor.submit(
                     measurement,

@@ -33,6 +33,7 @@ final class Checkpointer {
   private static final class TrackedReplica {
     final SegmentReferences references;
     long lastWrittenNumber;
+    long lastCapturedIndex;
     boolean deleted;
 
     TrackedReplica(SegmentReferences references) {
@@ -166,7 +167,7 @@ final class Checkpointer {
       boolean replaying =
           log.getAppendedBytes() < roundThresholdBytes && !hasAppliedRecoveredLogs();
       if ((newBytes >= roundThresholdBytes && !replaying)
-          || (newBytes > 0 && elapsedNanos >= intervalNanos)) {
+          || (elapsedNanos >= intervalNanos && (newBytes > 0 || hasUncapturedEntries()))) {
         startRound();
       }
     } else if (newBytes >= context.getTuning().checkpointWalBytes() && !roundEscalated) {
@@ -221,6 +222,7 @@ final class Checkpointer {
       Replica replica, BiConsumer<List<SegmentId>, Runnable> sync, Runnable callback) {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
     Capture capture = tracked.references.addCapture(log.getWal().getNextSequence());
+    tracked.lastCapturedIndex = replica.getAppliedIndex();
     RaftState raftState = replica.getRaft().captureState();
     Supplier<byte[]> snapshot = replica.getGroup().captureSnapshot();
     Supplier<Manifest> manifest =
@@ -270,6 +272,12 @@ final class Checkpointer {
           return true;
         },
         _ -> callback.run());
+  }
+
+  /** An entry can be applied after the round that covers its WAL record, and can drop segments. */
+  private boolean hasUncapturedEntries() {
+    return trackedReplicas.entrySet().stream()
+        .anyMatch(entry -> entry.getKey().getAppliedIndex() > entry.getValue().lastCapturedIndex);
   }
 
   private boolean hasAppliedRecoveredLogs() {

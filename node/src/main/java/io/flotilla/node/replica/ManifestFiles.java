@@ -1,6 +1,7 @@
 package io.flotilla.node.replica;
 
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.storage.file.AtomicFile;
@@ -38,18 +39,16 @@ final class ManifestFiles {
   Contents readContents(long clusterId) throws IOException {
     disk.createDirectory(DIRECTORY);
     List<String> damage = new ArrayList<>();
-    byte[] registryBytes = readFile(registryFile, clusterId, damage);
-    if (registryBytes == null && damage.isEmpty()) {
+    Registry stored = readFile(registryFile, REGISTRY_CODEC, clusterId, damage);
+    if (stored == null && damage.isEmpty()) {
       damage.add("The data directory has no registry of replicas");
     }
-    Registry registry =
-        registryBytes == null ? Registry.EMPTY : REGISTRY_CODEC.decode(registryBytes);
+    Registry registry = stored == null ? Registry.EMPTY : stored;
     List<Manifest> manifests = new ArrayList<>();
     for (String path : listManifestPaths()) {
       AtomicFile file = new AtomicFile(disk, path, MANIFEST_FORMAT);
-      byte[] bytes = readFile(file, clusterId, damage);
-      if (bytes != null) {
-        Manifest manifest = MANIFEST_CODEC.decode(bytes);
+      Manifest manifest = readFile(file, MANIFEST_CODEC, clusterId, damage);
+      if (manifest != null) {
         if (registry.isDeleted(manifest.groupId(), manifest.member().replicaId())) {
           file.delete();
         } else {
@@ -63,7 +62,10 @@ final class ManifestFiles {
             (groupId, replicaId) -> {
               if (!registry.isDeleted(groupId, replicaId)
                   && manifests.stream()
-                      .noneMatch(manifest -> manifest.member().replicaId() == replicaId)) {
+                      .noneMatch(
+                          manifest ->
+                              manifest.groupId() == groupId
+                                  && manifest.member().replicaId() == replicaId)) {
                 damage.add(
                     "Missing manifest: groupId=%d replicaId=%d".formatted(groupId, replicaId));
               }
@@ -101,8 +103,8 @@ final class ManifestFiles {
     return new AtomicFile(disk, DIRECTORY + "/group-" + groupId + MANIFEST_SUFFIX, MANIFEST_FORMAT);
   }
 
-  private static byte @Nullable [] readFile(AtomicFile file, long clusterId, List<String> damage)
-      throws IOException {
+  private static <T> @Nullable T readFile(
+      AtomicFile file, Codec<T> codec, long clusterId, List<String> damage) throws IOException {
     switch (file.read()) {
       case AtomicFile.Absent _ -> {}
       case AtomicFile.Corrupt corrupt -> damage.add(corrupt.reason());
@@ -113,7 +115,11 @@ final class ManifestFiles {
               "A file in directory %s belongs to another cluster: clusterId=%d expected=%d"
                   .formatted(DIRECTORY, present.clusterId(), clusterId));
         }
-        return present.contents();
+        try {
+          return codec.decode(present.contents());
+        } catch (MalformedDataException e) {
+          damage.add("Malformed file in directory %s: %s".formatted(DIRECTORY, e.getMessage()));
+        }
       }
     }
     return null;

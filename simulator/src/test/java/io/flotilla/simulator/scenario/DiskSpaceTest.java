@@ -102,6 +102,26 @@ class DiskSpaceTest {
   }
 
   @Test
+  void moveFinishesAlthoughVoterOfDestinationIsExhausted() {
+    Scenario.runScenario(
+        8,
+        7,
+        2,
+        scenario -> {
+          scenario.appendBatches(1, 100);
+          int sourceNodeId = scenario.listVoterNodeIds(2).getFirst();
+          scenario.runForSeconds(CHECKPOINT_SECONDS);
+          assertThat(scenario.listSegmentFiles(sourceNodeId, 1)).isNotEmpty();
+          int nodeId = exhaustFollower(scenario);
+
+          scenario.submitOperation(new OperationSpec.Move(List.of(Scenario.TOPIC_NAME + ":1"), 1));
+
+          scenario.waitUntil("release", () -> scenario.listSegmentFiles(sourceNodeId, 1).isEmpty());
+          assertThat(scenario.listVoterNodeIds(1)).doesNotContain(nodeId);
+        });
+  }
+
+  @Test
   void deletesSegmentsWhileAnotherGroupOfTheNodeHasNoQuorum() {
     Scenario.runScenario(
         7,

@@ -163,7 +163,12 @@ class LostWritesTest {
               1,
               disk -> {
                 for (String path : paths) {
-                  assertThat(readFile(disk, path)).as(path).isEqualTo(readFile(intact, path));
+                  // The old file can lack a tail that was still buffered, which the catch-up has
+                  // added.
+                  ByteBuffer expected = readFile(intact, path);
+                  assertThat(readFile(disk, path).limit(expected.limit()))
+                      .as(path)
+                      .isEqualTo(expected);
                 }
               });
         });

@@ -38,12 +38,27 @@ public final class BlockIndex {
 
   /** Decodes the footer of {@code info} at {@code position}, or returns null if it is corrupt. */
   public static @Nullable BlockIndex decodeFooter(SegmentInfo info, byte[] bytes, int position) {
-    if (computeCrc(bytes, position, info.footerBytes()) != info.footerCrc()) {
+    if (info.footerBytes() % (FIELD_COUNT * Long.BYTES) != TRAILER_BYTES
+        || computeCrc(bytes, position, info.footerBytes()) != info.footerCrc()) {
       return null;
     }
     long[] fields = new long[(info.footerBytes() - TRAILER_BYTES) / Long.BYTES];
     ByteBuffer.wrap(bytes).position(position).asLongBuffer().get(fields);
-    return new BlockIndex(0, fields);
+    BlockIndex index = new BlockIndex(0, fields);
+    return index.describesSegment(info) ? index : null;
+  }
+
+  /** Returns whether the blocks are in order and end where the batches of {@code info} do. */
+  private boolean describesSegment(SegmentInfo info) {
+    for (int block = 0; block < getBlockCount(); block++) {
+      if (getBlockPosition(block + 1) <= getBlockPosition(block)) {
+        return false;
+      }
+    }
+    ActiveSegment.State blocks = new ActiveSegment.State(info.id(), fields);
+    return blocks.sizeBytes() == info.getFooterPosition()
+        && blocks.endOffset() == info.endOffset()
+        && blocks.maxTimestamp() == info.maxTimestamp();
   }
 
   static int computeCrc(byte[] bytes, int position, int lengthBytes) {

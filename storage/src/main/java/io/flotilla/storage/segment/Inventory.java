@@ -1,6 +1,7 @@
 package io.flotilla.storage.segment;
 
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.storage.file.AtomicFile;
@@ -106,9 +107,13 @@ final class Inventory {
       if (result instanceof AtomicFile.Present present) {
         clusterId = present.clusterId();
         checkClusterId(expectedClusterId);
-        Contents contents = CODEC.decode(present.contents());
-        nextFileId = contents.nextFileId;
-        return contents.entries;
+        try {
+          Contents contents = CODEC.decode(present.contents());
+          nextFileId = contents.nextFileId;
+          return contents.entries;
+        } catch (MalformedDataException e) {
+          result = new AtomicFile.Corrupt(String.valueOf(e.getMessage()));
+        }
       }
       failures.add(result);
     }

@@ -50,7 +50,7 @@ final class BatchReader {
   /** Returns the payload of the batch at {@code position}, or null if it fails verification. */
   @Nullable ByteBuffer readPayload(long position, BatchHeader header) throws IOException {
     int payloadBytes = header.payloadBytes();
-    if (position + BatchHeader.getBatchBytes(payloadBytes) > sizeBytes) {
+    if (payloadBytes < 0 || position + BatchHeader.getBatchBytes(payloadBytes) > sizeBytes) {
       return null;
     }
     byte[] batch = new byte[BatchHeader.BYTES + payloadBytes + Integer.BYTES];

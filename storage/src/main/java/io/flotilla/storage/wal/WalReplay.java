@@ -107,7 +107,17 @@ final class WalReplay {
         return position;
       }
       while (payload.hasRemaining()) {
-        byte[] record = new byte[payload.getInt()];
+        int recordBytes = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
+        if (recordBytes < 0 || recordBytes > payload.remaining()) {
+          throw new LostWritesException(
+              "A WAL record is malformed: path=%s position=%d sequence=%d recordBytes=%d"
+                  .formatted(
+                      WalDirectory.getPath(header.fileNumber()),
+                      position,
+                      nextSequence,
+                      recordBytes));
+        }
+        byte[] record = new byte[recordBytes];
         payload.get(record);
         consumer.acceptRecord(nextSequence++, record);
       }
