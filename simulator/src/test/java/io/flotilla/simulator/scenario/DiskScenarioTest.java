@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DiskScenarioTest extends ScenarioBase {
   private static final String MANIFEST_PATH = "replicas/group-" + SOURCE + ".manifest";
@@ -82,19 +83,19 @@ final class DiskScenarioTest extends ScenarioBase {
     assertThat(cluster.getConfiguration(SOURCE)).isEqualTo(configuration);
   }
 
-  @Test
-  void writeErrorStopsLeaderAndItsRestartLosesNoRecord() {
+  /** An append causes two file operations on an idle node: the write of the WAL, and its fsync. */
+  @ParameterizedTest(name = "operationNumber={0}")
+  @ValueSource(ints = {1, 2})
+  void writeErrorStopsLeaderAndItsRestartLosesNoRecord(int operationNumber) {
+    cluster.runFor(ofSeconds(1));
     SimulatedNode leader = cluster.waitForLeader(SOURCE);
     SimulatedProcess process = leader.getMachine().findProcess();
-    client.startLoad();
-    // Failed reads do not stop a node, so the error is repeated until it hits a write or an fsync.
-    cluster.waitUntil(
-        () -> {
-          leader.getMachine().getDataDisk().armIoError(1);
-          return !process.isAlive();
-        });
+    leader.getMachine().getDataDisk().armIoError(operationNumber);
+    client.appendBatches(1);
     assertThat(process.findDiskFault()).isNotNull();
-    leader.getMachine().getDataDisk().disarmFaults();
+    assertThat(process.isAlive()).isFalse();
+
+    client.startLoad();
     leader.start();
     cluster.runFor(ofMillis(500));
     cluster.restartAfterPowerLoss(List.of(leader));

@@ -156,7 +156,7 @@ final class HandoffScenarioTest extends ScenarioBase {
       assertThat(result.join().route().leaderEpoch()).isGreaterThan(sourceEpoch);
     }
     assertThat(client.getOffsets(destinationLeader).endOffset())
-        .isEqualTo(batches.get(storedCount).baseSequence());
+        .isEqualTo(client.getOffset(batches.get(storedCount)));
     assertThat(client.tryAppend(destinationLeader, batches.getLast()).error())
         .isEqualTo(LogError.SEQUENCE_GAP);
     batches.subList(storedCount, batches.size()).forEach(client::appendBatch);
@@ -263,6 +263,6 @@ final class HandoffScenarioTest extends ScenarioBase {
     assertThat(client.tryAppend(cluster.waitForLeader(otherGroupId), batch).error())
         .isEqualTo(LogError.NOT_LEADER);
     assertThat(client.tryAppend(cluster.waitForLeader(groupId), batch).baseOffset())
-        .isEqualTo(batch.baseSequence());
+        .isEqualTo(client.getOffset(batch));
   }
 }

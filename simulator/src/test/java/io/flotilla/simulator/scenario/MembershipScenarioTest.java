@@ -153,6 +153,8 @@ final class MembershipScenarioTest extends ScenarioBase {
     // From here on, nothing commits without the lagging voter.
     cluster.listVoters(SOURCE).get(1).getMachine().losePower();
     client.appendBatches(5);
+    cluster.restartAfterPowerLoss(List.of(follower));
+    client.appendBatches(5);
 
     assertThat(captures).isNotEmpty();
     assertThat(cluster.getConfiguration(SOURCE)).isEqualTo(configuration);

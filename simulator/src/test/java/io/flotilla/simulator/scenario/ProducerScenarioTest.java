@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 final class ProducerScenarioTest extends ScenarioBase {
   private static final int MAX_IN_FLIGHT_BATCHES = 5;
+  private static final int PRODUCERS_PER_EXPIRY_PASS = 1024;
 
   @Test
   void retriesAfterMoveGetTheirOriginalOffsets() {
@@ -51,7 +52,7 @@ final class ProducerScenarioTest extends ScenarioBase {
 
     assertThat(client.tryAppend(voters.getLast(), batch).error()).isEqualTo(LogError.NOT_LEADER);
     cluster.runFor(ofSeconds(1));
-    assertThat(client.getOffsets(voters.getFirst()).endOffset()).isEqualTo(batch.baseSequence());
+    assertThat(client.getOffsets(voters.getFirst()).endOffset()).isEqualTo(client.getOffset(batch));
     client.appendBatch(batch);
   }
 
@@ -68,8 +69,32 @@ final class ProducerScenarioTest extends ScenarioBase {
     cluster.waitForLeader(SOURCE);
     cluster.getNetwork().heal();
     cluster.transferLeadership(SOURCE, leader);
-    assertThat(client.getOffsets(leader).endOffset()).isEqualTo(batch.baseSequence());
+    assertThat(client.getOffsets(leader).endOffset()).isEqualTo(client.getOffset(batch));
     client.appendBatch(batch);
+  }
+
+  @Test
+  void appendIsNotAcknowledgedByEntryOfAnotherTermAtItsIndex() {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    cluster.isolateNode(leader);
+    ProducedBatch first = client.createBatch();
+    ProducedBatch second = client.createBatch();
+    var firstResult = client.sendAppend(leader, first);
+    cluster.runFor(ofMillis(1));
+    var secondResult = client.sendAppend(leader, second);
+    cluster.runFor(ofMillis(1));
+    leader.getMachine().findProcess().pause();
+    // The next leader's no-op takes the index of the first append, and the retry that of the
+    // second.
+    cluster.waitUntil(() -> !leader.equals(cluster.findLeader(SOURCE)));
+    assertThat(client.tryAppend(cluster.waitForLeader(SOURCE), first).error())
+        .isEqualTo(LogError.NONE);
+    cluster.getNetwork().heal();
+    leader.getMachine().findProcess().resume();
+
+    assertThat(cluster.waitForResult(firstResult).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    assertThat(cluster.waitForResult(secondResult).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    client.appendBatch(second);
   }
 
   @Test
@@ -82,7 +107,10 @@ final class ProducerScenarioTest extends ScenarioBase {
 
     for (SimulatedNode voter : voters.reversed()) {
       cluster.transferLeadership(SOURCE, voter);
-      client.appendBatches(1);
+      for (int i = 0; i < PRODUCERS_PER_EXPIRY_PASS; i++) {
+        client.changeProducerId();
+        client.appendBatches(1);
+      }
       client.appendBatch(batch);
     }
   }

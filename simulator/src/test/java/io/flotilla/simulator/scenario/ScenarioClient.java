@@ -16,7 +16,9 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,7 +26,6 @@ import java.util.stream.Stream;
 
 /** An idempotent producer and a reader of one partition. Network partitions do not affect it. */
 final class ScenarioClient {
-  private static final long PRODUCER_ID = 7;
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final Duration REQUEST_TIMEOUT = ofMillis(400);
   private static final Duration BACKOFF = ofMillis(10);
@@ -35,10 +36,13 @@ final class ScenarioClient {
   private final Simulation simulation;
   private final int partitionId;
 
-  /** The expected log. With one producer, the offset of a batch equals its base sequence. */
+  /** The expected log. */
   private final List<ProducedBatch> batches = new ArrayList<>();
 
-  private int endOffset;
+  private final Map<ProducedBatch, Long> offsets = new HashMap<>();
+  private long endOffset;
+  private long producerId;
+  private int nextSequence;
   private boolean loadRunning;
   private CompletableFuture<AppendResult> loadAppend = CompletableFuture.completedFuture(null);
 
@@ -53,11 +57,24 @@ final class ScenarioClient {
     return endOffset;
   }
 
+  /** Returns the offset that {@code batch} must get. */
+  long getOffset(ProducedBatch batch) {
+    return offsets.get(batch);
+  }
+
+  /** Creates the following batches under a new producer ID. */
+  void changeProducerId() {
+    producerId++;
+    nextSequence = 0;
+  }
+
   /** Creates the next batch, which the scenario must get into the log exactly once. */
   ProducedBatch createBatch() {
     ProducedBatch batch =
-        ProducedBatch.create(partitionId, PRODUCER_ID, endOffset, 0, simulation.getRandom());
+        ProducedBatch.create(partitionId, producerId, nextSequence, 0, simulation.getRandom());
     batches.add(batch);
+    offsets.put(batch, endOffset);
+    nextSequence += batch.recordCount();
     endOffset += batch.recordCount();
     return batch;
   }
@@ -95,7 +112,7 @@ final class ScenarioClient {
   /** Repeats {@code batch} until it is acknowledged, and checks its offset. */
   void appendBatch(ProducedBatch batch) {
     assertThat(cluster.waitForResult(sendWithRetries(batch)).baseOffset)
-        .isEqualTo(batch.baseSequence());
+        .isEqualTo(getOffset(batch));
   }
 
   void appendBatches(int batchCount) {
@@ -170,7 +187,7 @@ final class ScenarioClient {
       stored.addAll(StoredBatch.parseBatches(partitionId, data.batches()));
     }
     for (int i = 0; i < batches.size(); i++) {
-      assertThat(stored.get(i).getBaseOffset()).isEqualTo(batches.get(i).baseSequence());
+      assertThat(stored.get(i).getBaseOffset()).isEqualTo(getOffset(batches.get(i)));
       assertThat(RecordBatches.getCrc(stored.get(i).bytes(), 0))
           .isEqualTo(RecordBatches.getCrc(batches.get(i).bytes(), 0));
     }
