@@ -59,11 +59,12 @@ No run lost, duplicated or reordered a record, or gave a stale answer.
    the delivery times show only four later batches in flight, so the server still knew the offset. librdkafka infers
    the acknowledgment of a timed-out batch from that of a later one (its pull request 2081), which fits; I did not
    capture the responses. The checker was wrong to read this as offset -1. It now requires the record to be stored, and
-   applies every order check at its stored offset. `docs/clients.md` describes the behavior.
+   applies every order check at its stored offset. `docs/clients.md` describes the behavior. A second, model-made
+   review of that change found it as strict as before: an absent record still fails, and no check skips it.
 2. **librdkafka's `list_offsets` reported -1001 and no error** for the partitions of a leader that had just been
    killed. That is the client's own marker for "no offset", so the audit treats it as no answer.
 3. **A resize over HTTP needs `"retire_nodes": []`.** The docs show the field, but the error for omitting it names
-   Java classes and a Jackson feature.
+   Java classes and a Jackson feature. The field is now optional.
 4. **librdkafka needs up to about 1.1 s after `kill -9` of a leader,** and once took 1.6 s after a SIGTERM, even with
    the recommended settings. The Java producer needed 0.16 to 0.63 s after `kill -9` and at most 0.24 s after SIGTERM
    in the same runs, so the delay is probably the client's. No promise bounds it.

@@ -6,10 +6,12 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.common.log.Retention;
 import java.net.URLDecoder;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
@@ -107,12 +109,23 @@ final class AdminRequestParser {
         throw new IllegalArgumentException(
             "the body of POST %s must be a JSON object".formatted(call.path()));
       }
+      if (fields.get("spec") instanceof ObjectNode spec
+          && spec.path("type").asString("").equals("resize")
+          && !spec.has("retire_nodes")) {
+        spec.putArray("retire_nodes");
+      }
       ObjectNode defaultFields = mapper.valueToTree(defaults);
       return mapper.treeToValue(defaultFields.setAll(fields), type);
     } catch (JacksonException e) {
-      String field = e.getPath().isEmpty() ? "" : " at " + e.getPathReference();
+      String field =
+          e.getPath().stream()
+              .map(JacksonException.Reference::getPropertyName)
+              .filter(Objects::nonNull)
+              .collect(Collectors.joining(".", " at field '", "'"));
       throw new IllegalArgumentException(
-          "invalid body of POST %s%s: %s".formatted(call.path(), field, e.getOriginalMessage()), e);
+          "invalid body of POST %s%s: %s"
+              .formatted(call.path(), e.getPath().isEmpty() ? "" : field, e.getOriginalMessage()),
+          e);
     }
   }
 }

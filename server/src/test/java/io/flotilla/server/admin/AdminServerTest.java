@@ -110,6 +110,18 @@ class AdminServerTest {
     assertThat(backend.requests).containsExactly(new AdminRequest.Init(2, 6, 3));
   }
 
+  @Test
+  void retiresNoNodesByDefault() throws IOException {
+    sendRequest(
+        "POST",
+        "/v1/operations",
+        "{\"request_id\": \"r\", \"spec\": {\"type\": \"resize\", \"groups\": 2}}");
+
+    assertThat(backend.requests)
+        .containsExactly(
+            new AdminRequest.SubmitOperation("r", new OperationSpec.Resize(2, List.of()), false));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
