@@ -96,3 +96,6 @@ Three of its first 200 seeds failed, all after the new rollback, and all outside
 - After a failed fsync, Linux can keep serving the lost writes from the page cache. The simulated
   disk drops them at once.
 - No defect covers `init`, or the Kafka protocol layer, which the simulator does not run.
+
+A second, model-made review checked the two restrictions of `DiskLossFaults` against the failure model. Each excluded
+run had two failed members in a group of three, and `docs/guarantees.md` names both cases.

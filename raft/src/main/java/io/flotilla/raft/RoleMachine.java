@@ -142,8 +142,7 @@ final class RoleMachine {
       return false;
     }
     // Entries that conflict with the snapshot may have been acknowledged to a deposed leader of
-    // this
-    // term. Leaving the term keeps that leader from relying on them or reporting them as lost.
+    // this term. Leaving the term keeps that leader from relying on them or reporting them as lost.
     boolean discardsEntries =
         snapshot.index() <= log.getLastIndex() && !log.containsEntry(snapshot);
     observeTerm(

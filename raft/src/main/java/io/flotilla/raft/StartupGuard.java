@@ -114,8 +114,8 @@ final class StartupGuard {
         !hasSilentMajority(configuration.voters())
             && !hasSilentMajority(configuration.outgoingVoters());
     // A silent voter may be a leader or candidate that still counts a lost response of this
-    // replica.
-    // It gives up within the timeout, and a matching marker shows that there is no such response.
+    // replica. It gives up within the timeout, and a matching marker shows that there is no such
+    // response.
     return timedOut ? markerMatched || intersectsQuorums : markerMatched && intersectsQuorums;
   }
 

@@ -150,9 +150,8 @@ final class DiskLossFaults {
         MAX_ROLLBACK_MILLIS,
         () -> {
           lastLossNanos = cluster.getNanoTime();
-          // A marker that loses its last updates with the disk, while the leader is unreachable, is
-          // a
-          // majority failure. So the marker is either synced here or erased by damageDisk.
+          // A marker that loses its last updates with the disk, while the leader is unreachable,
+          // is a majority failure. So the marker is either synced here or erased by damageDisk.
           SimulatedDisk stateDisk = victim.getMachine().getStateDisk();
           stateDisk.restoreFrom(stateDisk.copy());
           damageDisk(
