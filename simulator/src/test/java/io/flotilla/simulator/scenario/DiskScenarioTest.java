@@ -1,11 +1,13 @@
 package io.flotilla.simulator.scenario;
 
+import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.SimulatedDisk;
@@ -176,6 +178,32 @@ final class DiskScenarioTest extends ScenarioBase {
     assertThat(ScenarioCluster.findReplica(follower, SOURCE).getMember().replicaId())
         .isGreaterThan(oldMember.replicaId());
     assertLocalCopyIsComplete(follower, SOURCE);
+  }
+
+  @Test
+  void idleFollowerDeletesSegmentsWhoseExpirationItAppliesAfterItsCheckpoint() {
+    ScenarioClient producer = selectClients(cluster.createTopic("expiring", 3), SOURCE).getFirst();
+    producer.appendBytes(3L * cluster.getTuning().segmentBytes());
+    cluster.runFor(CHECKPOINT_DURATION);
+    SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
+    Replica replica = ScenarioCluster.findReplica(follower, SOURCE);
+    long expirationIndex = replica.getAppliedIndex() + 1;
+    assertThat(producer.listSegmentFiles(follower.getNodeId())).hasSizeGreaterThan(1);
+
+    // The WAL record of the expiration starts a checkpoint before the follower can apply it.
+    cluster.setRetentionBytes("expiring", 1);
+    cluster.waitUntil(() -> replica.getStatus().lastIndex() == expirationIndex);
+    cluster.isolateNode(follower);
+    cluster.runFor(ofMillis(150));
+    assertThat(replica.getAppliedIndex()).isLessThan(expirationIndex);
+    cluster.getNetwork().heal();
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    // A later entry would start another checkpoint.
+    assertThat(replica.getStatus().lastIndex()).isEqualTo(expirationIndex);
+    assertThat(cluster.listVoterNodeIds(SOURCE))
+        .contains(follower.getNodeId())
+        .allSatisfy(nodeId -> assertThat(producer.listSegmentFiles(nodeId)).hasSizeLessThan(2));
   }
 
   private static byte[] readManifest(SimulatedNode node) {

@@ -1,16 +1,19 @@
 package io.flotilla.simulator.scenario;
 
+import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
+import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.SimulatedDisk;
-import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,177 +23,141 @@ class LostWritesTest {
   private static final String LOST_WRITES =
       "The node has lost synced writes, and its replicas will be rebuilt";
   private static final String MANIFEST_PATH = "replicas/group-1.manifest";
-  private static final int CHECKPOINT_SECONDS = 20;
+
+  private ScenarioCluster cluster;
 
   @Test
   void keepsLastCopiesAcrossRestartsWhileGroupHasNoMajority() {
-    Scenario.runScenario(
-        1,
-        6,
-        2,
-        scenario -> {
-          List<Integer> catalogNodeIds = scenario.listVoterNodeIds(0);
-          int groupId =
-              scenario.listVoterNodeIds(1).stream().filter(catalogNodeIds::contains).count() < 2
-                  ? 1
-                  : 2;
-          List<Integer> lostNodeIds = scenario.listVoterNodeIds(groupId).subList(0, 2);
-          int nodeId = lostNodeIds.getFirst();
-          scenario.appendBatches(groupId - 1, 200);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
-          List<String> expectedFiles = scenario.listSegmentFiles(nodeId, groupId - 1);
+    cluster = ScenarioCluster.createWithTopic(1, 6, 2);
+    int groupId = cluster.findGroupWithoutCatalogMajority();
+    List<Integer> lostNodeIds = cluster.listVoterNodeIds(groupId).subList(0, 2);
+    int nodeId = lostNodeIds.getFirst();
+    cluster.getClient(groupId - 1).appendFillerBatches(200);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<String> expectedFiles = cluster.getClient(groupId - 1).listSegmentFiles(nodeId);
 
-          lostNodeIds.forEach(
-              lostNodeId -> scenario.damageDisk(lostNodeId, disk -> disk.delete("wal/head")));
-          scenario.cluster.listNodes().forEach(SimulatedNode::start);
-          scenario.runForSeconds(5);
-          scenario.cluster.getNode(nodeId).getMachine().losePower();
-          scenario.cluster.getNode(nodeId).start();
-          // A new replica makes the node checkpoint and sweep.
-          scenario.submitOperation(
-              new OperationSpec.ReplaceNode(
-                  scenario.listVoterNodeIds(3 - groupId).getFirst(), nodeId));
-          scenario.waitUntil(
-              "new voter", () -> scenario.listVoterNodeIds(3 - groupId).contains(nodeId));
-          scenario.appendBatches(2 - groupId, 200);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
+    lostNodeIds.forEach(lostNodeId -> damageDisk(lostNodeId, disk -> disk.delete("wal/head")));
+    cluster.listNodes().forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+    cluster.getNode(nodeId).getMachine().losePower();
+    cluster.startNode(cluster.getNode(nodeId));
+    // A new replica makes the node checkpoint and sweep.
+    cluster.submitOperation(
+        new OperationSpec.ReplaceNode(cluster.listVoterNodeIds(3 - groupId).getFirst(), nodeId));
+    cluster.waitUntil(() -> cluster.listVoterNodeIds(3 - groupId).contains(nodeId));
+    cluster.getClient(2 - groupId).appendFillerBatches(200);
+    cluster.runFor(CHECKPOINT_DURATION);
 
-          assertThat(scenario.getEventCount(LOST_WRITES)).isEqualTo(2);
-          assertThat(scenario.listSegmentFiles(nodeId, groupId - 1))
-              .isNotEmpty()
-              .isEqualTo(expectedFiles);
-        });
+    assertThat(cluster.getEventCount(LOST_WRITES)).isEqualTo(2);
+    assertThat(cluster.getClient(groupId - 1).listSegmentFiles(nodeId))
+        .isNotEmpty()
+        .isEqualTo(expectedFiles);
   }
 
   @Test
   void deletesRetainedSegmentsOnceReplicasAreRebuilt() {
-    Scenario.runScenario(
-        2,
-        3,
-        2,
-        scenario -> {
-          scenario.appendBatches(0, 200);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
-          List<String> oldFiles = scenario.listSegmentFiles(1, 0);
-          scenario.damageDisk(1, disk -> disk.delete("wal/head"));
-          scenario.setRetentionBytes(1);
-          scenario.appendBatches(0, 200);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
+    cluster = ScenarioCluster.createWithTopic(2, 3, 2);
+    cluster.getClient(0).appendFillerBatches(200);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<String> oldFiles = cluster.getClient(0).listSegmentFiles(1);
+    damageDisk(1, disk -> disk.delete("wal/head"));
+    cluster.setRetentionBytes(TOPIC_NAME, 1);
+    cluster.getClient(0).appendFillerBatches(200);
+    cluster.runFor(CHECKPOINT_DURATION);
 
-          scenario.cluster.getNode(1).start();
+    cluster.startNode(cluster.getNode(1));
 
-          assertThat(scenario.listSegmentFiles(1, 0)).isNotEmpty().containsAll(oldFiles);
-          scenario.waitUntil(
-              "deletion", () -> Collections.disjoint(scenario.listSegmentFiles(1, 0), oldFiles));
-          assertThat(scenario.cluster.getNode(1).getReplicaStatuses()).containsKeys(1, 2);
-        });
+    assertThat(cluster.getClient(0).listSegmentFiles(1)).isNotEmpty().containsAll(oldFiles);
+    cluster.waitUntil(
+        () -> Collections.disjoint(cluster.getClient(0).listSegmentFiles(1), oldFiles));
+    assertThat(cluster.getNode(1).getReplicaStatuses()).containsKeys(1, 2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {MANIFEST_PATH, "replicas/registry"})
   void rebuildsNodeWhoseFileIsMissing(String path) {
-    Scenario.runScenario(
-        3,
-        3,
-        1,
-        scenario -> {
-          scenario.appendBatches(0, 50);
-          assertRebuiltAfter(scenario, disk -> disk.delete(path));
-        });
+    cluster = ScenarioCluster.createWithTopic(3, 3, 1);
+    cluster.getClient(0).appendFillerBatches(50);
+    assertRebuiltAfter(disk -> disk.delete(path));
   }
 
   @Test
   void rebuildsNodeWhoseWalIsOlderThanItsManifest() {
-    Scenario.runScenario(
-        4,
-        3,
-        1,
-        scenario -> {
-          SimulatedDisk backup = scenario.getDisk(1).copy();
-          scenario.appendBatches(0, 50);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
-          assertRebuiltAfter(
-              scenario,
-              disk -> {
-                scenario.cluster.getNode(1).getMachine().getStateDisk().erase();
-                restoreFiles(backup, disk, "wal/");
-              });
+    cluster = ScenarioCluster.createWithTopic(4, 3, 1);
+    SimulatedDisk backup = cluster.getDisk(1).copy();
+    cluster.getClient(0).appendFillerBatches(50);
+    cluster.runFor(CHECKPOINT_DURATION);
+    assertRebuiltAfter(
+        disk -> {
+          cluster.getNode(1).getMachine().getStateDisk().erase();
+          restoreFiles(backup, disk, "wal/");
         });
   }
 
   @Test
   void rebuildsNodeWhoseManifestIsOlderThanItsWal() {
-    Scenario.runScenario(
-        5,
-        3,
-        1,
-        scenario -> {
-          SimulatedDisk backup = scenario.getDisk(1).copy();
-          scenario.appendBatches(0, 600);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
-          assertRebuiltAfter(scenario, disk -> restoreFiles(backup, disk, MANIFEST_PATH));
-        });
+    cluster = ScenarioCluster.createWithTopic(5, 3, 1);
+    SimulatedDisk backup = cluster.getDisk(1).copy();
+    cluster.getClient(0).appendFillerBatches(600);
+    cluster.runFor(CHECKPOINT_DURATION);
+    assertRebuiltAfter(disk -> restoreFiles(backup, disk, MANIFEST_PATH));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {6, 7, 8})
-  void repairsReusedSegmentsBeforePromotion(long seed) {
-    Scenario.runScenario(
-        seed,
-        3,
+  void repairsReusedSegmentsBeforePromotion(long seed) throws IOException {
+    cluster = ScenarioCluster.createWithTopic(seed, 3, 1);
+    cluster.getClient(0).appendFillerBatches(200);
+    cluster.runFor(CHECKPOINT_DURATION);
+    SimulatedDisk intact = cluster.getDisk(1).copy();
+    List<String> paths = cluster.getClient(0).listSegmentFiles(1);
+    List<Member> oldVoters = cluster.listVoterMembers(1);
+    damageDisk(
         1,
-        scenario -> {
-          scenario.appendBatches(0, 200);
-          scenario.runForSeconds(CHECKPOINT_SECONDS);
-          SimulatedDisk intact = scenario.getDisk(1).copy();
-          List<String> paths = scenario.listSegmentFiles(1, 0);
-          List<Member> oldVoters = scenario.listVoters(1);
-          scenario.damageDisk(
-              1,
-              disk -> {
-                disk.delete("wal/head");
-                for (String path : paths) {
-                  disk.flipBit(path, 60, 3);
-                }
-              });
-          scenario.cluster.getNode(1).start();
-
-          scenario.simulation.runUntil(
-              () -> !oldVoters.containsAll(scenario.listVoters(1)), Scenario.TIMEOUT_NANOS);
-
-          assertThat(paths).isNotEmpty();
-          scenario.changeDisk(
-              1,
-              disk -> {
-                for (String path : paths) {
-                  // The old file can lack a tail that was still buffered, which the catch-up has
-                  // added.
-                  ByteBuffer expected = readFile(intact, path);
-                  assertThat(readFile(disk, path).limit(expected.limit()))
-                      .as(path)
-                      .isEqualTo(expected);
-                }
-              });
+        disk -> {
+          disk.delete("wal/head");
+          for (String path : paths) {
+            disk.flipBit(path, 60, 3);
+          }
         });
+    cluster.startNode(cluster.getNode(1));
+
+    cluster.waitUntil(() -> !oldVoters.containsAll(cluster.listVoterMembers(1)));
+
+    assertThat(paths).isNotEmpty();
+
+    for (String path : paths) {
+      // The old file can lack a tail that was still buffered, which the catch-up has added.
+      ByteBuffer expected = readFile(intact, path);
+      assertThat(readFile(cluster.getDisk(1), path).limit(expected.limit()))
+          .as(path)
+          .isEqualTo(expected);
+    }
   }
 
-  private static void assertRebuiltAfter(Scenario scenario, Scenario.DiskAction damage) {
+  private void assertRebuiltAfter(ThrowingConsumer<SimulatedDisk> damage) {
     Member lost =
-        scenario.listVoters(1).stream()
+        cluster.listVoterMembers(1).stream()
             .filter(voter -> voter.nodeId() == 1)
             .findFirst()
             .orElseThrow();
-    scenario.damageDisk(1, damage);
-    scenario.cluster.getNode(1).start();
+    damageDisk(1, damage);
+    cluster.startNode(cluster.getNode(1));
 
-    scenario.waitUntil("replacement", () -> !scenario.listVoters(1).contains(lost));
-    scenario.waitUntilReplicated();
-    scenario.appendBatches(0, 1);
+    cluster.waitUntil(() -> !cluster.listVoterMembers(1).contains(lost));
+    cluster.waitForFullReplication();
+    cluster.getClient(0).appendFillerBatches(1);
 
-    assertThat(scenario.getEventCount(LOST_WRITES)).isEqualTo(1);
-    assertThat(scenario.listVoters(1))
+    assertThat(cluster.getEventCount(LOST_WRITES)).isEqualTo(1);
+    assertThat(cluster.listVoterMembers(1))
         .hasSize(3)
         .noneMatch(voter -> voter.directoryId() == lost.directoryId());
+  }
+
+  /** Cuts the power of a node and applies {@code damage} to its data disk. */
+  private void damageDisk(int nodeId, ThrowingConsumer<SimulatedDisk> damage) {
+    cluster.getNode(nodeId).getMachine().losePower();
+    damage.accept(cluster.getDisk(nodeId));
   }
 
   private static void restoreFiles(SimulatedDisk backup, SimulatedDisk disk, String pathPrefix)

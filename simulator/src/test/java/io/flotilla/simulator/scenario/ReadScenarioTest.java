@@ -53,6 +53,33 @@ final class ReadScenarioTest extends ScenarioBase {
     assertReadsAreRefused(leader, outdatedEndOffset);
   }
 
+  @ParameterizedTest(name = "paused={0}")
+  @ValueSource(booleans = {false, true})
+  void deposedLeaderDoesNotAnswerPollOfExistingReaderAsEmpty(boolean paused) {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    LogReader reader = openReaderAtEnd(leader);
+    cluster.isolateNode(leader);
+    if (paused) {
+      leader.getMachine().findProcess().pause();
+    }
+    client.appendBatches(1);
+    if (paused) {
+      leader.getMachine().findProcess().resume();
+    }
+
+    assertPollIsRefused(reader);
+  }
+
+  @Test
+  void isolatedLeaderDoesNotAnswerPollOfExistingReaderAsEmpty() {
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    LogReader reader = openReaderAtEnd(leader);
+    cluster.isolateNode(leader);
+
+    assertPollIsRefused(reader);
+    cluster.waitUntil(() -> !client.findLeader().equals(leader));
+  }
+
   @Test
   void ownerServesRemoteHistoryFromOneHolderWithoutQuorum() {
     appendBeyondLogTail();
@@ -76,6 +103,20 @@ final class ReadScenarioTest extends ScenarioBase {
 
     assertThat(client.readBatches(client.findLeader(), 0).error()).isEqualTo(LogError.UNAVAILABLE);
     cluster.getNetwork().heal();
+  }
+
+  /** Returns a reader that has reported its bounds, so that its polls can be empty. */
+  private LogReader openReaderAtEnd(SimulatedNode leader) {
+    LogReader reader = client.openReader(leader, client.getEndOffset());
+    assertThat(cluster.waitForResult(client.startPoll(reader, Duration.ZERO))).hasSize(1);
+    assertThat(cluster.waitForResult(client.startPoll(reader, Duration.ZERO))).isEmpty();
+    return reader;
+  }
+
+  private void assertPollIsRefused(LogReader reader) {
+    assertThat(cluster.waitForResult(client.startPoll(reader, Duration.ZERO)))
+        .extracting(LogReader.PartitionData::error)
+        .containsExactly(LogError.NOT_LEADER);
   }
 
   private void assertReadsAreRefused(SimulatedNode node, long offset) {

@@ -1,21 +1,18 @@
 package io.flotilla.simulator.scenario;
 
+import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flotilla.catalog.admin.AdminRequest;
-import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.Topology;
-import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,8 +37,6 @@ abstract class ScenarioBase {
   /** The limit on the pause of a partition, and on the wait for an error. */
   static final Duration MAX_PAUSE = ofSeconds(2);
 
-  private static final String TOPIC_NAME = "events";
-
   @Parameter long seed;
   ScenarioCluster cluster;
   PeerFrames frames;
@@ -57,18 +52,13 @@ abstract class ScenarioBase {
   void createCluster() {
     cluster = new ScenarioCluster(seed);
     frames = PeerFrames.install(cluster.getNetwork());
-    SimulatedNode firstNode = cluster.addNodes(3).getFirst();
-    cluster.executeAdminRequest(new AdminRequest.Init(1, 3, 3), AdminResponse.Initialized.class);
+    cluster.initializeNodes(3, 1);
     cluster.addNodes(6);
     cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(3, List.of())));
-    cluster.executeAdminRequest(
-        new AdminRequest.CreateTopics("setup", List.of(TOPIC_NAME), 3),
-        AdminResponse.TopicList.class);
-    cluster.runFor(ofMillis(500));
-    partitionId = getState(SOURCE).getPartitions().iterator().next().getPartitionId();
-    Topic topic = firstNode.findNode().getClusterView().getTopics().get(TOPIC_NAME);
-    partitionIndex = Arrays.binarySearch(topic.partitionIds(), partitionId);
-    client = new ScenarioClient(cluster, partitionId);
+    List<ScenarioClient> clients = cluster.createTopic(TOPIC_NAME, 3);
+    client = selectClients(clients, SOURCE).getFirst();
+    partitionId = client.getPartitionId();
+    partitionIndex = clients.indexOf(client);
     client.appendBatches(20);
   }
 
@@ -82,6 +72,14 @@ abstract class ScenarioBase {
   /** Returns the replicated state on the leader of {@code groupId}. */
   GroupState getState(int groupId) {
     return ScenarioCluster.getState(cluster.waitForLeader(groupId), groupId);
+  }
+
+  /** Returns those of {@code clients} whose partition {@code groupId} owns. */
+  List<ScenarioClient> selectClients(List<ScenarioClient> clients, int groupId) {
+    GroupState state = getState(groupId);
+    return clients.stream()
+        .filter(candidate -> state.findPartition(candidate.getPartitionId()) != null)
+        .toList();
   }
 
   /** Returns the partition as the leader of {@code groupId} has it, or null. */

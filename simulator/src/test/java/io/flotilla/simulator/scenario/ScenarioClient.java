@@ -10,6 +10,7 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.Node;
 import io.flotilla.simulated.Simulation;
+import io.flotilla.simulated.SyntheticBatches;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -52,6 +53,10 @@ final class ScenarioClient {
     this.partitionId = partitionId;
   }
 
+  int getPartitionId() {
+    return partitionId;
+  }
+
   /** Returns the end offset after all batches created so far. */
   long getEndOffset() {
     return endOffset;
@@ -77,6 +82,19 @@ final class ScenarioClient {
     nextSequence += batch.recordCount();
     endOffset += batch.recordCount();
     return batch;
+  }
+
+  /** Creates a batch of about 1 KB that has no producer ID and is not in the expected log. */
+  ProducedBatch createFillerBatch() {
+    byte[] bytes =
+        SyntheticBatches.createBatches(simulation.getRandom().nextLong(), 1, 2000).getFirst();
+    return new ProducedBatch(
+        partitionId,
+        RecordBatches.NO_PRODUCER_ID,
+        -1,
+        RecordBatches.getRecordCount(bytes, 0),
+        0,
+        bytes);
   }
 
   /** Returns the leader in the newest route that any live node has. */
@@ -121,6 +139,13 @@ final class ScenarioClient {
     }
   }
 
+  /** Repeats each of {@code batchCount} filler batches until it is acknowledged. */
+  void appendFillerBatches(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      cluster.waitForResult(sendWithRetries(createFillerBatch()));
+    }
+  }
+
   /** Appends at least {@code sizeBytes} in bursts. The leader must not change meanwhile. */
   void appendBytes(long sizeBytes) {
     for (long sentBytes = 0; sentBytes < sizeBytes; ) {
@@ -152,6 +177,13 @@ final class ScenarioClient {
         node,
         service -> service.getOffsets(partitionId, LogService.ANY_LEADER_EPOCH, result::complete));
     return cluster.waitForResult(result);
+  }
+
+  /** Returns the paths of the segment files of the partition on {@code nodeId}. */
+  List<String> listSegmentFiles(int nodeId) {
+    return cluster.getDisk(nodeId).listAllFiles().stream()
+        .filter(path -> path.startsWith("segments/" + partitionId + "-"))
+        .toList();
   }
 
   /** Opens a reader at {@code offset}. Its first poll reports the bounds at once. */

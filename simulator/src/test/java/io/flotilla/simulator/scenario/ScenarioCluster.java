@@ -10,6 +10,8 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.context.NodeTuning;
@@ -17,6 +19,8 @@ import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.SimulatedNetwork;
 import io.flotilla.simulated.Simulation;
@@ -25,6 +29,7 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.cluster.SimulationLog;
 import io.flotilla.simulator.workload.AdminCaller;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,12 +38,18 @@ import java.util.stream.Stream;
 
 /** Drives a {@link SimulatedCluster} step by step. All durations are in simulated time. */
 final class ScenarioCluster {
+  static final String TOPIC_NAME = "events";
+
+  /** Exceeds twice the longest checkpoint interval of a simulated node. */
+  static final Duration CHECKPOINT_DURATION = ofSeconds(20);
+
   private static final Duration WAIT_TIMEOUT = ofSeconds(60);
   private static final int CONTROL_NODE_ID = 1000;
 
   private final Simulation simulation;
   private final SimulationLog log;
   private final SimulatedCluster cluster;
+  private List<ScenarioClient> clients = List.of();
 
   /** Sends the requests that otherwise only the controller sends. */
   private final Messenger controlMessenger;
@@ -52,6 +63,15 @@ final class ScenarioCluster {
     SimulatedMachine machine = simulation.createMachine("control:9440");
     controlMessenger =
         Messenger.create(CONTROL_NODE_ID, machine.getAddress(), machine.startProcess());
+  }
+
+  /** Creates a cluster in which the partition at index i of the topic is in group i + 1. */
+  static ScenarioCluster createWithTopic(long seed, int nodeCount, int groupCount) {
+    ScenarioCluster cluster = new ScenarioCluster(seed);
+    cluster.initializeNodes(nodeCount, groupCount);
+    cluster.clients = cluster.createTopic(TOPIC_NAME, groupCount);
+    cluster.waitForFullReplication();
+    return cluster;
   }
 
   /** Returns the replica of {@code groupId} in the live process of {@code node}, or null. */
@@ -79,6 +99,24 @@ final class ScenarioCluster {
     return cluster.getTuning();
   }
 
+  /** Returns how often the nodes have logged a message that has {@code name} before its colon. */
+  long getEventCount(String name) {
+    return log.getCounters().getOrDefault(name, 0L);
+  }
+
+  /** Returns the client of a partition of the topic of {@link #createWithTopic}. */
+  ScenarioClient getClient(int partitionIndex) {
+    return clients.get(partitionIndex);
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return cluster.getNode(nodeId);
+  }
+
+  SimulatedDisk getDisk(int nodeId) {
+    return getNode(nodeId).getMachine().getDataDisk();
+  }
+
   List<SimulatedNode> listNodes() {
     return cluster.listNodes();
   }
@@ -90,13 +128,42 @@ final class ScenarioCluster {
     return nodes;
   }
 
+  /** Starts the first {@code nodeCount} nodes, and creates groups of three replicas on them. */
+  void initializeNodes(int nodeCount, int groupCount) {
+    addNodes(nodeCount);
+    executeAdminRequest(
+        new AdminRequest.Init(groupCount, nodeCount, 3), AdminResponse.Initialized.class);
+  }
+
+  /** Creates a topic, and returns a client for each of its partitions, by partition index. */
+  List<ScenarioClient> createTopic(String name, int partitionCount) {
+    executeAdminRequest(
+        new AdminRequest.CreateTopics(name, List.of(name), partitionCount),
+        AdminResponse.TopicList.class);
+    runFor(ofMillis(500));
+    Topic topic = getNode(1).findNode().getClusterView().getTopics().get(name);
+    return Arrays.stream(topic.partitionIds())
+        .mapToObj(partitionId -> new ScenarioClient(this, partitionId))
+        .toList();
+  }
+
+  void setRetentionBytes(String topicName, long maxBytes) {
+    executeAdminRequest(
+        new AdminRequest.AlterTopic(topicName, null, maxBytes),
+        AdminResponse.TopicDescription.class);
+  }
+
+  void startNode(SimulatedNode node) {
+    log.captureNodeLogs(node::start);
+  }
+
   void isolateNode(SimulatedNode node) {
     getNetwork().isolate(node.getMachine().getAddress());
   }
 
   void restartAfterPowerLoss(List<SimulatedNode> nodes) {
     nodes.forEach(node -> node.getMachine().losePower());
-    nodes.forEach(SimulatedNode::start);
+    nodes.forEach(this::startNode);
   }
 
   void runFor(Duration duration) {
@@ -104,7 +171,13 @@ final class ScenarioCluster {
   }
 
   void waitUntil(BooleanSupplier condition) {
-    log.captureNodeLogs(() -> simulation.runUntil(condition, WAIT_TIMEOUT.toNanos()));
+    log.captureNodeLogs(
+        () -> {
+          if (!simulation.tryRunUntil(condition, WAIT_TIMEOUT.toNanos())) {
+            throw new AssertionError(
+                "Condition not reached: timeout=" + WAIT_TIMEOUT + cluster.describeReplicas());
+          }
+        });
   }
 
   <T> T waitForResult(CompletableFuture<T> result) {
@@ -144,6 +217,25 @@ final class ScenarioCluster {
         .map(voter -> cluster.getNode(voter.nodeId()))
         .sorted(Comparator.comparing(node -> !node.equals(leader)))
         .toList();
+  }
+
+  /** Returns the voters, also of a joint configuration. Does not wait for a leader. */
+  List<Member> listVoterMembers(int groupId) {
+    return cluster.getGroupStatuses().get(groupId).configuration().listVoters();
+  }
+
+  List<Integer> listVoterNodeIds(int groupId) {
+    return listVoterMembers(groupId).stream().map(Member::nodeId).toList();
+  }
+
+  /** Returns the one of groups 1 and 2 whose nodes include no majority of the catalog. */
+  int findGroupWithoutCatalogMajority() {
+    List<Integer> catalogNodeIds = listVoterNodeIds(Topology.CATALOG_GROUP_ID);
+    return listVoterNodeIds(1).stream().filter(catalogNodeIds::contains).count() < 2 ? 1 : 2;
+  }
+
+  boolean isFullyReplicated() {
+    return cluster.isFullyReplicated();
   }
 
   /** Returns whether the replica on {@code node} has applied all that the leader has applied. */
