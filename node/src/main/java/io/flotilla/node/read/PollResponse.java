@@ -8,7 +8,9 @@ import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ReadResult;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one attempt at the response to a poll. Its reads run concurrently. */
@@ -19,6 +21,7 @@ final class PollResponse {
   private final int maxBytes;
   private final List<Cursor> cursors = new ArrayList<>();
   private final List<PartitionData> partitions = new ArrayList<>();
+  private final SequencedSet<Cursor> deferredCursors = new LinkedHashSet<>();
 
   /** The size of the completed reads plus an estimate for the pending ones. */
   private long reservedBytes;
@@ -118,11 +121,17 @@ final class PollResponse {
           && sizeBytes > 0
           && (sizeBytes > cursor.maxBytes || totalBytes + sizeBytes > maxBytes)) {
         partitions.set(i, replaceBatches(partitions.get(i), LogError.NONE, NO_BATCHES));
+        deferredCursors.add(cursor);
       } else {
         totalBytes += sizeBytes;
       }
     }
     return partitions;
+  }
+
+  /** Returns the cursors whose records {@link #collectPartitions} has left out. */
+  SequencedSet<Cursor> getDeferredCursors() {
+    return deferredCursors;
   }
 
   private void addPartition(Cursor cursor, PartitionData data) {

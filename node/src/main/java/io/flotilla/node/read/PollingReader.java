@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -242,7 +243,14 @@ final class PollingReader implements LogReader {
     boolean mustWait = response.hasHeldCursor() && !response.hasRecords();
     if ((remainingNanos <= 0 && !mustWait) || response.isSufficient(poll.minBytes)) {
       currentPoll = null;
-      poll.callback.accept(response.collectPartitions());
+      List<PartitionData> partitions = response.collectPartitions();
+      // A cursor whose records did not fit keeps its turn.
+      SequencedSet<Cursor> deferred = response.getDeferredCursors();
+      if (!deferred.isEmpty()) {
+        queue.removeAll(deferred);
+        deferred.reversed().forEach(queue::addFirst);
+      }
+      poll.callback.accept(partitions);
       return;
     }
     poll.idle = !response.hasRecords();

@@ -174,7 +174,8 @@ final class DiskLossFaults {
   }
 
   private void damageDisk(String name, SimulatedNode node, Consumer<SimulatedDisk> damage) {
-    boolean markerLost = cluster.getRandom().nextBoolean();
+    // A node that is down may have lost the marker's last updates in a power loss.
+    boolean markerLost = cluster.getRandom().nextBoolean() || node.findNode() == null;
     cluster.getLog().recordEvent(name + ": nodeId={} markerLost={}", node.getNodeId(), markerLost);
     SimulatedMachine machine = node.getMachine();
     machine.losePower();

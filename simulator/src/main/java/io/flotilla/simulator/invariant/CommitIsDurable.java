@@ -19,7 +19,7 @@ import java.util.Map;
 final class CommitIsDurable implements Invariant {
   private record Leadership(int groupId, long term) {}
 
-  private final Map<Leadership, Long> initialCommitIndexes = new HashMap<>();
+  private final Map<Leadership, RaftStatus> initialStatuses = new HashMap<>();
 
   @Override
   public void inspectReplica(SimulatedNode node, Replica replica) {
@@ -30,16 +30,21 @@ final class CommitIsDurable implements Invariant {
     if (status.role() != Role.LEADER) {
       return;
     }
-    long initialCommitIndex =
-        initialCommitIndexes.computeIfAbsent(
-            new Leadership(replica.getGroupId(), status.term()), _ -> status.commitIndex());
+    RaftStatus initial =
+        initialStatuses.computeIfAbsent(
+            new Leadership(replica.getGroupId(), status.term()), _ -> status);
+    long initialCommitIndex = initial.commitIndex();
     if (status.appliedIndex() <= initialCommitIndex) {
       return;
     }
     if (status.appliedIndex() == status.commitIndex() && replica.getAppliedTerm() < status.term()) {
       throw new PromiseViolation("Commit of an earlier term", "leader=" + status);
     }
-    Configuration applied = replica.getAppliedConfiguration();
+    // A leader that replays its log commits old entries under the configuration that it inherited.
+    Configuration applied =
+        replica.getAppliedConfiguration().index() < initial.configuration().index()
+            ? initial.configuration()
+            : replica.getAppliedConfiguration();
     checkMajority(status, applied.voters(), status.appliedIndex());
     // The entries after a joint entry can commit under the final configuration.
     if (applied.isJoint() && applied.index() > initialCommitIndex) {

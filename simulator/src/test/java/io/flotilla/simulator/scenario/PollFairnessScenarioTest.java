@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,7 +50,6 @@ final class PollFairnessScenarioTest extends ScenarioBase {
     assertNoStarvationAcrossMove(1);
   }
 
-  @Disabled("PollingReader requeues a cursor as served although maxBytes removed its records")
   @ParameterizedTest(name = "maxBytes={0}")
   @ValueSource(ints = {200, 500})
   void pollsOfSeveralBatchesStarveNoPartitionAcrossMove(int maxBytes) {
