@@ -53,3 +53,15 @@ either.
    the positions heard at start-up.
 
 The Raft simulation found nothing that the scenario tests had not: 12,000 seeds passed.
+
+## Review of the two checks changed in 6a6a0e7 (model-made, not by their author)
+
+- **`CommitIsDurable`: a test error, and the replacement is as strict.** In seeds 203199, 206456, 206937 and 207311 a new leader was applying old
+  entries, and the check counted the voters of a superseded configuration. A majority of the inherited one, which Raft requires, had fsynced them.
+- **`DiskLossFaults`: a test error, because the fault left the failure model.** In seed 206778 a power loss dropped the marker's last updates, the
+  data disk was rolled back, and the leader was isolated. With only those updates kept, the same run detects the rollback (WAL at 286, marker at 301).
+  The committed entries really were lost, so this limit of the product remains, for up to one marker sync interval (1 s); `docs/guarantees.md` excludes it.
+- The fault now erases the marker of a node that is down. That is broader than needed, since a process crash keeps the marker, but it changed only 1 of
+  278 disk losses in 600 seeds (all passed), and a running victim still covers the rollback under an intact marker. No check was relaxed for this seed.
+- All five seeds fail with the old checks and pass with the new ones, also without that commit's product change. `simulator/defects/run --threads 8`
+  catches all 31 defects on 6a6a0e7; the largest seed count is 71 (`ignore-fsync-error`). The four defects that `CommitIsDurable` catches need 1 or 2.
