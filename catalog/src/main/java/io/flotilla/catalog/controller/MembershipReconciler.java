@@ -86,10 +86,13 @@ final class MembershipReconciler {
     }
   }
 
+  /**
+   * One lost voter is enough to block the first election: another, on a node that started without
+   * its marker, waits for the answers of all. The group holds nothing yet, so it is replaced.
+   */
   private void recreateIfLost(CatalogGroup group) {
-    if (group
-        .configuration()
-        .hasQuorum(
+    if (group.configuration().voters().stream()
+        .allMatch(
             voter ->
                 !context.hasTimedOut(voter.nodeId())
                     && !context.getFleet().hasLostDirectory(voter))) {

@@ -184,7 +184,9 @@ public final class SimulatedCluster {
   }
 
   private boolean isKeepingUp(MemberStatus member) {
-    return member.responsive()
+    // The status of a paused leader is outdated, and can name a replica whose disk is lost.
+    return getNode(member.member().nodeId()).findReplica(member.member()) != null
+        && member.responsive()
         && member.matchIndex() > 0
         && !member.snapshotNeeded()
         && member.lagNanos() < tuning.raft().maxPromotionLagNanos();
