@@ -54,6 +54,29 @@ either.
 
 The Raft simulation found nothing that the scenario tests had not: 12,000 seeds passed.
 
+## 100,000 seeds
+
+Each sweep ran seeds 1 to 100,044 on 63 machines of 8 cores, in about four minutes. The first, on 6a6a0e7, had five
+failures that some 12,000 other seeds had not shown:
+
+- **A new group never elected a leader** (seeds 17005, 67369, 88649 and 99654). One initial voter's machine was gone,
+  and a second was on a node that had started without its marker, so it waited for the answers of all. This came from
+  the fix for bug 3. The controller recreated a group only after it had lost a majority; one member is now enough.
+- **The simulator emptied two disks of one group** (seed 35115), because it trusted the status of a paused leader. It
+  now checks that every voter exists on its node.
+
+The second, on 73002bb, had no failure. It acknowledged 339 million appends, and reached these states:
+
+| State | Count |
+| --- | --- |
+| Leader change in a joint configuration | 31,737 |
+| Failover between seal and activation | 2,877 |
+| Move back to a holder | 36,206 |
+| Snapshot to a voter | 101,793 |
+| Chained move before adoption | 58,762 |
+| Cancellation before the seal | 39,630 |
+| Append acknowledged in a joint configuration | 331 |
+
 ## Review of the two checks changed in 6a6a0e7 (model-made, not by their author)
 
 - **`CommitIsDurable`: a test error, and the replacement is as strict.** In seeds 203199, 206456, 206937 and 207311 a new leader was applying old

@@ -84,6 +84,9 @@ Three earlier versions of these tests were wrong, and failed on a correct produc
   TCP put two heartbeats into one packet. A member that could reach both majorities was elected and
   rightly acknowledged an append. The heartbeat connection is now exempt.
 
+A second, model-made review read the last two changes and found the tests as strict: an acknowledgment still fails
+them, and the list of accepted errors became shorter.
+
 The directed tests are not in CI: one asserts times, and both assume that no leader changes by itself.
 
 ## Defects found

@@ -46,6 +46,7 @@ appends where the count was noted, and seed 6 had 700,000 in 300 s.
 | 6 | 23b60e2 | 23 | 1.14 s | All held |
 | 7 | 23b60e2 | 11 | 0.52 s | All held |
 | 8 | 23b60e2 | 15 | 0.57 s | All held |
+| 11 | 73002bb, after the last fix | 18 | 0.23 s | All held, over 406,953 acknowledged appends |
 
 The audit's own cleanup failed after the second run of seed 3 and after seed 4, so those histories were checked
 separately.

@@ -9,7 +9,7 @@ A window cannot go below one chunk, and one chunk of 256 KiB per 0.5 ms round tr
 500 MB/s. So the pacer controls a rate, and chunk size and window follow from it.
 
 The signals are the control round trip and the WAL latency of both ends, each as the median of five
-samples 10 ms apart. The baseline is a median too: on this machine the WAL's p50 was 0.7 ms and its
+samples 10 ms apart. The baseline is a median too: on the test machine the WAL's p50 was 0.7 ms and its
 p99 2.5 ms without any transfer, so a minimum would report congestion most of the time. It is
 measured in a pause of 200 ms every 5 s. Pauses are aligned to the wall clock, because one node's
 pause does not drain a queue that other nodes fill. Clock skew costs only accuracy.
