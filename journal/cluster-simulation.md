@@ -77,6 +77,10 @@ The second, on 73002bb, had no failure. It acknowledged 339 million appends, and
 | Cancellation before the seal | 39,630 |
 | Append acknowledged in a joint configuration | 331 |
 
+A second, model-made review confirmed that seed 35115 was an error of the test, and that the change removed 1 of 225
+disk losses. It also looked at the 653 moves that ended as `failed`: all 11 in a sample named a group that an earlier
+resize had deleted. The three failed node replacements were not inspected.
+
 ## Review of the two checks changed in 6a6a0e7 (model-made, not by their author)
 
 - **`CommitIsDurable`: a test error, and the replacement is as strict.** In seeds 203199, 206456, 206937 and 207311 a new leader was applying old

@@ -75,6 +75,26 @@ class FailureTest {
   }
 
   @Test
+  void newGroupWithOneLostAndOnePassiveVoterIsCreatedAgain() throws IOException {
+    FakeCluster cluster = FakeCluster.create(1, 3, 1);
+    cluster.addNodes(5);
+    long operationId = cluster.submitOperation(new Resize(2, List.of()));
+    cluster.simulation.runUntil(
+        () -> cluster.groups.containsKey(2), Duration.ofSeconds(5).toNanos());
+    FakeGroup group = cluster.groups.get(2);
+    cluster.getNode(4).kill();
+    // The node is up and reports the replica, which does not vote.
+    group.regressedMembers.add(
+        group.configuration.voters().stream()
+            .filter(voter -> voter.nodeId() == 5)
+            .findFirst()
+            .orElseThrow());
+    cluster.waitForSuccess(operationId);
+    assertThat(cluster.listVoterNodeIds(3)).hasSize(3).doesNotContain(4);
+    assertThat(cluster.checkOwnership()).containsExactly(60, 60);
+  }
+
+  @Test
   void nodeThatLostItsDataGetsNewReplicas() throws IOException {
     FakeCluster cluster = FakeCluster.create(1, 3, 2);
     cluster.getNode(2).kill();
