@@ -42,8 +42,11 @@ These are observations, not diagnoses.
 
 - **The tail is worse without an operation than with one.** p99 is 64 to 257 ms in the two steady phases and 30 to 85 ms
   during operations, with a p50 under 4 ms throughout. So the ratio of number 1 means little yet. The stalls last 100 to
-  450 ms. Checkpoints are the first suspect, since each node fsyncs 1,000 files and a manifest about every 40 s; the
-  growth of the ZGC heap is the second, since it stalled the load generator until that heap was touched in advance.
+  450 ms. My two guesses were checkpoints and the growth of the ZGC heap, and neither is the main cause. In 55 s of
+  steady load on another idle machine (one run each, verified), p99 was 46 ms by default and 30 ms with
+  `-Xms2g -XX:+AlwaysPreTouch`. Both runs had seconds with a p99 of 50 to 110 ms from second 11 to 13 on, some 20 s
+  before the first checkpoint wrote a manifest. Not yet examined: the preallocation of WAL files, the writeback of
+  segments on the shared disk, and the load generator itself.
 - **Most CPU does not depend on the rate.** The nodes used 7.6 cores at 9,600 appends/s and 10 at 40,000. At these rates
   nearly every append is its own log entry, with its own messages and fsync. In a profile of one leader, `sendto` alone
   was 35% of the client event loop.
