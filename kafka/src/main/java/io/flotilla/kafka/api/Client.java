@@ -21,6 +21,7 @@ final class Client implements RequestProcessor {
   final Connection connection;
   final SequenceGapTracker sequenceGaps;
   final FetchState fetchState;
+  Authorizer authorizer = Authorizer.ALLOW_ALL;
 
   private final Map<Api, ApiHandler> handlers;
   private final int maxControlRequestBytes;

@@ -1,5 +1,7 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
@@ -23,6 +25,19 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
 
   Connection getConnection() {
     return client.connection;
+  }
+
+  /**
+   * Called on the event loop, before the existence of the topic is revealed. A handler answers
+   * false with TOPIC_AUTHORIZATION_FAILED, or omits the topic from a listing.
+   */
+  boolean isTopicAllowed(Permission permission, String topicName) {
+    return client.authorizer.isAllowed(permission, ResourceType.TOPIC, topicName);
+  }
+
+  /** As {@link #isTopicAllowed}, for a consumer group and GROUP_AUTHORIZATION_FAILED. */
+  boolean isGroupAllowed(Permission permission, String groupId) {
+    return client.authorizer.isAllowed(permission, ResourceType.CONSUMER_GROUP, groupId);
   }
 
   /** Returns a reader that is positioned at the body. */

@@ -1,0 +1,12 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
+
+/** Decides what the principal of one connection may do. Confined to its event loop. */
+interface Authorizer {
+  /** The authorizer of a server without authentication. */
+  Authorizer ALLOW_ALL = (_, _, _) -> true;
+
+  boolean isAllowed(Permission permission, ResourceType resourceType, String resourceName);
+}
