@@ -32,8 +32,8 @@ final class ProducerTable {
 
   private static final int SEQUENCE_WORD = 1;
   private static final int TIME_WORD = 2;
-  private static final int FIRST_BATCH_WORD = 3;
-  private static final int COUNT_BITS = 24;
+  static final int FIRST_BATCH_WORD = 3;
+  static final int COUNT_BITS = 24;
   private static final long OFFSET_MASK = (1L << 40) - 1;
 
   private long[] words;
@@ -48,9 +48,8 @@ final class ProducerTable {
   private long highestExpiredId;
 
   ProducerTable(ProducerRows rows) {
-    words = rows.words();
-    shared = true;
-    rowCount = words.length / ROW_WORDS;
+    words = rows.unpackRows();
+    rowCount = rows.rowCount();
     highestExpiredId = rows.highestExpiredId();
     rebuildIndex();
   }
@@ -128,9 +127,9 @@ final class ProducerTable {
   Supplier<ProducerRows> captureRows() {
     shared = true;
     long[] capturedWords = words;
-    int wordCount = rowCount * ROW_WORDS;
+    int capturedRowCount = rowCount;
     long capturedExpiredId = highestExpiredId;
-    return () -> new ProducerRows(Arrays.copyOf(capturedWords, wordCount), capturedExpiredId);
+    return () -> ProducerRows.packRows(capturedWords, capturedRowCount, capturedExpiredId);
   }
 
   /** Returns the rows of the producers that have appended at or after {@code offset}. */
@@ -141,18 +140,19 @@ final class ProducerTable {
         changed.addElements(changed.size(), words, start, ROW_WORDS);
       }
     }
-    return new ProducerRows(changed.toLongArray(), highestExpiredId);
+    return ProducerRows.packRows(changed.elements(), changed.size() / ROW_WORDS, highestExpiredId);
   }
 
   /** Adds or replaces the producers in {@code rows}. */
   void mergeRows(ProducerRows rows) {
     unshareWords();
-    for (int start = 0; start < rows.words().length; start += ROW_WORDS) {
-      int row = findRow(rows.words()[start]);
+    long[] newWords = rows.unpackRows();
+    for (int start = 0; start < newWords.length; start += ROW_WORDS) {
+      int row = findRow(newWords[start]);
       if (row == NO_ROW) {
-        row = appendRow(rows.words()[start]);
+        row = appendRow(newWords[start]);
       }
-      System.arraycopy(rows.words(), start, words, row * ROW_WORDS, ROW_WORDS);
+      System.arraycopy(newWords, start, words, row * ROW_WORDS, ROW_WORDS);
     }
     highestExpiredId = Math.max(highestExpiredId, rows.highestExpiredId());
   }

@@ -98,8 +98,32 @@ class ProducerTableTest {
     appendBatch(3, 0, 1, 0);
     ProducerRows changes = table.getRowsSince(baseOffset, endOffset);
     destination.mergeRows(changes);
-    assertThat(changes.words()).hasSize(2 * ProducerTable.ROW_WORDS);
-    assertThat(destination.captureRows().get().words())
-        .isEqualTo(table.captureRows().get().words());
+    assertThat(changes.unpackRows()).hasSize(2 * ProducerTable.ROW_WORDS);
+    assertThat(destination.captureRows().get().unpackRows())
+        .isEqualTo(table.captureRows().get().unpackRows());
+  }
+
+  @Test
+  void packsExtremeRowsWithoutLoss() {
+    long lastBatch = -1L;
+    long[] words = {
+      Long.MAX_VALUE,
+      0x7fff7fffffffL,
+      Long.MIN_VALUE,
+      lastBatch,
+      1,
+      1 << 24 | 5,
+      2,
+      3,
+      0,
+      0,
+      Long.MAX_VALUE,
+      1,
+      0,
+      0,
+      0,
+      0
+    };
+    assertThat(ProducerRows.packRows(words, 2, -1).unpackRows()).isEqualTo(words);
   }
 }

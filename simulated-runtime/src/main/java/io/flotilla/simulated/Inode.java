@@ -28,6 +28,14 @@ final class Inode {
     return size;
   }
 
+  int getSizeWithoutTrailingZeros() {
+    int endPosition = size;
+    while (endPosition > 0 && bytes[endPosition - 1] == 0) {
+      endPosition--;
+    }
+    return endPosition;
+  }
+
   void read(long position, ByteBuffer target) {
     if (position < size) {
       target.put(bytes, (int) position, Math.min(target.remaining(), size - (int) position));

@@ -115,6 +115,11 @@ public final class SimulatedDisk implements Disk {
     return namespace.getFile(path).getSize();
   }
 
+  /** Excludes trailing zeros, so that a fault at a random position hits stored data. */
+  public long getSizeWithoutPadding(String path) throws IOException {
+    return namespace.getFile(path).getSizeWithoutTrailingZeros();
+  }
+
   /** Inverts bit {@code bitIndex} (0 to 7) of the byte at {@code position}. */
   public void flipBit(String path, long position, int bitIndex) throws IOException {
     Inode inode = namespace.getFile(path);

@@ -136,7 +136,7 @@ final class TestNode {
             .filter(name -> name.endsWith(".segment"))
             .findFirst()
             .orElseThrow();
-    long headerBytes = disk.getFileSize(path) - store.getTotalBytes();
+    long headerBytes = 32;
     disk.flipBit(path, headerBytes + position, 0);
   }
 

@@ -22,7 +22,8 @@ import java.util.random.RandomGenerator;
  * @param logTailBytes memory for applied entries, over all replicas. A follower that is further
  *     behind copies segments instead.
  * @param segmentBytes the size at which a segment is closed
- * @param checkpointWalBytes the WAL growth that starts a checkpoint; it bounds the restart time
+ * @param checkpointWalBytes the WAL growth that starts a checkpoint on a node with few partitions
+ * @param maxCheckpointWalBytes the same with many. A restart holds up to twice as much in the heap.
  * @param reservedDiskBytes the free space that is kept for elections, seals and deletions
  * @param retentionIntervalNanos the pause between two searches for expired segments
  * @param scrubIntervalNanos the pause between two passes of the scrubber
@@ -42,6 +43,7 @@ public record NodeTuning(
     int segmentBytes,
     int maxMoveBatchPartitions,
     long checkpointWalBytes,
+    long maxCheckpointWalBytes,
     long checkpointIntervalNanos,
     long reservedDiskBytes,
     long retentionIntervalNanos,
@@ -64,7 +66,8 @@ public record NodeTuning(
         /* logTailBytes= */ logBytes,
         /* segmentBytes= */ 64 << 20,
         /* maxMoveBatchPartitions= */ 64,
-        /* checkpointWalBytes= */ logBytes,
+        /* checkpointWalBytes= */ logBytes / 2,
+        /* maxCheckpointWalBytes= */ Math.clamp(maxHeapBytes / 4, logBytes, 1L << 30),
         /* checkpointIntervalNanos= */ MINUTES.toNanos(2),
         /* reservedDiskBytes= */ 4 * logBytes,
         /* retentionIntervalNanos= */ SECONDS.toNanos(5),
@@ -90,6 +93,7 @@ public record NodeTuning(
         /* segmentBytes= */ 512 << random.nextInt(8),
         /* maxMoveBatchPartitions= */ random.nextInt(1, 8),
         /* checkpointWalBytes= */ 32_768 << random.nextInt(4),
+        /* maxCheckpointWalBytes= */ 262_144,
         /* checkpointIntervalNanos= */ MILLISECONDS.toNanos(500 << random.nextInt(5)),
         /* reservedDiskBytes= */ 1 << 20,
         /* retentionIntervalNanos= */ MILLISECONDS.toNanos(500),

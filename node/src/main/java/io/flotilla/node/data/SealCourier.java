@@ -83,8 +83,8 @@ final class SealCourier {
   /** The producer changes since an old Prepare can amount to megabytes per partition. */
   private boolean hasRoom(List<Handoff> batch) {
     return batch.size() < context.getTuning().maxMoveBatchPartitions()
-        && batch.stream().mapToLong(handoff -> handoff.producerChanges().words().length).sum()
-            < context.getTuning().maxEntryBytes() / Long.BYTES;
+        && batch.stream().mapToLong(handoff -> handoff.producerChanges().packedRows().length).sum()
+            < context.getTuning().maxEntryBytes();
   }
 
   private void sendBatch(int destinationGroupId, List<Handoff> batch) {

@@ -25,11 +25,6 @@ import org.jspecify.annotations.Nullable;
  * durable up to the capture, write the manifest, and only then release anything.
  */
 final class Checkpointer {
-  /** The WAL may grow to this many checkpoint intervals before appends wait. */
-  private static final int MAX_WAL_INTERVALS = 4;
-
-  private static final int FULL_DISK_SPEEDUP = 30;
-
   private static final class TrackedReplica {
     final SegmentReferences references;
     long lastWrittenNumber;
@@ -46,11 +41,8 @@ final class Checkpointer {
   private final ManifestFiles files;
   private final IoExecutor executor;
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
+  private final CheckpointSchedule schedule;
   private Registry registry;
-  private long roundStartNanos;
-  private long roundStartBytes;
-  private long releasedBytes;
-  private long roundThresholdBytes;
   private int pendingCheckpointCount;
   private boolean roundEscalated;
   private boolean sweepNeeded;
@@ -61,10 +53,7 @@ final class Checkpointer {
     this.files = files;
     this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
-    roundStartNanos = context.getNanoTime();
-    // The recovered WAL counts toward the first checkpoint, or restarts could postpone it forever.
-    roundStartBytes = -log.getWal().getRetainedBytes();
-    roundThresholdBytes = drawThresholdBytes();
+    schedule = new CheckpointSchedule(context, log.getWal().getRetainedBytes());
   }
 
   void trackReplica(Replica replica, Manifest manifest) {
@@ -97,8 +86,7 @@ final class Checkpointer {
   }
 
   boolean isOverdue() {
-    return log.getAppendedBytes() - releasedBytes
-        > MAX_WAL_INTERVALS * context.getTuning().checkpointWalBytes();
+    return schedule.isOverdue(log.getAppendedBytes());
   }
 
   /** Runs {@code callback} when the manifest is durable, unless the replica is deleted by then. */
@@ -156,22 +144,17 @@ final class Checkpointer {
 
   /** Starts a round of checkpoints when one is due, and deletes unreferenced segments. */
   void runMaintenance() {
-    long newBytes = log.getAppendedBytes() - roundStartBytes;
-    long elapsedNanos = context.getNanoTime() - roundStartNanos;
+    long position = log.getAppendedBytes();
+    schedule.setBufferedSegmentCount(context.getStore().getBufferedSegmentCount());
     if (pendingCheckpointCount == 0) {
-      // On a full disk, deletions must take effect soon.
-      long intervalNanos =
-          context.getTuning().checkpointIntervalNanos()
-              / (context.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
+      long newBytes = schedule.getBytesSinceRoundStart(position);
       // A manifest contains the unapplied entries, so one taken now would copy the recovered WAL.
-      boolean replaying =
-          log.getAppendedBytes() < roundThresholdBytes && !hasAppliedRecoveredLogs();
-      if ((newBytes >= roundThresholdBytes && !replaying)
-          || (elapsedNanos >= intervalNanos && (newBytes > 0 || hasUncapturedEntries()))) {
+      boolean replaying = position < schedule.getThresholdBytes() && !hasAppliedRecoveredLogs();
+      if ((newBytes >= schedule.getThresholdBytes() && !replaying)
+          || (schedule.hasIntervalElapsed() && (newBytes > 0 || hasUncapturedEntries()))) {
         startRound();
       }
-    } else if (newBytes >= context.getTuning().checkpointWalBytes() && !roundEscalated) {
-      // The paced syncs do not keep up with the WAL.
+    } else if (schedule.isRoundLate(position) && !roundEscalated) {
       roundEscalated = true;
       context.getStore().syncUrgently(context.getStore().listSegments(), () -> {});
     }
@@ -181,26 +164,17 @@ final class Checkpointer {
     }
   }
 
-  /**
-   * Random, so that the members of a group, whose WALs grow alike, do not sync at the same time.
-   */
-  private long drawThresholdBytes() {
-    return (long)
-        (context.getTuning().checkpointWalBytes()
-            * context.getRuntime().getRandom().nextDouble(0.6, 1));
-  }
-
   private void startRound() {
-    roundStartNanos = context.getNanoTime();
-    roundStartBytes = log.getAppendedBytes();
-    roundThresholdBytes = drawThresholdBytes();
+    long durationNanos = schedule.startRound(log.getAppendedBytes());
+    BiConsumer<List<SegmentId>, Runnable> sync =
+        (ids, callback) -> context.getStore().syncGradually(ids, durationNanos, callback);
     roundEscalated = false;
     pendingCheckpointCount = 1;
     trackedReplicas.forEach(
         (replica, tracked) -> {
           if (!tracked.deleted) {
             pendingCheckpointCount++;
-            startCheckpoint(replica, context.getStore()::sync, this::finishRoundStep);
+            startCheckpoint(replica, sync, this::finishRoundStep);
           }
         });
     context.getScheduler().execute(this::finishRoundStep);
@@ -213,7 +187,7 @@ final class Checkpointer {
         sequence = Math.min(sequence, tracked.references.getFirstWalSequence());
       }
       log.getWal().release(sequence);
-      releasedBytes = roundStartBytes;
+      schedule.finishRound();
       sweepNeeded = true;
     }
   }

@@ -50,6 +50,7 @@ public final class Replica implements ReplicatedLog {
   private @Nullable Member leader;
   private long announcedTerm;
   private boolean leading;
+  private boolean applyEnabled;
 
   /** While its manifest is being replaced, a replica takes no input and emits no output. */
   private boolean frozen;
@@ -238,9 +239,14 @@ public final class Replica implements ReplicatedLog {
     }
   }
 
-  void flush() {
+  boolean hasUnappliedEntries() {
+    return raft.getCommitIndex() > raft.getAppliedIndex();
+  }
+
+  void flush(boolean applyEntries) {
     if (!frozen) {
       getGroup().flushProposals();
+      applyEnabled = applyEntries;
       raft.flush(context.getNanoTime());
       // A snapshot can end with an entry of the current term, and no further entry may follow.
       announceLeader();
@@ -377,7 +383,8 @@ public final class Replica implements ReplicatedLog {
 
     @Override
     public boolean canApplyEntry() {
-      return groupId == Topology.CATALOG_GROUP_ID || !context.getStore().isOverloaded();
+      return applyEnabled
+          && (groupId == Topology.CATALOG_GROUP_ID || !context.getStore().isOverloaded());
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.flotilla.raft.RaftState;
 import io.flotilla.storage.segment.SegmentId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -277,12 +278,29 @@ public final class ReplicaHost {
     }
   }
 
+  /** Committed entries are applied in a later task, while the disk and the peers already work. */
   private void flushReplicas() {
-
+    List<Replica> committedReplicas = new ArrayList<>();
     while (!unflushedReplicas.isEmpty()) {
-      unflushedReplicas.removeFirst().flush();
+      Replica replica = unflushedReplicas.removeFirst();
+      replica.flush(/* applyEntries= */ false);
+      if (replica.hasUnappliedEntries()) {
+        committedReplicas.add(replica);
+      }
     }
     flushScheduled = false;
+    emitOutput();
+    if (!committedReplicas.isEmpty()) {
+      context.getScheduler().execute(() -> applyEntries(committedReplicas));
+    }
+  }
+
+  private void applyEntries(List<Replica> committedReplicas) {
+    committedReplicas.forEach(replica -> replica.flush(/* applyEntries= */ true));
+    emitOutput();
+  }
+
+  private void emitOutput() {
     log.getWal().flush();
     network.sendFrames();
   }

@@ -71,7 +71,7 @@ final class DiskLossFaults {
       String path = cluster.pickElement(pickDirectory(disk));
       if (disk.getFileSize(path) > 0 && tryBeginLoss(node)) {
         corrupted = true;
-        long position = cluster.getRandom().nextLong(disk.getFileSize(path));
+        long position = cluster.getRandom().nextLong(Math.max(1, disk.getSizeWithoutPadding(path)));
         cluster
             .getLog()
             .recordEvent(

@@ -118,7 +118,7 @@ final class DiskScenarioTest extends ScenarioBase {
             .filter(name -> name.endsWith(".segment"))
             .findFirst()
             .orElseThrow();
-    disk.flipBit(path, disk.getFileSize(path) / 2, 0);
+    disk.flipBit(path, disk.getSizeWithoutPadding(path) / 2, 0);
     follower.start();
     cluster.transferLeadership(SOURCE, follower);
 

@@ -23,6 +23,9 @@ public final class AtomicFile {
   /** Bounds the native buffer that the JDK allocates for each transfer of a heap buffer. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** Bounds the dirty pages of one fsync, which those of the WAL have to wait for. */
+  private static final int WRITEBACK_BYTES = 4 * CHUNK_BYTES;
+
   /** The outcome of {@link #read}. */
   public sealed interface ReadResult {}
 
@@ -57,6 +60,9 @@ public final class AtomicFile {
       file.write(0, header.flip());
       for (int start = 0; start < contents.length; start += CHUNK_BYTES) {
         file.write((long) HEADER_BYTES + start, wrapChunk(contents, start));
+        if ((start + CHUNK_BYTES) % WRITEBACK_BYTES == 0) {
+          file.sync();
+        }
       }
       file.sync();
     }

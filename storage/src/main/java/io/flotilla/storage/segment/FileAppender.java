@@ -1,12 +1,35 @@
 package io.flotilla.storage.segment;
 
+import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
+
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.Blocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 
-/** Writes buffered pages to segment files. Confined to the write thread. */
+/**
+ * Writes buffered pages to segment files. Confined to the write thread.
+ *
+ * <p>Writes bypass the page cache, whose writeback would delay the fsyncs of the WAL in bursts. A
+ * write therefore repeats the partial block that the previous one ended in, and pads its own last
+ * block with zeros.
+ */
 final class FileAppender {
+  private static final byte[] PADDING = new byte[BLOCK_BYTES];
+
+  private static final class OpenFile {
+    final DiskFile file;
+
+    /** The bytes of the file after its last full block, without the padding. */
+    byte[] partialBlock;
+
+    OpenFile(DiskFile file, byte[] partialBlock) {
+      this.file = file;
+      this.partialBlock = partialBlock;
+    }
+  }
+
   private final SegmentFiles files;
   private final int maxOpenFiles;
 
@@ -14,62 +37,73 @@ final class FileAppender {
   private final ByteBuffer staging;
 
   /** By file ID, least recently used first. */
-  private final LinkedHashMap<Long, DiskFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Long, OpenFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
   FileAppender(SegmentFiles files, SegmentStoreOptions options) {
     this.files = files;
     this.maxOpenFiles = options.maxOpenFiles();
     this.staging =
-        ByteBuffer.allocateDirect(
-            SegmentFiles.HEADER_BYTES + options.pageBytes() + options.flushBytes() / 4 * 5);
+        Blocks.allocateBuffer((int) Blocks.alignUp(BLOCK_BYTES + 2L * options.flushBytes()));
   }
 
   void append(StoredSegment segment, long clusterId, TailBuffer.View view) throws IOException {
-    DiskFile file = getOpenFile(segment);
-    long filePosition = SegmentFiles.HEADER_BYTES + view.position();
-    if (view.position() == 0) {
-      SegmentFiles.putHeader(staging, clusterId, segment.id);
-      filePosition = 0;
-    }
+    OpenFile target = getOpenFile(segment, clusterId, view.position());
+    long filePosition = Blocks.alignDown(SegmentFiles.HEADER_BYTES + view.position());
+    staging.clear().put(target.partialBlock);
+    int pageIndex = 0;
     int pagePosition = view.firstPagePosition();
-    int remainingBytes = view.lengthBytes();
-    for (ByteBuffer page : view.pages()) {
-      int count = Math.min(remainingBytes, page.capacity() - pagePosition);
-      if (count > staging.remaining()) {
-        filePosition += writeStaging(file, filePosition);
+    for (int remainingBytes = view.lengthBytes(); remainingBytes > 0; ) {
+      if (!staging.hasRemaining()) {
+        target.file.write(filePosition, staging.flip());
+        filePosition += staging.clear().capacity();
       }
-      staging
-          .put(staging.position(), page, pagePosition, count)
-          .position(staging.position() + count);
+      ByteBuffer page = view.pages()[pageIndex];
+      int count =
+          Math.min(Math.min(remainingBytes, staging.remaining()), page.capacity() - pagePosition);
+      staging.put(staging.position(), page, pagePosition, count);
+      staging.position(staging.position() + count);
       remainingBytes -= count;
-      pagePosition = 0;
-    }
-    writeStaging(file, filePosition);
-  }
-
-  void closeFile(StoredSegment segment) throws IOException {
-    DiskFile file = openFiles.remove(segment.fileId);
-    if (file != null) {
-      file.close();
-    }
-  }
-
-  private int writeStaging(DiskFile file, long filePosition) throws IOException {
-    int count = staging.position();
-    file.write(filePosition, staging.flip());
-    staging.clear();
-    return count;
-  }
-
-  private DiskFile getOpenFile(StoredSegment segment) throws IOException {
-    DiskFile file = openFiles.get(segment.fileId);
-    if (file == null) {
-      if (openFiles.size() >= maxOpenFiles) {
-        openFiles.pollFirstEntry().getValue().close();
+      pagePosition += count;
+      if (pagePosition == page.capacity()) {
+        pageIndex++;
+        pagePosition = 0;
       }
-      file = files.open(segment);
-      openFiles.put(segment.fileId, file);
     }
-    return file;
+    int endPosition = staging.position();
+    target.partialBlock = new byte[endPosition % BLOCK_BYTES];
+    staging.get(endPosition - target.partialBlock.length, target.partialBlock);
+    staging.put(PADDING, 0, (int) Blocks.alignUp(endPosition) - endPosition);
+    target.file.write(filePosition, staging.flip());
+  }
+
+  /** The next append reads the partial block from the file again. */
+  void closeFile(StoredSegment segment) throws IOException {
+    OpenFile openFile = openFiles.remove(segment.fileId);
+    if (openFile != null) {
+      openFile.file.close();
+    }
+  }
+
+  private OpenFile getOpenFile(StoredSegment segment, long clusterId, long position)
+      throws IOException {
+    OpenFile openFile = openFiles.get(segment.fileId);
+    if (openFile == null) {
+      if (openFiles.size() >= maxOpenFiles) {
+        openFiles.pollFirstEntry().getValue().file.close();
+      }
+      DiskFile file = files.openDirect(segment);
+      long filePosition = SegmentFiles.HEADER_BYTES + position;
+      byte[] partialBlock = new byte[(int) (filePosition % BLOCK_BYTES)];
+      if (position == 0) {
+        SegmentFiles.putHeader(ByteBuffer.wrap(partialBlock), clusterId, segment.id);
+      } else {
+        file.read(Blocks.alignDown(filePosition), staging.clear().limit(BLOCK_BYTES));
+        // What a damaged file lacks stays zero and fails the verification of a later read.
+        staging.get(0, partialBlock, 0, Math.min(staging.position(), partialBlock.length));
+      }
+      openFile = new OpenFile(file, partialBlock);
+      openFiles.put(segment.fileId, openFile);
+    }
+    return openFile;
   }
 }

@@ -3,6 +3,7 @@ package io.flotilla.storage.segment;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.storage.file.FileFormat;
+import io.flotilla.storage.file.GradualRemoval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;
@@ -12,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * The layout of segment files, and the blocking operations that keep no file open. Thread-safe.
  *
  * <p>A file starts with: magic (4 bytes), format version (4), cluster ID (8), partition ID (4), 4
- * zeros and base offset (8). Segment positions count from the end of this header.
+ * zeros and base offset (8). Segment positions count from the end of this header. Zeros can follow
+ * the last byte of the segment, up to the end of a block.
  */
 final class SegmentFiles {
   static final String DIRECTORY = "segments";
@@ -37,8 +39,8 @@ final class SegmentFiles {
     return target.putInt(id.partitionId()).putInt(0).putLong(id.baseOffset());
   }
 
-  DiskFile open(StoredSegment segment) throws IOException {
-    return disk.open(getPath(segment));
+  DiskFile openDirect(StoredSegment segment) throws IOException {
+    return disk.openDirect(getPath(segment));
   }
 
   /**
@@ -61,7 +63,7 @@ final class SegmentFiles {
 
   void overwrite(StoredSegment segment, long clusterId, long position, ByteBuffer source)
       throws IOException {
-    try (DiskFile file = open(segment)) {
+    try (DiskFile file = disk.open(getPath(segment))) {
       if (position == 0) {
         file.write(0, putHeader(ByteBuffer.allocate(HEADER_BYTES), clusterId, segment.id).flip());
       }
@@ -74,13 +76,13 @@ final class SegmentFiles {
 
   /** An fsync covers the writes through every descriptor of the file, and reports their errors. */
   void sync(StoredSegment segment) throws IOException {
-    try (DiskFile file = open(segment)) {
+    try (DiskFile file = disk.open(getPath(segment))) {
       file.sync();
     }
   }
 
   void delete(StoredSegment segment) throws IOException {
-    disk.delete(getPath(segment));
+    GradualRemoval.deleteFile(disk, getPath(segment));
   }
 
   private static String getPath(StoredSegment segment) {

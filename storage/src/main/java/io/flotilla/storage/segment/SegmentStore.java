@@ -28,8 +28,10 @@ public final class SegmentStore {
   private final LongSupplier clusterId;
   private final SegmentFiles files;
 
-  /** Runs raw reads, repairs and file removals, so that they delay no client and no sync. */
+  /** Runs raw reads, so that they delay no client and no sync. */
   private final IoExecutor bulkExecutor;
+
+  private final IoExecutor removalExecutor;
 
   private final SegmentWriter writer;
   private final SegmentSyncer syncer;
@@ -46,6 +48,7 @@ public final class SegmentStore {
     this.clusterId = clusterId;
     files = new SegmentFiles(runtime.getDataDisk());
     bulkExecutor = runtime.createIoExecutor("segment-bulk");
+    removalExecutor = runtime.createIoExecutor("segment-removal");
     IoExecutor writeExecutor = runtime.createIoExecutor("segment-write");
     writer = new SegmentWriter(options, writeExecutor, files, clusterId, this::handleWrite);
     IoExecutor syncExecutor = runtime.createIoExecutor("segment-sync");
@@ -119,6 +122,11 @@ public final class SegmentStore {
     return writer.getBufferBytes();
   }
 
+  /** Returns the number of segments that have bytes in memory only. */
+  public int getBufferedSegmentCount() {
+    return writer.getDirtySegmentCount();
+  }
+
   /** Returns whether writers should wait for the disk. Writes are accepted regardless. */
   public boolean isOverloaded() {
     return writer.isOverloaded();
@@ -154,15 +162,18 @@ public final class SegmentStore {
     int lengthBytes =
         segment == null ? 0 : Math.clamp(segment.writtenLength - position, 0, bytes.length);
     long currentClusterId = clusterId.getAsLong();
-    bulkExecutor.submit(
+    if (segment == null || lengthBytes == 0) {
+      writer.runAfterWrites(callback);
+      return;
+    }
+    writer.repairFile(
+        segment,
         () -> {
-          if (segment != null && lengthBytes > 0) {
-            files.overwrite(
-                segment, currentClusterId, position, ByteBuffer.wrap(bytes, 0, lengthBytes));
-          }
+          files.overwrite(
+              segment, currentClusterId, position, ByteBuffer.wrap(bytes, 0, lengthBytes));
           return id;
         },
-        _ -> callback.run());
+        callback);
   }
 
   /**
@@ -170,12 +181,17 @@ public final class SegmentStore {
    * are synced a few at a time with pauses, and concurrent requests take turns.
    */
   public void sync(Collection<SegmentId> ids, Runnable callback) {
-    syncer.submit(new SyncRequest(findSegments(ids), callback), false);
+    syncGradually(ids, 0, callback);
+  }
+
+  /** Like {@link #sync}, but spreads the fsyncs evenly over {@code durationNanos}. */
+  public void syncGradually(Collection<SegmentId> ids, long durationNanos, Runnable callback) {
+    syncer.submit(new SyncRequest(findSegments(ids), durationNanos, callback), false);
   }
 
   /** Like {@link #sync}, but without pauses and ahead of paced requests. */
   public void syncUrgently(Collection<SegmentId> ids, Runnable callback) {
-    syncer.submit(new SyncRequest(findSegments(ids), callback), true);
+    syncer.submit(new SyncRequest(findSegments(ids), 0, callback), true);
   }
 
   /**
@@ -308,7 +324,7 @@ public final class SegmentStore {
   }
 
   private void removeFile(StoredSegment segment) {
-    bulkExecutor.submit(
+    removalExecutor.submit(
         () -> {
           files.delete(segment);
           return segment;

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * @param maxUnwrittenBytes the part of {@code bufferBytes} above which the store is overloaded
  * @param flushBytes the unwritten bytes of one segment that start a write
  * @param writebackBytes the unsynced bytes of one file that start an fsync without a request, which
- *     bounds the size of each burst that the device sees
+ *     bounds what a device with a write cache has to flush at once
  * @param syncPauseRatio the pause after a paced fsync, as a multiple of its duration
  * @param indexCacheBytes memory for the block indexes of closed segments
  * @param maxOpenFiles the files that stay open for writing
@@ -34,7 +34,7 @@ public record SegmentStoreOptions(
         bufferBytes,
         bufferBytes / 4 * 3,
         256 << 10,
-        1 << 20,
+        8 << 20,
         1.0,
         bufferBytes / 8,
         2048,

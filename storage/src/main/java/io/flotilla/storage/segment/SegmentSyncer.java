@@ -127,13 +127,17 @@ final class SegmentSyncer {
     SyncRequest request = queue.remove();
     List<StoredSegment> segments = request.pollSegments(options.writebackBytes());
     segments.forEach(writer::flush);
+    long nextStepNanos = scheduler.getNanoTime() + request.getDurationNanos(segments.size());
     Runnable requeue =
         () -> {
-          if (request.hasTargets()) {
-            queue.add(request);
-          } else {
+          long delayNanos = nextStepNanos - scheduler.getNanoTime();
+          if (!request.hasTargets()) {
             syncedRequests.add(request);
             urgentCommit |= !paced;
+          } else if (delayNanos > 0) {
+            scheduler.schedule(delayNanos, () -> submit(request, !paced));
+          } else {
+            queue.add(request);
           }
         };
     writer.runAfterWrites(() -> syncFiles(segments, paced, requeue));

@@ -51,6 +51,10 @@ final class SegmentWriter {
     return getDirtyBytes() + inFlightBytes > options.maxUnwrittenBytes();
   }
 
+  int getDirtySegmentCount() {
+    return dirtySegments.size();
+  }
+
   long getBufferBytes() {
     return pool.getAllocatedBytes();
   }
@@ -93,6 +97,16 @@ final class SegmentWriter {
             writeListener.accept(segment);
           }
         });
+  }
+
+  /** Runs {@code task} between two writes, which then see what it has changed in the file. */
+  void repairFile(StoredSegment segment, IoExecutor.IoTask<?> task, Runnable callback) {
+    executor.submit(
+        () -> {
+          appender.closeFile(segment);
+          return task.run();
+        },
+        _ -> callback.run());
   }
 
   /** Runs {@code callback} when all submitted writes have finished. */

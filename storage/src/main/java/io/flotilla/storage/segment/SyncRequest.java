@@ -12,14 +12,21 @@ final class SyncRequest {
 
   private final ArrayDeque<Target> targets = new ArrayDeque<>();
   private final Runnable callback;
+  private final long nanosPerFile;
 
-  SyncRequest(List<StoredSegment> segments, Runnable callback) {
+  SyncRequest(List<StoredSegment> segments, long durationNanos, Runnable callback) {
     this.callback = callback;
     for (StoredSegment segment : segments) {
       if (segment.durableLength < segment.getLength()) {
         targets.add(new Target(segment, segment.getLength()));
       }
     }
+    nanosPerFile = durationNanos / Math.max(MAX_FILES_PER_STEP, targets.size());
+  }
+
+  /** Returns the part of the request's duration that {@code fileCount} files take. */
+  long getDurationNanos(int fileCount) {
+    return nanosPerFile * fileCount;
   }
 
   boolean hasTargets() {

@@ -1,5 +1,6 @@
 package io.flotilla.storage.wal;
 
+import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.file.UnsupportedFormatException;
 import java.nio.ByteBuffer;

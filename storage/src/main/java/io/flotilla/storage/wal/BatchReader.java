@@ -3,6 +3,7 @@ package io.flotilla.storage.wal;
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.Blocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

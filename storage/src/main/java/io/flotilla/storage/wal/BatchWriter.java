@@ -1,6 +1,7 @@
 package io.flotilla.storage.wal;
 
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.wal.WalDirectory.SpareFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

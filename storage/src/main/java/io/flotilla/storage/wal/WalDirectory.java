@@ -4,7 +4,9 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.storage.file.AtomicFile;
+import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.file.FileFormat;
+import io.flotilla.storage.file.GradualRemoval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -101,6 +103,6 @@ final class WalDirectory {
 
   /** Deletes a released file. If a crash restores it, the head still excludes it. */
   void deleteFile(long fileNumber) throws IOException {
-    disk.delete(getPath(fileNumber));
+    GradualRemoval.deleteFile(disk, getPath(fileNumber));
   }
 }

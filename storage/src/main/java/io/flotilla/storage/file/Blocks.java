@@ -1,4 +1,4 @@
-package io.flotilla.storage.wal;
+package io.flotilla.storage.file;
 
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 
@@ -6,28 +6,28 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Alignment for direct I/O, and checksums of fixed-size structures. */
-final class Blocks {
+public final class Blocks {
   private Blocks() {}
 
-  static long alignUp(long byteCount) {
+  public static long alignUp(long byteCount) {
     return alignDown(byteCount + BLOCK_BYTES - 1);
   }
 
-  static long alignDown(long byteCount) {
+  public static long alignDown(long byteCount) {
     return byteCount & -BLOCK_BYTES;
   }
 
   /** Returns a zeroed, direct and aligned buffer. */
-  static ByteBuffer allocateBuffer(int capacityBytes) {
+  public static ByteBuffer allocateBuffer(int capacityBytes) {
     return ByteBuffer.allocateDirect(capacityBytes + BLOCK_BYTES - 1).alignedSlice(BLOCK_BYTES);
   }
 
   /** Stores the CRC32C of the preceding bytes in the last four bytes of {@code bytes}. */
-  static void writeChecksum(byte[] bytes) {
+  public static void writeChecksum(byte[] bytes) {
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, computeChecksum(bytes));
   }
 
-  static boolean hasValidChecksum(byte[] bytes) {
+  public static boolean hasValidChecksum(byte[] bytes) {
     return ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) == computeChecksum(bytes);
   }
 
