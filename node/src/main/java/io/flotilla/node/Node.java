@@ -22,6 +22,7 @@ import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.DataRequestHandler;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ProducerIdAllocator;
+import io.flotilla.node.monitoring.NodeObserver;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.MembershipHandler;
@@ -51,6 +52,7 @@ public final class Node {
   private final PartitionRouter router;
   private final MembershipHandler membership;
   private final NodeReporter reporter;
+  private final NodeObserver observer;
   private final LogService logService;
   private final CatalogHost catalog;
 
@@ -61,6 +63,7 @@ public final class Node {
     router = new PartitionRouter(context, host::findReplica);
     membership = new MembershipHandler(context, host);
     reporter = new NodeReporter(context, host, cluster.getProcessId());
+    observer = new NodeObserver(context, cluster, host, storage.getWal());
     logService =
         new NodeLogService(
             router, ReadService.create(context, router), new ProducerIdAllocator(context));
@@ -92,6 +95,10 @@ public final class Node {
 
   public LogService getLogService() {
     return logService;
+  }
+
+  public NodeObserver getObserver() {
+    return observer;
   }
 
   public TopicService getTopicService() {

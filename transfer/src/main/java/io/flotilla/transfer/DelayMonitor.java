@@ -4,6 +4,7 @@ import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.transfer.TransferProtocol.ProbeResponse;
+import io.flotilla.transfer.TransferStatus.Limit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.LongSupplier;
@@ -24,7 +25,7 @@ final class DelayMonitor {
     final DelaySignal fsyncLatency = new DelaySignal();
     long lastChunkNanos;
     boolean probing;
-    boolean congested;
+    @Nullable Limit congestion;
   }
 
   private final Scheduler scheduler;
@@ -66,8 +67,8 @@ final class DelayMonitor {
     return peer == null ? 0 : peer.roundTrip.getBaselineNanos();
   }
 
-  /** Takes the next samples, and returns whether the latest ones show congestion. */
-  boolean probeCongestion() {
+  /** Takes the next samples, and returns the congestion that the latest ones show, if any. */
+  @Nullable Limit probeCongestion() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - lastProbeNanos > options.baselineIntervalNanos()) {
       localFsyncLatency = new DelaySignal();
@@ -76,15 +77,16 @@ final class DelayMonitor {
     peers
         .values()
         .removeIf(peer -> nowNanos - peer.lastChunkNanos > options.baselineIntervalNanos());
-    boolean congested = sampleDelay(localFsyncLatency, fsyncLatencyNanos.getAsLong());
+    Limit congestion =
+        sampleDelay(localFsyncLatency, fsyncLatencyNanos.getAsLong()) ? Limit.LOCAL_DISK : null;
     for (Int2ObjectMap.Entry<Peer> entry : peers.int2ObjectEntrySet()) {
       Peer peer = entry.getValue();
       if (nowNanos - peer.lastChunkNanos <= PROBES_PER_CHUNK * options.probeIntervalNanos()) {
-        congested |= peer.congested;
+        congestion = congestion == null ? peer.congestion : congestion;
         sendProbe(entry.getIntKey(), peer, nowNanos);
       }
     }
-    return congested;
+    return congestion;
   }
 
   private void sendProbe(int nodeId, Peer peer, long nowNanos) {
@@ -105,7 +107,7 @@ final class DelayMonitor {
     boolean slowNetwork = sampleDelay(peer.roundTrip, roundTripNanos);
     boolean slowDisk =
         response != null && sampleDelay(peer.fsyncLatency, response.fsyncLatencyNanos());
-    peer.congested = slowNetwork || slowDisk;
+    peer.congestion = slowDisk ? Limit.SOURCE_DISK : slowNetwork ? Limit.NETWORK : null;
   }
 
   /** A delay of 0 means that there is no foreground work to protect. */

@@ -61,6 +61,10 @@ final class DownloadScheduler {
     return receivedBytes;
   }
 
+  TransferStatus getStatus() {
+    return pacer.createStatus(receivedBytes, ticking);
+  }
+
   void addReceivedBytes(long byteCount) {
     receivedBytes += byteCount;
   }

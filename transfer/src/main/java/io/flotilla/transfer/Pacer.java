@@ -1,7 +1,11 @@
 package io.flotilla.transfer;
 
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.transfer.TransferStatus.Limit;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The download rate of a node: the live append rate, plus a backlog rate that grows while
@@ -26,6 +30,7 @@ final class Pacer {
   private final LongSupplier liveBytesPerSecond;
   private final double maxBacklogRate;
   private final double minBacklogRate;
+  private final Map<Limit, Long> limitedNanos = new EnumMap<>(Limit.class);
   private double backlogRate;
 
   /** Bytes per second, fixed for one probe interval. */
@@ -53,12 +58,17 @@ final class Pacer {
     totalRate = minBacklogRate;
     nextRequestNanos = scheduler.getNanoTime();
     lastRequestNanos = nextRequestNanos;
+    for (Limit limit : Limit.values()) {
+      limitedNanos.put(limit, 0L);
+    }
   }
 
   /** Called once per probe interval while there are downloads. */
   void adjustRate() {
-    boolean congested = monitor.probeCongestion();
+    Limit congestion = monitor.probeCongestion();
+    boolean congested = congestion != null;
     boolean paused = monitor.isPaused();
+    limitedNanos.merge(findLimit(congestion, paused), options.probeIntervalNanos(), Long::sum);
     if (scheduler.getNanoTime() - lastRequestNanos > options.baselineIntervalNanos()) {
       backlogRate = minBacklogRate;
       startingUp = true;
@@ -99,6 +109,24 @@ final class Pacer {
   long getWindowBytes(int nodeId) {
     long latencyNanos = SERVICE_NANOS + 2 * monitor.getBaselineRoundTripNanos(nodeId);
     return Math.max(getBytesIn(latencyNanos), 2L * getChunkBytes());
+  }
+
+  TransferStatus createStatus(long receivedBytes, boolean downloading) {
+    return new TransferStatus(
+        receivedBytes, downloading ? (long) totalRate : 0, new EnumMap<>(limitedNanos));
+  }
+
+  private Limit findLimit(@Nullable Limit congestion, boolean paused) {
+    if (paused) {
+      return Limit.BASELINE_MEASUREMENT;
+    }
+    if (congestion != null) {
+      return congestion;
+    }
+    if (rateUnused) {
+      return Limit.THROUGHPUT;
+    }
+    return backlogRate < maxBacklogRate ? Limit.RAMP_UP : Limit.CONFIGURED_MAXIMUM;
   }
 
   private long getBytesIn(long durationNanos) {

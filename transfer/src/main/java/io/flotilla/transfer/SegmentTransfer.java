@@ -151,6 +151,10 @@ public final class SegmentTransfer {
     return context.downloads().getReceivedBytes();
   }
 
+  public TransferStatus getStatus() {
+    return context.downloads().getStatus();
+  }
+
   private List<Integer> listPeers(List<Integer> nodeIds) {
     return nodeIds.stream()
         .filter(nodeId -> nodeId != context.messenger().getLocalNodeId())

@@ -109,6 +109,7 @@ public sealed interface AdminResponse {
    * @param blockedReason why the operation waits, or why it failed
    * @param handoffMs from submission until the last partition took writes at its destination
    * @param durationMs from submission until the end, or until now
+   * @param submittedAtMs since the Unix epoch
    */
   record Operation(
       long operationId,
@@ -120,6 +121,7 @@ public sealed interface AdminResponse {
       long bytesCopied,
       @Nullable String blockedReason,
       @Nullable Long handoffMs,
-      long durationMs)
+      long durationMs,
+      long submittedAtMs)
       implements AdminResponse {}
 }

@@ -51,7 +51,8 @@ final class OperationReporter {
         progress.bytesCopied(),
         outcome == null ? findBlockedReason(operation) : outcome.failureReason(),
         handoff == null ? null : Math.max(0, handoff.atMillis() - operation.submittedAtMillis()),
-        Math.max(0, endMillis - operation.submittedAtMillis()));
+        Math.max(0, endMillis - operation.submittedAtMillis()),
+        operation.submittedAtMillis());
   }
 
   Progress measureProgress(CatalogOperation operation) {

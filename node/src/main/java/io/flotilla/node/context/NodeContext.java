@@ -43,6 +43,7 @@ public final class NodeContext {
   private final Cluster cluster;
   private final SegmentStore store;
   private final SegmentTransfer transfer;
+  private final NodeMetrics metrics = new NodeMetrics();
   private long catchUpBytesPerSecond;
   private DiskSpace diskSpace = new DiskSpace(0, 0);
 
@@ -107,6 +108,10 @@ public final class NodeContext {
 
   public SegmentStore getStore() {
     return store;
+  }
+
+  public NodeMetrics getMetrics() {
+    return metrics;
   }
 
   public SegmentTransfer getTransfer() {

@@ -24,6 +24,8 @@ final class AppendQueue {
   private static final class Burst {
     final AppendCommand command = new AppendCommand();
     final List<LogService.AppendCallback> callbacks = new ArrayList<>();
+    long createdNanos;
+    long proposedAtMillis;
     long deadlineNanos;
     long index;
     long term;
@@ -50,7 +52,8 @@ final class AppendQueue {
     Burst burst = unproposed.peekLast();
     if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
       burst = new Burst();
-      burst.deadlineNanos = context.getNanoTime() + COMMIT_TIMEOUT_NANOS;
+      burst.createdNanos = context.getNanoTime();
+      burst.deadlineNanos = burst.createdNanos + COMMIT_TIMEOUT_NANOS;
       unproposed.add(burst);
       replica.requestFlush();
     }
@@ -67,6 +70,7 @@ final class AppendQueue {
         continue;
       }
       long wallClockMillis = context.getScheduler().getWallClockMillis();
+      burst.proposedAtMillis = wallClockMillis;
       burst.term = replica.getTerm();
       burst.index =
           replica.proposeEntry(
@@ -85,6 +89,13 @@ final class AppendQueue {
       Burst burst = proposed.removeFirst();
       if (burst.index == index && burst.term == term) {
         applying = burst;
+        context
+            .getMetrics()
+            .recordAppends(
+                burst.proposedAtMillis,
+                context.getNanoTime() - burst.createdNanos,
+                burst.callbacks.size(),
+                burst.command.getSizeBytes());
       } else {
         failBurst(burst, LogError.OUTCOME_UNKNOWN);
       }
@@ -99,6 +110,9 @@ final class AppendQueue {
     if (partition == null) {
       redirectAppend(applying, batchIndex);
     } else {
+      if (error != LogError.NONE) {
+        context.getMetrics().recordAppendErrors(error, 1);
+      }
       applying
           .callbacks
           .get(batchIndex)
@@ -142,7 +156,8 @@ final class AppendQueue {
         burst.callbacks.get(batchIndex));
   }
 
-  private static void failBurst(Burst burst, LogError error) {
+  private void failBurst(Burst burst, LogError error) {
+    context.getMetrics().recordAppendErrors(error, burst.callbacks.size());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
   }
 }

@@ -126,6 +126,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public void startLeading() {
+    context.getMetrics().recordElection();
     drivers =
         new LeaderDrivers(
             new HandoffDriver(context, replica, state, courier),

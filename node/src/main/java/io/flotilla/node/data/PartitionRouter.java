@@ -139,6 +139,7 @@ public final class PartitionRouter {
         group.getAppends().enqueueAppend(partitionId, append.batch(), append.callback());
       } else {
         Route route = group == null ? findRemoteRoute(partitionId) : group.getRoute(partitionId);
+        context.getMetrics().recordAppendErrors(LogError.NOT_LEADER, 1);
         append.callback().completeAppend(LogError.NOT_LEADER, -1, -1, route);
       }
     }

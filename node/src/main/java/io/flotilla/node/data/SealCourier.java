@@ -98,6 +98,9 @@ final class SealCourier {
           for (Delivery delivery : sent) {
             delivery.inProgress = false;
             delivery.activated = result != null;
+            if (delivery.activated && replica.isLeading()) {
+              context.getMetrics().recordSeal(context.getNanoTime() - delivery.firstSeenNanos);
+            }
           }
           if (result != null) {
             context.getRoutes().mergeRoutes(result.routes());

@@ -35,6 +35,7 @@ final class PollingReader implements LogReader {
   private static final class Poll {
     final int minBytes;
     final int maxBytes;
+    final long startNanos;
     final long deadlineNanos;
     final Consumer<List<PartitionData>> callback;
 
@@ -43,15 +44,23 @@ final class PollingReader implements LogReader {
 
     int pendingConfirmationCount;
 
+    boolean latencyRecorded;
+
     /** Whether a change of a partition should resume the poll. */
     boolean idle;
 
     Scheduler.@Nullable Timer timer;
 
-    Poll(int minBytes, int maxBytes, long deadlineNanos, Consumer<List<PartitionData>> callback) {
+    Poll(
+        int minBytes,
+        int maxBytes,
+        long startNanos,
+        long maxWaitNanos,
+        Consumer<List<PartitionData>> callback) {
       this.minBytes = minBytes;
       this.maxBytes = maxBytes;
-      this.deadlineNanos = deadlineNanos;
+      this.startNanos = startNanos;
+      this.deadlineNanos = startNanos + maxWaitNanos;
       this.callback = callback;
     }
   }
@@ -99,7 +108,7 @@ final class PollingReader implements LogReader {
   @Override
   public void poll(
       int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
-    currentPoll = new Poll(minBytes, maxBytes, context.getNanoTime() + maxWaitNanos, callback);
+    currentPoll = new Poll(minBytes, maxBytes, context.getNanoTime(), maxWaitNanos, callback);
     advancePoll(currentPoll);
   }
 
@@ -238,7 +247,13 @@ final class PollingReader implements LogReader {
     if (!isCurrent(poll)) {
       return;
     }
-    long remainingNanos = poll.deadlineNanos - context.getNanoTime();
+    long nowNanos = context.getNanoTime();
+    if (!poll.latencyRecorded) {
+      // Later passes follow a wait for new records, which is not latency.
+      poll.latencyRecorded = true;
+      context.getMetrics().recordReadLatency(nowNanos - poll.startNanos);
+    }
+    long remainingNanos = poll.deadlineNanos - nowNanos;
     // An empty response would tell the client that a held partition has no new records.
     boolean mustWait = response.hasHeldCursor() && !response.hasRecords();
     if ((remainingNanos <= 0 && !mustWait) || response.isSufficient(poll.minBytes)) {
@@ -249,6 +264,9 @@ final class PollingReader implements LogReader {
       if (!deferred.isEmpty()) {
         queue.removeAll(deferred);
         deferred.reversed().forEach(queue::addFirst);
+      }
+      for (PartitionData partition : partitions) {
+        context.getMetrics().recordReadResult(partition.error(), partition.batches().length);
       }
       poll.callback.accept(partitions);
       return;

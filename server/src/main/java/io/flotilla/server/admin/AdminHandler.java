@@ -13,11 +13,13 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +50,11 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       sendResponse(context, new Failure(FailureKind.INVALID_REQUEST, message));
       return;
     }
-    String path = new QueryStringDecoder(request.uri()).rawPath();
+    var uri = new QueryStringDecoder(request.uri());
+    if (request.method().equals(HttpMethod.GET) && serveDocument(context, uri)) {
+      return;
+    }
+    String path = uri.rawPath();
     switch (path) {
       case AdminCall.LIVENESS_PATH -> sendHealth(context, "live", true);
       case AdminCall.READINESS_PATH -> sendHealth(context, "ready", backend.isReady());
@@ -64,6 +70,36 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     logger.debug("Closing admin connection from {}", context.channel().remoteAddress(), cause);
     var _ = context.close();
+  }
+
+  /** Returns false, and sends nothing, if {@code uri} names no document. */
+  private boolean serveDocument(ChannelHandlerContext context, QueryStringDecoder uri) {
+    Optional<CompletableFuture<Document>> loading;
+    try {
+      loading = backend.loadDocument(uri, context.executor());
+    } catch (IllegalArgumentException e) {
+      sendResponse(
+          context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      return true;
+    }
+    if (loading.isEmpty()) {
+      return false;
+    }
+    var _ =
+        loading
+            .get()
+            .whenComplete(
+                (document, error) -> {
+                  if (error == null) {
+                    sendDocument(context, HttpResponseStatus.OK, document);
+                  } else {
+                    String message =
+                        "cannot load %s; see the node's log: %s".formatted(uri.rawPath(), error);
+                    logger.warn("Cannot load a document: path={}", uri.rawPath(), error);
+                    sendResponse(context, new Failure(FailureKind.UNAVAILABLE, message));
+                  }
+                });
+    return true;
   }
 
   private void executeCall(ChannelHandlerContext context, AdminCall call) {
@@ -115,12 +151,24 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private static void sendJson(
       ChannelHandlerContext context, HttpResponseStatus status, Object document) {
-    byte[] body = AdminJson.MAPPER.writeValueAsBytes(document);
+    sendDocument(
+        context,
+        status,
+        new Document(
+            HttpHeaderValues.APPLICATION_JSON.toString(),
+            AdminJson.MAPPER.writeValueAsBytes(document)));
+  }
+
+  private static void sendDocument(
+      ChannelHandlerContext context, HttpResponseStatus status, Document document) {
+    byte[] body = document.body();
     var response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response
         .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .set(HttpHeaderNames.CONTENT_TYPE, document.contentType())
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
+        .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);

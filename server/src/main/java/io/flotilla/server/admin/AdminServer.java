@@ -13,10 +13,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -26,13 +30,19 @@ public final class AdminServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
-  /** The node behind the admin port. Both methods are called on the admin thread. */
+  /** The node behind the admin port. The methods are called on the admin thread. */
   public interface Backend {
     /** Must not block. {@code callback} can be called on any thread. */
     void executeRequest(AdminRequest request, Consumer<AdminResponse> callback);
 
     /** Returns whether the node has joined an initialized cluster and serves clients. */
     boolean isReady();
+
+    /** See {@link io.flotilla.server.monitoring.MonitoringDocuments#loadDocument}. */
+    default Optional<CompletableFuture<Document>> loadDocument(
+        QueryStringDecoder uri, Executor adminThread) {
+      return Optional.empty();
+    }
   }
 
   private final EventLoopGroup eventLoop;

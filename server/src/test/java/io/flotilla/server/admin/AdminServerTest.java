@@ -88,7 +88,8 @@ class AdminServerTest {
   @Test
   void writesFieldsAndEnumsInSnakeCase() throws IOException {
     backend.response =
-        new AdminResponse.Operation(1, "move", OperationState.RUNNING, 2, 1, 9, 3, null, null, 5);
+        new AdminResponse.Operation(
+            1, "move", OperationState.RUNNING, 2, 1, 9, 3, null, null, 5, 7);
 
     assertThat(sendRequest("GET", "/v1/operations/1", ""))
         .contains("\"state\":\"running\"", "\"bytes_total\":9", "\"blocked_reason\":null");

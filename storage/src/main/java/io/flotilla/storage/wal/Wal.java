@@ -1,6 +1,7 @@
 package io.flotilla.storage.wal;
 
 import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.metrics.DurationHistogram;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
@@ -41,6 +42,7 @@ public final class Wal {
   private final BatchWriter writer;
   private final FilePool filePool;
   private final CommitQueue commitQueue = new CommitQueue();
+  private final DurationHistogram syncLatencies = new DurationHistogram();
   private List<byte[]> unflushedRecords = new ArrayList<>();
   private LongConsumer durableListener = _ -> {};
   private WalIdentity identity;
@@ -214,6 +216,11 @@ public final class Wal {
         : recentNanos;
   }
 
+  /** Returns the times to write and sync each batch since the log was opened. */
+  public DurationHistogram copySyncLatencies() {
+    return syncLatencies.createCopy();
+  }
+
   private void submitCommit() {
     WalIdentity currentIdentity = identity;
     writeExecutor.submit(
@@ -240,6 +247,7 @@ public final class Wal {
     }
     lastCommitNanos = scheduler.getNanoTime();
     long latencyNanos = lastCommitNanos - commitStartNanos;
+    syncLatencies.recordDuration(latencyNanos);
     averageLatencyNanos +=
         averageLatencyNanos == 0
             ? latencyNanos

@@ -1,0 +1,22 @@
+package io.flotilla.node.monitoring;
+
+import io.flotilla.common.metrics.LatencyHistory;
+import io.flotilla.node.data.IncomingMove;
+import java.util.List;
+
+/**
+ * What one node contributes to the status page.
+ *
+ * @param groups the groups that the node leads
+ * @param largestMoves the moves into those groups that have the most bytes remaining
+ */
+public record NodeActivity(
+    List<LatencyHistory.Second> appendSeconds,
+    List<Group> groups,
+    List<IncomingMove> largestMoves) {
+  public static final int MAX_MOVE_COUNT = 12;
+
+  /** A data group as its leader sees it. */
+  public record Group(
+      int id, long storedBytes, double appendsPerSecond, int incomingPartitionCount) {}
+}
