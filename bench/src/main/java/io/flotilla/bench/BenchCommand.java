@@ -107,7 +107,7 @@ public final class BenchCommand extends MeasurementCommand {
         printMessage(
             String.format(
                 Locale.ROOT,
-                "%4.0f/%.0f s  %-10s %,9d appends/s  p50 %6.1f  p99 %6.1f  max %6.1f ms  %,d pending  %,d errors",
+                "%4.0f/%.0f s  %-10s %,9d appends/s  p50 %6.1f  p99 %6.1f  max %6.1f ms  %,d pending  %,d errors  %,d acknowledged",
                 progress.elapsedSeconds(),
                 totalSeconds,
                 progress.phase(),
@@ -116,7 +116,8 @@ public final class BenchCommand extends MeasurementCommand {
                 progress.p99Ms(),
                 progress.maxMs(),
                 progress.pendingCount(),
-                progress.errorCount()));
+                progress.errorCount(),
+                progress.acknowledgedCount()));
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }

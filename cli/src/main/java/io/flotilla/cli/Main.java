@@ -16,6 +16,7 @@ import io.flotilla.cli.data.AppendCommand;
 import io.flotilla.cli.data.ReadCommand;
 import io.flotilla.cli.demo.DemoCommand;
 import io.flotilla.cli.local.LocalCommand;
+import io.flotilla.cli.server.FloorServerCommand;
 import io.flotilla.cli.server.ServerCommand;
 import io.flotilla.client.ClientException;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class Main {
           DemoCommand.class,
           LocalCommand.class,
           ServerCommand.class,
+          FloorServerCommand.class,
           InitCommand.class,
           StatusCommand.class,
           TopicCommand.class,

@@ -56,6 +56,9 @@ final class AppendGenerator implements Runnable {
     Consumer<AppendResult> callback =
         result -> {
           long completedMicros = context.timeline.getNowMicros();
+          if (context.options.tailReaderCount > 0) {
+            context.acknowledgmentTimes.recordTime(sequence, completedMicros);
+          }
           HistoryEvent.Outcome outcome =
               recordResult(result, statistics, partitionIndex, completedMicros - scheduledMicros);
           long offset =

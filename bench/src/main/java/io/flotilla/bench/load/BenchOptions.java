@@ -18,6 +18,10 @@ import picocli.CommandLine.Option;
 public final class BenchOptions {
   static final String STOCK_CLIENT = "stock";
   private static final String LIGHT_CLIENT = "light";
+  private static final String NO_COMPRESSION = "none";
+  private static final List<String> CODECS =
+      List.of(NO_COMPRESSION, "gzip", "snappy", "lz4", "zstd");
+  private static final int DEFAULT_BATCH_BYTES = 16_384;
 
   @Option(
       names = "--rate",
@@ -69,6 +73,25 @@ public final class BenchOptions {
   public String clientKind = LIGHT_CLIENT;
 
   @Option(
+      names = "--linger",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "linger.ms of the stock producer (default: 0ms).")
+  public Duration linger = Duration.ZERO;
+
+  @Option(
+      names = "--batch-size",
+      paramLabel = "BYTES",
+      description = "batch.size of the stock producer (default: ${DEFAULT-VALUE}).")
+  public int batchBytes = DEFAULT_BATCH_BYTES;
+
+  @Option(
+      names = "--compression",
+      paramLabel = "CODEC",
+      description = "Of the stock producer: none, gzip, snappy, lz4 or zstd (default: none).")
+  public String compression = NO_COMPRESSION;
+
+  @Option(
       names = "--zipf",
       paramLabel = "EXPONENT",
       description = "Skew over partitions; 0 is uniform (default: ${DEFAULT-VALUE}).")
@@ -89,8 +112,14 @@ public final class BenchOptions {
   @Option(
       names = "--history-readers",
       paramLabel = "N",
-      description = "Readers that scan old records at 10 MB/s each (default: ${DEFAULT-VALUE}).")
+      description = "Readers that scan old records (default: ${DEFAULT-VALUE}).")
   public int historyReaderCount = 1;
+
+  @Option(
+      names = "--history-reader-rate",
+      paramLabel = "MB",
+      description = "MB/s of each history reader; 0 is unlimited (default: ${DEFAULT-VALUE}).")
+  public int historyMegabytesPerSecond = 10;
 
   @Option(
       names = "--probe-rate",
@@ -104,6 +133,13 @@ public final class BenchOptions {
       converter = DurationConverter.class,
       description = "How long an append is retried (default: 30s).")
   public Duration appendTimeout = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--setup-timeout",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long to wait until all partitions have leaders (default: --timeout).")
+  public Duration setupTimeout = Duration.ZERO;
 
   @Option(
       names = "--request-timeout",
@@ -146,6 +182,9 @@ public final class BenchOptions {
     checkRange("--clients", getClientCount(), processCount, 1_000_000);
     checkRange("--tail-readers", tailReaderCount, 0, 100);
     checkRange("--history-readers", historyReaderCount, 0, 100);
+    checkRange("--history-reader-rate", historyMegabytesPerSecond, 0, 100_000);
+    checkRange("--batch-size", batchBytes, 1, 1 << 20);
+    checkRange("--linger in ms", linger.toMillis(), 0, 1_000);
     checkRange("--probe-rate", probeRate, 0, 100_000);
     checkRange("--threads", getThreadCount(), 1, 256);
     checkRange("--duration in ms", duration.toMillis(), 1, Integer.MAX_VALUE);
@@ -160,6 +199,18 @@ public final class BenchOptions {
     }
     if (!isStockClient() && !clientKind.equalsIgnoreCase(LIGHT_CLIENT)) {
       throw new IllegalArgumentException("--client must be light or stock: " + clientKind);
+    }
+    if (!CODECS.contains(compression)) {
+      throw new IllegalArgumentException(
+          "--compression must be one of %s: %s".formatted(CODECS, compression));
+    }
+    if (!isStockClient()
+        && (!linger.isZero()
+            || batchBytes != DEFAULT_BATCH_BYTES
+            || !compression.equals(NO_COMPRESSION))) {
+      throw new IllegalArgumentException(
+          "--linger, --batch-size and --compression need --client stock: --client is "
+              + clientKind);
     }
   }
 

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +35,7 @@ public final class BenchRun {
   private final Driver driver;
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
   private final List<TailWorkload> tailWorkloads = new ArrayList<>();
-  private final LongAdder historyRecordCount = new LongAdder();
+
   private final LongAdder probeCount = new LongAdder();
   private final ScheduledExecutorService timer =
       Executors.newScheduledThreadPool(
@@ -64,6 +66,10 @@ public final class BenchRun {
    */
   public static BenchRun start(String bootstrapServers, BenchOptions options) throws IOException {
     options.checkValues();
+    HistoryHeader header = options.createHeader(new SecureRandom().nextLong() | 1);
+    if (options.setupTimeout.compareTo(options.appendTimeout) > 0) {
+      waitUntilPartitionsReady(bootstrapServers, options.setupTimeout, header);
+    }
     var client =
         new FlotillaClient(
             new ClientOptions(
@@ -73,7 +79,7 @@ public final class BenchRun {
                 options.appendTimeout,
                 (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4)));
     try {
-      HistoryHeader header = options.createHeader(new java.security.SecureRandom().nextLong() | 1);
+
       List<Partition> partitions = createPartitions(client, header);
       long[] endOffsets = ClientException.awaitResult(client.fetchEndOffsets(partitions));
       Driver driver =
@@ -141,6 +147,16 @@ public final class BenchRun {
     return ReportBuilder.createReport(List.of(awaitMeasurements()));
   }
 
+  private static void waitUntilPartitionsReady(
+      String bootstrapServers, Duration timeout, HistoryHeader header) {
+    try (var client =
+        new FlotillaClient(
+            new ClientOptions(
+                bootstrapServers, /* threadCount= */ 1, timeout, timeout, MAX_BUFFERED_BYTES))) {
+      var _ = ClientException.awaitResult(client.fetchEndOffsets(createPartitions(client, header)));
+    }
+  }
+
   private static List<Partition> createPartitions(FlotillaClient client, HistoryHeader header) {
     List<Partition> partitions =
         ClientException.awaitResult(
@@ -173,12 +189,7 @@ public final class BenchRun {
     }
     options
         .selectLocalIndexes(options.historyReaderCount)
-        .forEach(
-            index ->
-                startTask(
-                    "bench-history-reader",
-                    new HistoryWorkload(
-                        context, options.tailReaderCount + index, historyRecordCount)));
+        .forEach(index -> startTask("bench-history-reader", new HistoryWorkload(context, index)));
     if (options.probeRate > 0) {
       startTask("bench-probe", new ProbeWorkload(context, probeCount));
     }
@@ -222,7 +233,8 @@ public final class BenchRun {
         new BenchReport.Reads(
             tailWorkloads.stream().mapToLong(TailWorkload::getRecordCount).sum(),
             tailWorkloads.stream().mapToLong(TailWorkload::countUnreadRecords).sum(),
-            historyRecordCount.sum(),
+            context.historyRecordCount.sum(),
+            context.historyBytes.sum(),
             probeCount.sum(),
             context.readErrorCount.sum());
     return new Measurements(

@@ -11,34 +11,46 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
 
 /** Scans all partitions from their start, again and again, in paced chunks. */
 final class HistoryWorkload implements Runnable {
-  private static final int CHUNK_RECORD_COUNT = 4_000;
+  /** With the default record sizes, a chunk takes 0.2 s at the reader's rate. */
+  private static final int CHUNK_RECORDS_PER_MEGABYTE_PER_SECOND = 400;
 
-  /** 10 MB/s. */
-  private static final int BYTES_PER_MICROSECOND = 10;
+  private static final int UNPACED_CHUNK_RECORD_COUNT = 200_000;
 
   private static final long PASS_PAUSE_MICROS = 1_000_000;
+  private static final long UNPACED_PASS_PAUSE_MICROS = 10_000;
 
   private final RunContext context;
   private final ReadRecorder recorder;
-  private final LongAdder recordCount;
+  private final int megabytesPerSecond;
+  private final long maxChunkRecordCount;
+  private final int firstPartitionIndex;
   private final Map<Partition, Integer> chunkPartitionIndexes = new HashMap<>();
   private final List<ReadRange> chunk = new ArrayList<>();
   private long chunkRecordCount;
   private long chunkBytes;
 
-  HistoryWorkload(RunContext context, int readerIndex, LongAdder recordCount) {
+  HistoryWorkload(RunContext context, int historyReaderIndex) {
     this.context = context;
-    this.recorder = new ReadRecorder(readerIndex, context.history::addEvent);
-    this.recordCount = recordCount;
+    this.recorder =
+        new ReadRecorder(
+            context.options.tailReaderCount + historyReaderIndex, context.history::addEvent);
+    megabytesPerSecond = context.options.historyMegabytesPerSecond;
+    maxChunkRecordCount =
+        megabytesPerSecond == 0
+            ? UNPACED_CHUNK_RECORD_COUNT
+            : (long) CHUNK_RECORDS_PER_MEGABYTE_PER_SECOND * megabytesPerSecond;
+    // Readers that started together would read each other's pages from the cache.
+    firstPartitionIndex =
+        historyReaderIndex * context.partitions.size() / context.options.historyReaderCount;
   }
 
   @Override
   public void run() {
-    while (context.timeline.sleepUntil(context.timeline.getNowMicros() + PASS_PAUSE_MICROS)) {
+    long pauseMicros = megabytesPerSecond == 0 ? UNPACED_PASS_PAUSE_MICROS : PASS_PAUSE_MICROS;
+    while (context.timeline.sleepUntil(context.timeline.getNowMicros() + pauseMicros)) {
       try {
         scanPartitions();
       } catch (ClientException exception) {
@@ -52,17 +64,18 @@ final class HistoryWorkload implements Runnable {
         ClientException.awaitResult(context.client.fetchStartOffsets(context.partitions));
     long[] endOffsets =
         ClientException.awaitResult(context.client.fetchEndOffsets(context.partitions));
-    for (int index = 0; index < startOffsets.length; index++) {
+    for (int step = 0; step < startOffsets.length; step++) {
+      int index = (firstPartitionIndex + step) % startOffsets.length;
       for (long offset = startOffsets[index];
           offset < endOffsets[index] && context.timeline.isRunning(); ) {
         long endOffset =
-            Math.min(endOffsets[index], offset + CHUNK_RECORD_COUNT - chunkRecordCount);
+            Math.min(endOffsets[index], offset + maxChunkRecordCount - chunkRecordCount);
         chunk.add(new ReadRange(context.partitions.get(index), offset, endOffset));
         chunkPartitionIndexes.put(context.partitions.get(index), index);
         recorder.recordSeek(index, offset);
         chunkRecordCount += endOffset - offset;
         offset = endOffset;
-        if (chunkRecordCount == CHUNK_RECORD_COUNT) {
+        if (chunkRecordCount == maxChunkRecordCount) {
           readChunk();
         }
       }
@@ -80,13 +93,18 @@ final class HistoryWorkload implements Runnable {
       chunk.clear();
       chunkRecordCount = 0;
     }
-    context.timeline.sleepUntil(startMicros + chunkBytes / BYTES_PER_MICROSECOND);
+    if (megabytesPerSecond > 0) {
+      context.timeline.sleepUntil(startMicros + chunkBytes / megabytesPerSecond);
+    }
   }
 
   private void handleRecord(Partition partition, long offset, ByteBuffer value) {
     recorder.recordValue(
         Objects.requireNonNull(chunkPartitionIndexes.get(partition)), offset, value);
-    recordCount.increment();
+    context.historyRecordCount.increment();
+    if (context.timeline.isMeasuring()) {
+      context.historyBytes.add(value.remaining());
+    }
     chunkBytes += value.remaining();
   }
 }

@@ -32,6 +32,9 @@ final class RunContext {
   final LongAdder acknowledgedCount = new LongAdder();
   final LongAdder appendErrorCount = new LongAdder();
   final LongAdder readErrorCount = new LongAdder();
+  final LongAdder historyRecordCount = new LongAdder();
+  final LongAdder historyBytes = new LongAdder();
+  final AcknowledgmentTimes acknowledgmentTimes = new AcknowledgmentTimes();
 
   /** By partition, the end offset that tail readers must reach before they are stopped. */
   final AtomicLongArray acknowledgedEndOffsets;

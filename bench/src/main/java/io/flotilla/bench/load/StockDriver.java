@@ -60,9 +60,13 @@ final class StockDriver implements Driver {
             "enable.idempotence",
             true,
             "linger.ms",
-            0,
+            options.linger.toMillis(),
+            "batch.size",
+            options.batchBytes,
+            "compression.type",
+            options.compression,
             "delivery.timeout.ms",
-            appendTimeoutMillis,
+            appendTimeoutMillis + (int) options.linger.toMillis(),
             "max.block.ms",
             appendTimeoutMillis));
     for (int index = 0; index < options.getLocalClientCount(); index++) {

@@ -74,7 +74,10 @@ final class TailWorkload {
         context
             .timeline
             .getStatistics(scheduledMicros)
-            .recordReadDelay(nowMicros - scheduledMicros);
+            .recordRead(
+                nowMicros - scheduledMicros,
+                context.acknowledgmentTimes.computeDelayMicros(
+                    Payload.getSequence(value), scheduledMicros, nowMicros));
       }
     }
   }

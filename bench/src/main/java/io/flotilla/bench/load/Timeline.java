@@ -53,6 +53,10 @@ final class Timeline {
     return endMicros;
   }
 
+  boolean isMeasuring() {
+    return isRunning() && getNowMicros() >= warmupEndMicros;
+  }
+
   boolean isRunning() {
     return getNowMicros() < endMicros;
   }

@@ -50,13 +50,19 @@ public record BenchReport(
       double p999Ms,
       double maxMs,
       double tailReadP50Ms,
-      double tailReadP99Ms) {}
+      double tailReadP99Ms,
+      double deliveryP50Ms,
+      double deliveryP99Ms) {}
 
-  /** {@code unreadRecordCount} is the tail readers' backlog when they were stopped. */
+  /**
+   * {@code unreadRecordCount} is the tail readers' backlog when they were stopped. {@code
+   * historyBytes} counts the values read in the measured time.
+   */
   public record Reads(
       long tailRecordCount,
       long unreadRecordCount,
       long historyRecordCount,
+      long historyBytes,
       long probeCount,
       long errorCount) {
     Reads addReads(Reads other) {
@@ -64,6 +70,7 @@ public record BenchReport(
           tailRecordCount + other.tailRecordCount,
           unreadRecordCount + other.unreadRecordCount,
           historyRecordCount + other.historyRecordCount,
+          historyBytes + other.historyBytes,
           probeCount + other.probeCount,
           errorCount + other.errorCount);
     }

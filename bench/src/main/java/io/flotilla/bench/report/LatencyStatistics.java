@@ -14,10 +14,12 @@ public final class LatencyStatistics {
       long refusedCount,
       long maxLatencyMicros,
       byte[] latencyHistogram,
-      byte[] readDelayHistogram) {}
+      byte[] readDelayHistogram,
+      byte[] deliveryDelayHistogram) {}
 
   private final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram readDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram deliveryDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
   private long scheduledCount;
   private long refusedCount;
   private long maxLatencyMicros;
@@ -35,8 +37,9 @@ public final class LatencyStatistics {
     maxLatencyMicros = Math.max(maxLatencyMicros, micros);
   }
 
-  public synchronized void recordReadDelay(long micros) {
-    readDelayMicros.recordValue(micros);
+  public synchronized void recordRead(long microsSinceScheduled, long microsSinceAcknowledged) {
+    readDelayMicros.recordValue(microsSinceScheduled);
+    deliveryDelayMicros.recordValue(microsSinceAcknowledged);
   }
 
   public synchronized Snapshot createSnapshot() {
@@ -45,7 +48,8 @@ public final class LatencyStatistics {
         refusedCount,
         maxLatencyMicros,
         encodeHistogram(latencyMicros),
-        encodeHistogram(readDelayMicros));
+        encodeHistogram(readDelayMicros),
+        encodeHistogram(deliveryDelayMicros));
   }
 
   synchronized void addSnapshot(Snapshot snapshot) {
@@ -54,6 +58,7 @@ public final class LatencyStatistics {
     maxLatencyMicros = Math.max(maxLatencyMicros, snapshot.maxLatencyMicros());
     latencyMicros.add(decodeHistogram(snapshot.latencyHistogram()));
     readDelayMicros.add(decodeHistogram(snapshot.readDelayHistogram()));
+    deliveryDelayMicros.add(decodeHistogram(snapshot.deliveryDelayHistogram()));
   }
 
   synchronized BenchReport.Summary createSummary(
@@ -73,7 +78,9 @@ public final class LatencyStatistics {
         computeLatencyMillis(99.9),
         computeLatencyMillis(100),
         readDelayMicros.getValueAtPercentile(50) / 1000.0,
-        readDelayMicros.getValueAtPercentile(99) / 1000.0);
+        readDelayMicros.getValueAtPercentile(99) / 1000.0,
+        deliveryDelayMicros.getValueAtPercentile(50) / 1000.0,
+        deliveryDelayMicros.getValueAtPercentile(99) / 1000.0);
   }
 
   /** An append without an acknowledgment ranks above all others, with infinite latency. */

@@ -77,7 +77,7 @@ final class ReportBuilderTest {
             new Measurements.Phase("steady", startMicros, startMicros + 20_000_000),
             new Measurements.Phase("grow", startMicros + 20_000_000, startMicros + 40_000_000)),
         intervals,
-        new BenchReport.Reads(1, 2, 3, 4, 5),
+        new BenchReport.Reads(1, 2, 3, 300, 4, 5),
         List.of());
   }
 }

@@ -1,0 +1,127 @@
+package io.flotilla.kafka.floor;
+
+import io.flotilla.common.log.ClusterView.Broker;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.kafka.KafkaServer;
+import io.flotilla.kafka.KafkaServerOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Kafka listeners in one process that parse and validate every append, acknowledge it at offset 0
+ * and store nothing. There is no node thread: the services are thread-safe and run on the event
+ * loops.
+ */
+public final class FloorCluster implements LogService, TopicService, AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  private final List<KafkaServer> servers = new ArrayList<>();
+  private final AtomicLong nextProducerId = new AtomicLong();
+  private volatile FloorView view;
+  private int nextPartitionId;
+
+  private FloorCluster(List<Broker> brokers) {
+    view = new FloorView(brokers, Map.of());
+  }
+
+  /** Gives each listener the threads of one node in a local cluster of {@code nodeCount}. */
+  public static FloorCluster start(int nodeCount, int basePort) throws IOException {
+    var cluster =
+        new FloorCluster(
+            IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Broker(index + 1, HOST, basePort + index, ""))
+                .toList());
+    Runtime runtime = Runtime.getRuntime();
+    KafkaServerOptions options =
+        KafkaServerOptions.createDefault(
+            runtime.maxMemory() / nodeCount,
+            Math.ceilDiv(runtime.availableProcessors(), nodeCount));
+    try {
+      for (Broker broker : cluster.view.brokers()) {
+        cluster.servers.add(
+            KafkaServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.port()),
+                Runnable::run,
+                cluster,
+                cluster,
+                () -> cluster.view,
+                broker.nodeId(),
+                options));
+      }
+    } catch (IOException exception) {
+      cluster.close();
+      throw exception;
+    }
+    return cluster;
+  }
+
+  @Override
+  public void append(int partitionId, byte[] batch, AppendCallback callback) {
+    callback.completeAppend(LogError.NONE, 0, 0, null);
+  }
+
+  @Override
+  public void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback) {
+    callback.accept(new Offsets(LogError.NONE, 0, 0, view.findRoute(partitionId)));
+  }
+
+  @Override
+  public LogReader openReader() {
+    throw new UnsupportedOperationException("The floor server stores no records to fetch");
+  }
+
+  @Override
+  public void allocateProducerId(Consumer<OptionalLong> callback) {
+    callback.accept(OptionalLong.of(nextProducerId.getAndIncrement()));
+  }
+
+  @Override
+  public synchronized void createTopics(
+      List<NewTopic> newTopics, boolean validateOnly, Consumer<List<CreationResult>> callback) {
+    Map<String, Topic> topics = new TreeMap<>(view.topics());
+    List<CreationResult> results = new ArrayList<>();
+    for (NewTopic newTopic : newTopics) {
+      Outcome outcome =
+          topics.containsKey(newTopic.name()) ? Outcome.ALREADY_EXISTS : Outcome.CREATED;
+      Topic topic = topics.computeIfAbsent(newTopic.name(), _ -> allocateTopic(newTopic));
+      results.add(new CreationResult(newTopic.name(), outcome, "", topic));
+    }
+    if (!validateOnly) {
+      view = new FloorView(view.brokers(), topics);
+    }
+    callback.accept(results);
+  }
+
+  private Topic allocateTopic(NewTopic newTopic) {
+    int firstPartitionId = nextPartitionId;
+    nextPartitionId += newTopic.partitionCount();
+    return new Topic(
+        newTopic.name(),
+        UUID.randomUUID(),
+        IntStream.range(firstPartitionId, nextPartitionId).toArray());
+  }
+
+  @Override
+  public void refreshTopics(Consumer<Boolean> callback) {
+    callback.accept(true);
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(KafkaServer::close);
+  }
+}
