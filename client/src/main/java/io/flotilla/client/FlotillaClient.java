@@ -83,9 +83,23 @@ public final class FlotillaClient implements AutoCloseable {
 
   /** Creates an idempotent producer with its own producer ID and its own connections. */
   public Producer createProducer() {
+    return createProducer(/* followsLeaderHints= */ true);
+  }
+
+  /**
+   * Without {@code followsLeaderHints}, the producer learns of a new leader only from a Metadata
+   * request, as older Kafka clients do. That is slower, and meant for tests of servers.
+   */
+  public Producer createProducer(boolean followsLeaderHints) {
     var producer =
         new Producer(
-            producerLoops.next(), options, metadata, operations, bufferBytes, producers::remove);
+            producerLoops.next(),
+            options,
+            followsLeaderHints,
+            metadata,
+            operations,
+            bufferBytes,
+            producers::remove);
     producers.add(producer);
     return producer;
   }

@@ -87,8 +87,10 @@ final class PartitionQueue {
       sendBatches();
       return;
     }
-    producer.metadata.updateLeader(
-        partition, result.currentLeader().leaderId(), result.currentLeader().leaderEpoch());
+    if (producer.followsLeaderHints) {
+      producer.metadata.updateLeader(
+          partition, result.currentLeader().leaderId(), result.currentLeader().leaderEpoch());
+    }
     // Behind a failed batch, any error may be a consequence of the gap in the sequence.
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
     handleFailure(

@@ -32,6 +32,7 @@ public final class Producer implements AutoCloseable {
   final EventLoop eventLoop;
   final MetadataCache metadata;
   final ConnectionPool connections;
+  final boolean followsLeaderHints;
   private final long operationTimeoutNanos;
   private final ClusterOperations operations;
   private final Semaphore bufferBytes;
@@ -52,12 +53,14 @@ public final class Producer implements AutoCloseable {
   Producer(
       EventLoop eventLoop,
       ClientOptions options,
+      boolean followsLeaderHints,
       MetadataCache metadata,
       ClusterOperations operations,
       Semaphore bufferBytes,
       Consumer<Producer> closeListener) {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
+    this.followsLeaderHints = followsLeaderHints;
     this.connections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     this.operationTimeoutNanos = options.operationTimeout().toNanos();
     this.operations = operations;

@@ -89,6 +89,19 @@ final class ProducerTest extends ClientFixture {
   }
 
   @Test
+  void waitsForMetadataIfItIgnoresLeaderHints() {
+    openClient(options -> options.withOperationTimeout(Duration.ofSeconds(2)));
+    producer = client.createProducer(/* followsLeaderHints= */ false);
+    producer.openConnections(partitions).join();
+    cluster.metadataStale = true;
+    cluster.moveLeaders(2);
+
+    assertThat(appendValue(0, "refused").join()).isInstanceOf(AppendResult.Refused.class);
+    cluster.metadataStale = false;
+    assertAppendedAt(0, "routed by metadata");
+  }
+
+  @Test
   void failsOverFromAKilledLeader() throws IOException {
     assertAppendedAt(0, "before");
     cluster.nodes.getFirst().close();

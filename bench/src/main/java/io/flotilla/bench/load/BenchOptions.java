@@ -92,6 +92,11 @@ public final class BenchOptions {
   public String compression = NO_COMPRESSION;
 
   @Option(
+      names = "--ignore-leader-hints",
+      description = "Each light client finds new leaders by its own Metadata requests.")
+  public boolean ignoresLeaderHints;
+
+  @Option(
       names = "--zipf",
       paramLabel = "EXPONENT",
       description = "Skew over partitions; 0 is uniform (default: ${DEFAULT-VALUE}).")
@@ -196,6 +201,10 @@ public final class BenchOptions {
     }
     if (!(zipfExponent >= 0 && zipfExponent <= 10)) {
       throw new IllegalArgumentException("--zipf must be between 0 and 10: " + zipfExponent);
+    }
+    if (isStockClient() && ignoresLeaderHints) {
+      throw new IllegalArgumentException(
+          "--ignore-leader-hints requires --client light: " + clientKind);
     }
     if (!isStockClient() && !clientKind.equalsIgnoreCase(LIGHT_CLIENT)) {
       throw new IllegalArgumentException("--client must be light or stock: " + clientKind);

@@ -70,14 +70,14 @@ public final class BenchRun {
     if (options.setupTimeout.compareTo(options.appendTimeout) > 0) {
       waitUntilPartitionsReady(bootstrapServers, options.setupTimeout, header);
     }
-    var client =
-        new FlotillaClient(
-            new ClientOptions(
-                bootstrapServers,
-                options.getThreadCount(),
-                options.requestTimeout,
-                options.appendTimeout,
-                (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4)));
+    var clientOptions =
+        new ClientOptions(
+            bootstrapServers,
+            options.getThreadCount(),
+            options.requestTimeout,
+            options.appendTimeout,
+            (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    var client = new FlotillaClient(clientOptions);
     try {
 
       List<Partition> partitions = createPartitions(client, header);
@@ -85,7 +85,9 @@ public final class BenchRun {
       Driver driver =
           options.isStockClient()
               ? new StockDriver(bootstrapServers, options, header.topics())
-              : new LightDriver(client, options, partitions);
+              : options.ignoresLeaderHints
+                  ? new MetadataOnlyDriver(client, clientOptions, options, header, partitions)
+                  : new LightDriver(client, options, partitions);
       var history =
           new HistoryWriter(
               options.historyFile == null
@@ -157,7 +159,7 @@ public final class BenchRun {
     }
   }
 
-  private static List<Partition> createPartitions(FlotillaClient client, HistoryHeader header) {
+  static List<Partition> createPartitions(FlotillaClient client, HistoryHeader header) {
     List<Partition> partitions =
         ClientException.awaitResult(
                 client.createTopics(header.topics(), header.partitionsPerTopic()))

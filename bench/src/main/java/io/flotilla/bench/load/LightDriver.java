@@ -71,6 +71,14 @@ final class LightDriver implements Driver {
   @Override
   public TailReader startTailReader(
       List<ReadRange> ranges, RecordListener listener, Consumer<Throwable> failureListener) {
+    return startTailReader(client, ranges, listener, failureListener);
+  }
+
+  static TailReader startTailReader(
+      FlotillaClient client,
+      List<ReadRange> ranges,
+      RecordListener listener,
+      Consumer<Throwable> failureListener) {
     Reader reader = client.startReader(ranges, listener);
     var _ =
         reader
