@@ -17,19 +17,26 @@ def add_workload_arguments(parser, partition_count):
 
 
 class Workload:
-    """A context manager around one bench process, which ends after max_seconds at the latest."""
+    """A context manager around one bench process, which ends after max_seconds at the latest.
 
-    def __init__(self, output_directory, bootstrap_addresses, arguments, max_seconds):
+    options maps the names of bench flags to values that replace those of arguments.
+    """
+
+    def __init__(self, output_directory, bootstrap_addresses, arguments, max_seconds, options=None):
         self._history_path = output_directory / "bench.history"
         self._report_path = output_directory / "bench.json"
         self._verification_path = output_directory / "verify.json"
-        command = [LAUNCHER, "bench", "--json", "--warmup=0s", f"--duration={max_seconds}s"]
-        command += [f"--bootstrap={','.join(bootstrap_addresses)}", f"--topic={TOPIC}"]
-        command += [f"--history={self._history_path}"]
-        command += [
-            f"--{name}={getattr(arguments, name)}"
-            for name in ("rate", "partitions", "clients", "client")
-        ]
+        flags = {
+            "warmup": "0s",
+            "duration": f"{max_seconds}s",
+            "bootstrap": ",".join(bootstrap_addresses),
+            "topic": TOPIC,
+            "history": self._history_path,
+        }
+        for name in ("rate", "partitions", "clients", "client"):
+            flags[name] = getattr(arguments, name)
+        command = [LAUNCHER, "bench", "--json"]
+        command += [f"--{name}={value}" for name, value in (flags | (options or {})).items()]
         with (
             self._report_path.open("w") as report,
             (output_directory / "bench.log").open("w") as log,
@@ -56,9 +63,15 @@ class Workload:
         """Lets pending appends finish, and returns the report of bench."""
         self.check_running()
         self._process.terminate()
-        exit_status = self._process.wait(timeout=120)
+        return self.wait_for_report(120)
+
+    def wait_for_report(self, timeout_seconds):
+        exit_status = self._process.wait(timeout=timeout_seconds)
         check_condition(exit_status == 0, f"bench has failed: exit_status={exit_status}")
         return json.loads(self._report_path.read_text())
+
+    def get_history_path(self):
+        return self._history_path
 
     def verify_history(self, bootstrap_addresses, *flags):
         log_event("verifying the history")

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** Extends the segments of a store. */
 final class AppendSink implements SegmentSink {
   private final SegmentStore store;
-  private final boolean urgent;
+  private final SyncBatcher syncBatcher;
   private @Nullable SegmentId lastWrittenId;
 
-  AppendSink(SegmentStore store, boolean urgent) {
+  AppendSink(SegmentStore store, SyncBatcher syncBatcher) {
     this.store = store;
-    this.urgent = urgent;
+    this.syncBatcher = syncBatcher;
   }
 
   @Override
@@ -28,19 +28,21 @@ final class AppendSink implements SegmentSink {
     store.write(id, position, bytes, 0, bytes.length);
   }
 
+  /** Files that are all written before their first fsync share one commit of the journal. */
+  @Override
+  public void finishWrites(SegmentId id) {
+    store.startWrite(id);
+  }
+
   @Override
   public boolean isOverloaded() {
-    return store.isOverloaded()
+    return store.hasWriteBacklog()
         || (lastWrittenId != null && store.isAwaitingWriteback(lastWrittenId));
   }
 
   @Override
   public void sync(List<SegmentId> ids, Runnable callback) {
-    if (urgent) {
-      store.syncUrgently(ids, callback);
-    } else {
-      store.sync(ids, callback);
-    }
+    syncBatcher.syncSegments(ids, callback);
   }
 
   @Override

@@ -63,14 +63,20 @@ final class BlobDownload implements PacedDownload {
   }
 
   @Override
-  public boolean sendRequest(int chunkBytes) {
-    if ((failedRequests.isEmpty() && requestedBytes == sizeBytes)
-        || nextRequestNanos - context.scheduler().getNanoTime() > 0
-        || !context.downloads().isWindowOpen(nodeId)) {
+  public boolean hasUnrequestedBytes() {
+    return !failedRequests.isEmpty() || requestedBytes < sizeBytes;
+  }
+
+  @Override
+  public boolean sendRequest() {
+    if (nextRequestNanos - context.scheduler().getNanoTime() > 0
+        || !context.downloads().isSourceReady(nodeId)) {
       return false;
     }
     BlobRequest request =
-        failedRequests.isEmpty() ? createNextRequest(chunkBytes) : failedRequests.remove();
+        failedRequests.isEmpty()
+            ? createNextRequest(context.downloads().getChunkBytes(nodeId))
+            : failedRequests.remove();
     context
         .downloads()
         .call(

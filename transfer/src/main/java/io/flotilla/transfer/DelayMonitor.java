@@ -34,6 +34,7 @@ final class DelayMonitor {
   private final LongSupplier fsyncLatencyNanos;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
   private DelaySignal localFsyncLatency = new DelaySignal();
+  private boolean localDiskCongested;
   private long lastProbeNanos;
 
   DelayMonitor(
@@ -67,8 +68,18 @@ final class DelayMonitor {
     return peer == null ? 0 : peer.roundTrip.getBaselineNanos();
   }
 
-  /** Takes the next samples, and returns the congestion that the latest ones show, if any. */
-  @Nullable Limit probeCongestion() {
+  boolean isLocalDiskCongested() {
+    return localDiskCongested;
+  }
+
+  /** Returns the congestion on the path to a source or on its disk, if the samples show any. */
+  @Nullable Limit findCongestion(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? null : peer.congestion;
+  }
+
+  /** Takes the next samples. */
+  void probeDelays() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - lastProbeNanos > options.baselineIntervalNanos()) {
       localFsyncLatency = new DelaySignal();
@@ -77,16 +88,15 @@ final class DelayMonitor {
     peers
         .values()
         .removeIf(peer -> nowNanos - peer.lastChunkNanos > options.baselineIntervalNanos());
-    Limit congestion =
-        sampleDelay(localFsyncLatency, fsyncLatencyNanos.getAsLong()) ? Limit.LOCAL_DISK : null;
+    localDiskCongested = sampleDelay(localFsyncLatency, fsyncLatencyNanos.getAsLong());
     for (Int2ObjectMap.Entry<Peer> entry : peers.int2ObjectEntrySet()) {
       Peer peer = entry.getValue();
       if (nowNanos - peer.lastChunkNanos <= PROBES_PER_CHUNK * options.probeIntervalNanos()) {
-        congestion = congestion == null ? peer.congestion : congestion;
         sendProbe(entry.getIntKey(), peer, nowNanos);
+      } else {
+        peer.congestion = null;
       }
     }
-    return congestion;
   }
 
   private void sendProbe(int nodeId, Peer peer, long nowNanos) {

@@ -7,12 +7,16 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each request that the pacer allows to a download: by priority, and in turns within one.
  * While there are downloads it polls them once per probe interval, so they need no timers.
  */
 final class DownloadScheduler {
+  /** Bounds the node thread's work per event when thousands of downloads wait for one source. */
+  private static final int MAX_REFUSALS_PER_SCAN = 16;
+
   private final Scheduler scheduler;
   private final Messenger messenger;
   private final TransferOptions options;
@@ -25,7 +29,12 @@ final class DownloadScheduler {
   private long inFlightBytes;
   private long receivedBytes;
   private boolean ticking;
-  private boolean waitingForRate;
+
+  /** The time of the earliest pending wake-up. */
+  private @Nullable Long wakeUpNanos;
+
+  /** The shortest wait for the rate of a source in the current scan. */
+  private long sourceWaitNanos;
 
   DownloadScheduler(
       Scheduler scheduler,
@@ -70,8 +79,23 @@ final class DownloadScheduler {
   }
 
   /** The window is per source, so that a silent one does not block the downloads from others. */
-  boolean isWindowOpen(int nodeId) {
-    return inFlightBytesByNode.get(nodeId) < pacer.getWindowBytes(nodeId);
+  boolean isSourceReady(int nodeId) {
+    if (inFlightBytesByNode.get(nodeId) >= pacer.getWindowBytes(nodeId)) {
+      return false;
+    }
+    long waitNanos = pacer.getSourceWaitNanos(nodeId);
+    if (waitNanos > 0) {
+      sourceWaitNanos = Math.min(sourceWaitNanos, waitNanos);
+    }
+    return waitNanos <= 0;
+  }
+
+  int getChunkBytes(int nodeId) {
+    return pacer.getChunkBytes(nodeId);
+  }
+
+  double getSourceBytesPerSecond(int nodeId) {
+    return pacer.getSourceBytesPerSecond(nodeId);
   }
 
   /** Sends a request whose response has about {@code responseBytes}. */
@@ -81,7 +105,7 @@ final class DownloadScheduler {
       Q request,
       int responseBytes,
       Messenger.Callback<R> callback) {
-    pacer.recordRequest(responseBytes);
+    pacer.recordRequest(nodeId, responseBytes);
     addInFlightBytes(nodeId, responseBytes);
     messenger.call(
         nodeId,
@@ -107,33 +131,44 @@ final class DownloadScheduler {
         waitForRate(waitNanos);
         return;
       }
+      sourceWaitNanos = Long.MAX_VALUE;
       if (queues.stream().noneMatch(this::sendNextRequest)) {
-        pacer.recordUnusedRate();
+        waitForRate(sourceWaitNanos);
         return;
       }
     }
-    pacer.recordUnusedRate();
   }
 
   private boolean sendNextRequest(ArrayDeque<PacedDownload> queue) {
-    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
+    int refusalCount = 0;
+    for (int count = queue.size(); count > 0 && refusalCount < MAX_REFUSALS_PER_SCAN; count--) {
       PacedDownload download = queue.remove();
       queue.add(download);
-      if (download.sendRequest(pacer.getChunkBytes())) {
-        return true;
+      if (download.hasUnrequestedBytes()) {
+        if (download.sendRequest()) {
+          return true;
+        }
+        refusalCount++;
       }
     }
     return false;
   }
 
+  /** A wait that outlasts a probe interval is left to the next tick. */
   private void waitForRate(long waitNanos) {
-    if (!waitingForRate) {
-      waitingForRate = true;
+    if (waitNanos > options.probeIntervalNanos()) {
+      return;
+    }
+    long dueNanos = scheduler.getNanoTime() + waitNanos;
+    if (wakeUpNanos == null || dueNanos - wakeUpNanos < 0) {
+      wakeUpNanos = dueNanos;
       scheduler.schedule(
           waitNanos,
           () -> {
-            waitingForRate = false;
-            sendRequests();
+            if (wakeUpNanos != null && wakeUpNanos == dueNanos) {
+              wakeUpNanos = null;
+              sendRequests();
+            }
           });
     }
   }
@@ -141,7 +176,7 @@ final class DownloadScheduler {
   private void handleTick() {
     ticking = !queues.stream().allMatch(ArrayDeque::isEmpty);
     if (ticking) {
-      pacer.adjustRate();
+      pacer.adjustRates();
       sendRequests();
       scheduler.schedule(options.probeIntervalNanos(), this::handleTick);
     }

@@ -2,44 +2,39 @@ package io.flotilla.transfer;
 
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.transfer.TransferStatus.Limit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The download rate of a node: the live append rate, plus a backlog rate that grows while
- * foreground delays stay near their baseline and shrinks while they do not. Chunk size and window
- * follow it.
+ * Decides when a node may request a chunk. A request needs room in two rates: the receiver's, which
+ * follows the local disk, and the source's, which follows the path to that source and its disk. So
+ * one busy source does not slow the downloads from others. Requests below the guaranteed rate, the
+ * live append rate plus a minimum, need no room in the source's rate. See
+ * journal/transfer-pacing.md.
  */
 final class Pacer {
   private static final double NANOS_PER_SECOND = 1e9;
-  private static final double STARTUP_GROWTH = 1.15;
-  private static final double GROWTH = 1.02;
-  private static final double REDUCTION = 0.96;
-
-  /** A chunk occupies the link for about this long, and a late timer is made up for this long. */
-  private static final long BURST_NANOS = 2_000_000;
 
   /** The time for reading, verifying and storing a chunk that the window allows for. */
   private static final long SERVICE_NANOS = 10_000_000;
+
+  /** A source's lowest rate is the node's minimum divided by this. */
+  private static final int SOURCES_PER_MIN_RATE = 4;
 
   private final Scheduler scheduler;
   private final TransferOptions options;
   private final DelayMonitor monitor;
   private final LongSupplier liveBytesPerSecond;
-  private final double maxBacklogRate;
-  private final double minBacklogRate;
+  private final RequestSchedule guaranteedSchedule;
+  private final Int2ObjectMap<AdaptiveRate> sourceRates = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<Limit, Long> limitedNanos = new EnumMap<>(Limit.class);
-  private double backlogRate;
-
-  /** Bytes per second, fixed for one probe interval. */
-  private double totalRate;
-
-  private boolean startingUp = true;
-  private boolean rateUnused;
-  private long nextRequestNanos;
-  private long lastRequestNanos;
+  private AdaptiveRate receiverRate;
+  private double maxBacklogRate;
+  private double guaranteedRate;
+  private boolean paused;
 
   Pacer(
       Scheduler scheduler,
@@ -50,86 +45,128 @@ final class Pacer {
     this.options = options;
     this.monitor = monitor;
     this.liveBytesPerSecond = liveBytesPerSecond;
-    double windowRate = options.maxWindowBytes() * NANOS_PER_SECOND / BURST_NANOS;
-    maxBacklogRate =
-        options.maxBytesPerSecond() > 0 ? (double) options.maxBytesPerSecond() : windowRate;
-    minBacklogRate = Math.min((double) options.minBytesPerSecond(), maxBacklogRate);
-    backlogRate = minBacklogRate;
-    totalRate = minBacklogRate;
-    nextRequestNanos = scheduler.getNanoTime();
-    lastRequestNanos = nextRequestNanos;
     for (Limit limit : Limit.values()) {
       limitedNanos.put(limit, 0L);
     }
+    setMaxBytesPerSecond(options.maxBytesPerSecond());
+    guaranteedSchedule = new RequestSchedule(scheduler);
+    guaranteedRate = getMinBacklogRate();
+    receiverRate = new AdaptiveRate(scheduler, guaranteedRate);
+  }
+
+  /** Caps the rate above the live append rate. A value of 0 or less removes the cap. */
+  void setMaxBytesPerSecond(long maxBytesPerSecond) {
+    maxBacklogRate =
+        maxBytesPerSecond > 0
+            ? (double) maxBytesPerSecond
+            : options.maxWindowBytes() * NANOS_PER_SECOND / RequestSchedule.BURST_NANOS;
   }
 
   /** Called once per probe interval while there are downloads. */
-  void adjustRate() {
-    Limit congestion = monitor.probeCongestion();
-    boolean congested = congestion != null;
-    boolean paused = monitor.isPaused();
-    limitedNanos.merge(findLimit(congestion, paused), options.probeIntervalNanos(), Long::sum);
-    if (scheduler.getNanoTime() - lastRequestNanos > options.baselineIntervalNanos()) {
-      backlogRate = minBacklogRate;
-      startingUp = true;
-    } else if (congested && !paused) {
-      backlogRate = Math.max(minBacklogRate, backlogRate * REDUCTION);
-      startingUp = false;
-    } else if (!rateUnused && !paused) {
-      // Only a rate that is in use has shown that there is room for more.
-      backlogRate = Math.min(maxBacklogRate, backlogRate * (startingUp ? STARTUP_GROWTH : GROWTH));
+  void adjustRates() {
+    monitor.probeDelays();
+    paused = monitor.isPaused();
+    long liveRate = liveBytesPerSecond.getAsLong();
+    guaranteedRate = getMinBacklogRate() + liveRate;
+    double maxRate = maxBacklogRate + liveRate;
+    if (isExpired(receiverRate)) {
+      receiverRate = new AdaptiveRate(scheduler, guaranteedRate);
     }
-    rateUnused = false;
-    totalRate = (paused ? minBacklogRate : backlogRate) + liveBytesPerSecond.getAsLong();
+    sourceRates.values().removeIf(this::isExpired);
+    limitedNanos.merge(findLimit(maxRate), options.probeIntervalNanos(), Long::sum);
+    if (paused) {
+      receiverRate.skipInterval();
+      sourceRates.values().forEach(AdaptiveRate::skipInterval);
+      return;
+    }
+    receiverRate.adjustRate(monitor.isLocalDiskCongested(), guaranteedRate, maxRate);
+    double minSourceRate = getMinBacklogRate() / SOURCES_PER_MIN_RATE;
+    sourceRates.forEach(
+        (nodeId, rate) ->
+            rate.adjustRate(monitor.findCongestion(nodeId) != null, minSourceRate, maxRate));
   }
 
-  /** Returns the time until the next request may be sent; 0 or less means now. */
+  TransferStatus createStatus(long receivedBytes, boolean downloading) {
+    double sourceRate =
+        sourceRates.values().stream().mapToDouble(AdaptiveRate::getBytesPerSecond).sum();
+    long allowedRate = downloading ? (long) limitRate(sourceRate) : 0;
+    return new TransferStatus(receivedBytes, allowedRate, new EnumMap<>(limitedNanos));
+  }
+
+  /** Returns the time until any request may be sent; 0 or less means now. */
   long getWaitNanos() {
-    return nextRequestNanos - scheduler.getNanoTime();
+    return paused ? guaranteedSchedule.getWaitNanos() : receiverRate.getWaitNanos();
   }
 
-  void recordRequest(int requestBytes) {
-    long nowNanos = scheduler.getNanoTime();
-    long durationNanos = (long) (requestBytes * NANOS_PER_SECOND / totalRate);
-    lastRequestNanos = nowNanos;
-    nextRequestNanos = nowNanos + Math.max(getWaitNanos(), -BURST_NANOS) + durationNanos;
+  /** Returns the time until {@code nodeId} has room for a request; 0 or less means now. */
+  long getSourceWaitNanos(int nodeId) {
+    return Math.min(getSourceRate(nodeId).getWaitNanos(), guaranteedSchedule.getWaitNanos());
   }
 
-  /** Records that no request can be sent now. That forfeits rate once it outlasts a burst. */
-  void recordUnusedRate() {
-    rateUnused |= getWaitNanos() < -BURST_NANOS;
+  double getSourceBytesPerSecond(int nodeId) {
+    return getSourceRate(nodeId).getBytesPerSecond();
   }
 
-  int getChunkBytes() {
+  void recordRequest(int nodeId, int requestBytes) {
+    guaranteedSchedule.recordRequest(requestBytes, guaranteedRate);
+    receiverRate.recordRequest(requestBytes);
+    getSourceRate(nodeId).recordRequest(requestBytes);
+  }
+
+  /** A chunk occupies the path for about one burst. */
+  int getChunkBytes(int nodeId) {
     return Math.clamp(
-        getBytesIn(BURST_NANOS), Math.max(1, options.chunkBytes() / 8), options.chunkBytes());
+        getBytesIn(nodeId, RequestSchedule.BURST_NANOS),
+        Math.max(1, options.chunkBytes() / 8),
+        options.chunkBytes());
   }
 
   /** Returns the bytes that may be requested from {@code nodeId} and not received yet. */
   long getWindowBytes(int nodeId) {
     long latencyNanos = SERVICE_NANOS + 2 * monitor.getBaselineRoundTripNanos(nodeId);
-    return Math.max(getBytesIn(latencyNanos), 2L * getChunkBytes());
+    return Math.max(getBytesIn(nodeId, latencyNanos), 2L * getChunkBytes(nodeId));
   }
 
-  TransferStatus createStatus(long receivedBytes, boolean downloading) {
-    return new TransferStatus(
-        receivedBytes, downloading ? (long) totalRate : 0, new EnumMap<>(limitedNanos));
+  private long getBytesIn(int nodeId, long durationNanos) {
+    return (long) (limitRate(getSourceBytesPerSecond(nodeId)) * durationNanos / NANOS_PER_SECOND);
   }
 
-  private Limit findLimit(@Nullable Limit congestion, boolean paused) {
+  /** Returns the rate that results if the sources allow {@code sourceRate}. */
+  private double limitRate(double sourceRate) {
+    return Math.max(
+        guaranteedRate, paused ? 0 : Math.min(sourceRate, receiverRate.getBytesPerSecond()));
+  }
+
+  private Limit findLimit(double maxRate) {
     if (paused) {
       return Limit.BASELINE_MEASUREMENT;
     }
-    if (congestion != null) {
-      return congestion;
+    if (monitor.isLocalDiskCongested()) {
+      return Limit.LOCAL_DISK;
     }
-    if (rateUnused) {
-      return Limit.THROUGHPUT;
+    boolean sourceRateInUse = false;
+    for (Int2ObjectMap.Entry<AdaptiveRate> entry : sourceRates.int2ObjectEntrySet()) {
+      Limit congestion = monitor.findCongestion(entry.getIntKey());
+      if (congestion != null) {
+        return congestion;
+      }
+      sourceRateInUse |= entry.getValue().isInUse();
     }
-    return backlogRate < maxBacklogRate ? Limit.RAMP_UP : Limit.CONFIGURED_MAXIMUM;
+    if (!receiverRate.isInUse()) {
+      return sourceRateInUse ? Limit.RAMP_UP : Limit.THROUGHPUT;
+    }
+    return receiverRate.getBytesPerSecond() < maxRate ? Limit.RAMP_UP : Limit.CONFIGURED_MAXIMUM;
   }
 
-  private long getBytesIn(long durationNanos) {
-    return (long) (totalRate * durationNanos / NANOS_PER_SECOND);
+  private AdaptiveRate getSourceRate(int nodeId) {
+    return sourceRates.computeIfAbsent(nodeId, _ -> new AdaptiveRate(scheduler, guaranteedRate));
+  }
+
+  private boolean isExpired(AdaptiveRate rate) {
+    return rate.getIdleNanos() > options.baselineIntervalNanos();
+  }
+
+  private double getMinBacklogRate() {
+    return Math.min((double) options.minBytesPerSecond(), maxBacklogRate);
   }
 }

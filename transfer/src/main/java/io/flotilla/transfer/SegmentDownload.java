@@ -24,6 +24,15 @@ final class SegmentDownload implements PacedDownload {
   private static final int MAX_CHUNKS_PER_REQUEST = 64;
   private static final int NO_SOURCE = -1;
 
+  /** The sources that share the work: the followers of a group of three, if both answer. */
+  private static final int PARALLEL_SOURCE_COUNT = 2;
+
+  /** The attempts at the head of the queue among which a source chooses. */
+  private static final int LOOKAHEAD_ATTEMPT_COUNT = 4;
+
+  /** A source takes over the extent of another one if its rate is this many times higher. */
+  private static final double TAKEOVER_RATE_RATIO = 2;
+
   /** The chunks of one extent up to the first failure. Its successor avoids the failed sources. */
   private static final class Attempt {
 
@@ -33,13 +42,15 @@ final class SegmentDownload implements PacedDownload {
     /** After a failure each chunk is one block, so that any intact copy of a block is enough. */
     final boolean afterFailure;
 
+    /** One source delivers an extent, so that it reads sequentially and waits for no other. */
+    int sourceNodeId = NO_SOURCE;
+
     int pendingChunkCount;
     boolean queued = true;
     boolean ended;
 
     Attempt(ExtentCopy copy, List<Integer> failedNodeIds, boolean afterFailure) {
       this.afterFailure = afterFailure;
-
       this.copy = copy;
       this.failedNodeIds = failedNodeIds;
     }
@@ -94,25 +105,35 @@ final class SegmentDownload implements PacedDownload {
   }
 
   @Override
-  public boolean sendRequest(int chunkBytes) {
-    while (!retries.isEmpty()
-        && retries.element().dueNanos - context.scheduler().getNanoTime() <= 0) {
+  public boolean hasUnrequestedBytes() {
+    return !attempts.isEmpty() || isRetryDue();
+  }
+
+  @Override
+  public boolean sendRequest() {
+    while (isRetryDue()) {
       attempts.add(new Attempt(retries.remove().copy, List.of(), true));
     }
-    if (attempts.isEmpty() || isBackpressured()) {
+    if (isBackpressured()) {
       return false;
     }
     List<Integer> sources = context.health().sortByHealth(sourceNodeIds.get());
-    Attempt first = findNextAttempt(sources);
-    if (first == null) {
-      return false;
+    Set<Integer> candidates = new LinkedHashSet<>();
+    listReadyAttempts(sources).forEach(attempt -> candidates.addAll(listSources(attempt, sources)));
+    for (int nodeId : candidates) {
+      List<PendingChunk> chunks =
+          context.downloads().isSourceReady(nodeId) ? packChunks(nodeId, sources) : List.of();
+      if (!chunks.isEmpty()) {
+        sendChunks(nodeId, chunks);
+        return true;
+      }
     }
-    int nodeId = selectSource(first, sources);
-    if (!context.downloads().isWindowOpen(nodeId)) {
-      return false;
-    }
-    sendChunks(nodeId, packChunks(nodeId, sources, chunkBytes));
-    return true;
+    return false;
+  }
+
+  private boolean isRetryDue() {
+    return !retries.isEmpty()
+        && retries.element().dueNanos - context.scheduler().getNanoTime() <= 0;
   }
 
   private long getMissingBytes(SegmentExtent extent) {
@@ -135,44 +156,77 @@ final class SegmentDownload implements PacedDownload {
     syncIfDue();
   }
 
-  /** Returns the head of the queue once it has a chunk to request and a source to ask, or null. */
-  private @Nullable Attempt findNextAttempt(List<Integer> sources) {
-    for (Attempt attempt = attempts.peek(); attempt != null; attempt = attempts.peek()) {
-      boolean ready = !attempt.ended && attempt.copy.hasNextChunk();
-      if (ready && selectSource(attempt, sources) != NO_SOURCE) {
-        return attempt.copy.isAheadBy(context.options().maxWindowBytes())
-                && attempt.pendingChunkCount > 0
-            ? null
-            : attempt;
-      }
-      attempts.remove();
-      attempt.queued = false;
-      if (ready) {
+  /** Returns the first attempts that have a chunk to request and a source to ask. */
+  private List<Attempt> listReadyAttempts(List<Integer> sources) {
+    List<Attempt> readyAttempts = new ArrayList<>();
+    while (readyAttempts.size() < LOOKAHEAD_ATTEMPT_COUNT && !attempts.isEmpty()) {
+      Attempt attempt = attempts.remove();
+      if (attempt.ended || !attempt.copy.hasNextChunk()) {
+        attempt.queued = false;
+        advanceAttempt(attempt);
+      } else if (listSources(attempt, sources).isEmpty()) {
         attempt.ended = true;
         long dueNanos = context.scheduler().getNanoTime() + context.options().retryDelayNanos();
         retries.add(new Retry(attempt.copy.createSuccessor(), dueNanos));
       } else {
-        advanceAttempt(attempt);
+        readyAttempts.add(attempt);
       }
     }
-    return null;
+    readyAttempts.reversed().forEach(attempts::addFirst);
+    return readyAttempts;
   }
 
-  private static int selectSource(Attempt attempt, List<Integer> sources) {
-    return sources.stream()
-        .filter(nodeId -> !attempt.failedNodeIds.contains(nodeId))
-        .findFirst()
-        .orElse(NO_SOURCE);
+  /** Returns the sources that may deliver {@code attempt}. A silent one is the last resort. */
+  private List<Integer> listSources(Attempt attempt, List<Integer> sources) {
+    List<Integer> selected = new ArrayList<>(PARALLEL_SOURCE_COUNT);
+    for (int nodeId : sources) {
+      if (!attempt.failedNodeIds.contains(nodeId)
+          && (selected.isEmpty()
+              || (selected.size() < PARALLEL_SOURCE_COUNT && context.health().isHealthy(nodeId)))) {
+        selected.add(nodeId);
+      }
+    }
+    return selected;
   }
 
-  private List<PendingChunk> packChunks(int nodeId, List<Integer> sources, int chunkBytes) {
+  /** Returns the attempt that {@code nodeId} is delivering, or else one that it can take. */
+  private @Nullable Attempt findNextAttempt(int nodeId, List<Integer> sources) {
+    Attempt available = null;
+    for (Attempt attempt : listReadyAttempts(sources)) {
+      List<Integer> allowed = listSources(attempt, sources);
+      if (!allowed.contains(nodeId)) {
+        continue;
+      }
+      boolean blocked =
+          attempt.pendingChunkCount > 0
+              && attempt.copy.isAheadBy(context.options().maxWindowBytes());
+      if (attempt.sourceNodeId == nodeId) {
+        return blocked ? null : attempt;
+      }
+      if (available == null
+          && !blocked
+          && (!allowed.contains(attempt.sourceNodeId) || isFaster(nodeId, attempt.sourceNodeId))) {
+        available = attempt;
+      }
+    }
+    return available;
+  }
+
+  private boolean isFaster(int nodeId, int otherNodeId) {
+    return context.downloads().getSourceBytesPerSecond(nodeId)
+        > TAKEOVER_RATE_RATIO * context.downloads().getSourceBytesPerSecond(otherNodeId);
+  }
+
+  private List<PendingChunk> packChunks(int nodeId, List<Integer> sources) {
     List<PendingChunk> chunks = new ArrayList<>();
+    int chunkBytes = context.downloads().getChunkBytes(nodeId);
     int freeBytes = chunkBytes;
     while (freeBytes > 0 && chunks.size() < MAX_CHUNKS_PER_REQUEST) {
-      Attempt attempt = findNextAttempt(sources);
-      if (attempt == null || selectSource(attempt, sources) != nodeId) {
+      Attempt attempt = findNextAttempt(nodeId, sources);
+      if (attempt == null) {
         break;
       }
+      attempt.sourceNodeId = nodeId;
       Chunk chunk =
           attempt.afterFailure
               ? attempt.copy.takeNextChunk(1, 0)
@@ -267,6 +321,7 @@ final class SegmentDownload implements PacedDownload {
     } else if (attempt.copy.isComplete()) {
       attempt.ended = true;
       incompleteExtentCount--;
+      sink.finishWrites(attempt.copy.getExtent().id());
       syncIfDue();
     } else if (attempt.pendingChunkCount == 0) {
       // Another writer or a deletion has changed the length that the attempt relied on.

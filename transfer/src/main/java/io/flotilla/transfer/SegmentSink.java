@@ -12,6 +12,9 @@ interface SegmentSink {
   /** {@code position} is at most the length. */
   void write(SegmentId id, long position, byte[] bytes);
 
+  /** Called when a download has written its last chunk of a segment. */
+  default void finishWrites(SegmentId id) {}
+
   boolean isOverloaded();
 
   /** Runs {@code callback}, never before the call returns, when the written bytes are durable. */

@@ -29,6 +29,8 @@ public final class SegmentTransfer {
   private final SegmentStore store;
   private final TransferContext context;
   private final BlobServer blobServer;
+  private final SyncBatcher urgentSyncs;
+  private final SyncBatcher pacedSyncs;
   private final Set<SegmentId> repairingIds = new HashSet<>();
 
   /**
@@ -46,6 +48,8 @@ public final class SegmentTransfer {
       LongSupplier fsyncLatencyNanos,
       LongSupplier liveBytesPerSecond) {
     this.store = store;
+    urgentSyncs = new SyncBatcher(store::syncUrgently);
+    pacedSyncs = new SyncBatcher(store::sync);
     Scheduler scheduler = runtime.getScheduler();
     DelayMonitor monitor = new DelayMonitor(scheduler, messenger, options, fsyncLatencyNanos);
     Pacer pacer = new Pacer(scheduler, options, monitor, liveBytesPerSecond);
@@ -74,7 +78,8 @@ public final class SegmentTransfer {
       Supplier<List<Integer>> sourceNodeIds,
       Priority priority,
       Runnable onDurable) {
-    SegmentSink sink = new AppendSink(store, priority == Priority.REPAIR);
+    SegmentSink sink =
+        new AppendSink(store, priority == Priority.REPAIR ? urgentSyncs : pacedSyncs);
     SegmentDownload download =
         new SegmentDownload(
             context, extents, () -> listPeers(sourceNodeIds.get()), sink, onDurable);

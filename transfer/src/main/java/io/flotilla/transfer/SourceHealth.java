@@ -28,6 +28,10 @@ final class SourceHealth {
     }
   }
 
+  boolean isHealthy(int nodeId) {
+    return getRemainingPenaltyNanos(nodeId, scheduler.getNanoTime()) == 0;
+  }
+
   /** Keeps the order of healthy nodes, and puts the others after them, oldest failure first. */
   List<Integer> sortByHealth(List<Integer> nodeIds) {
     long nowNanos = scheduler.getNanoTime();

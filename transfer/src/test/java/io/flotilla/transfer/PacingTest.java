@@ -72,6 +72,20 @@ class PacingTest {
   }
 
   @Test
+  void congestedSourceDoesNotSlowTheDownloadsFromAnother() {
+    TestNode congestedSource = createNode(3, 0);
+    TestNode receiver = createNode(2, 100 * MEGABYTE);
+    congestedSource.fsyncLatencyNanos = () -> 500_000;
+    downloadEndlessly(receiver);
+    long blobId = congestedSource.transfer.offerBlob(BLOB);
+    fetchRepeatedly(receiver, congestedSource, blobId, BLOB.length);
+    simulation.runFor(SECONDS.toNanos(1));
+    congestedSource.fsyncLatencyNanos = () -> 5_000_000;
+    simulation.runFor(SECONDS.toNanos(1));
+    assertThat(measureRate(List.of(receiver), 2)).isGreaterThan(80 * MEGABYTE);
+  }
+
+  @Test
   void lastingRiseOfTheForegroundDelayBecomesTheBaseline() {
     TestNode receiver = createNode(2, 20 * MEGABYTE);
     receiver.fsyncLatencyNanos = () -> 500_000;
@@ -103,13 +117,16 @@ class PacingTest {
   /** Keeps two downloads running, so that the end of one leaves no gap. */
   private void downloadEndlessly(TestNode receiver) {
     long blobId = source.transfer.offerBlob(BLOB);
-    fetchRepeatedly(receiver, blobId, BLOB.length);
-    fetchRepeatedly(receiver, blobId, BLOB.length * 3 / 4);
+    fetchRepeatedly(receiver, source, blobId, BLOB.length);
+    fetchRepeatedly(receiver, source, blobId, BLOB.length * 3 / 4);
   }
 
-  private void fetchRepeatedly(TestNode receiver, long blobId, int sizeBytes) {
+  private void fetchRepeatedly(TestNode receiver, TestNode sender, long blobId, int sizeBytes) {
     receiver.transfer.fetchBlob(
-        source.nodeId, blobId, sizeBytes, _ -> fetchRepeatedly(receiver, blobId, sizeBytes));
+        sender.nodeId,
+        blobId,
+        sizeBytes,
+        _ -> fetchRepeatedly(receiver, sender, blobId, sizeBytes));
   }
 
   private long measureRate(List<TestNode> receivers, int seconds) {

@@ -15,7 +15,9 @@ import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStoreOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -129,6 +131,32 @@ class SegmentDownloadTest {
     target.fetchAndWait(infos, 1);
     assertThat(requestCount[0]).isLessThan(30);
     target.assertDurableCopy(infos, source);
+  }
+
+  @Test
+  void secondSourceRelievesACongestedFirstOneAndTheThirdIsNotAsked() {
+    long startNanos = simulation.getNanoTime();
+    source.fsyncLatencyNanos = () -> 1 + simulation.getNanoTime() - startNanos;
+    List<TestNode> sources = List.of(source, otherSource, new TestNode(simulation, 4));
+    List<SegmentInfo> infos = new ArrayList<>();
+    for (TestNode node : sources) {
+      infos.clear();
+      IntStream.range(0, 8).forEach(i -> infos.add(node.createClosedSegment(i, 500)));
+    }
+    Set<String> askedAddresses = new HashSet<>();
+    simulation
+        .getNetwork()
+        .setFrameFilter(
+            (sender, recipient, lane, _) -> {
+              if (lane == Lane.BULK && sender.equals(receiver.machine.getAddress())) {
+                askedAddresses.add(recipient);
+              }
+              return true;
+            });
+    receiver.fetchAndWait(infos, 1, 2, 4);
+    assertThat(askedAddresses)
+        .containsExactlyInAnyOrder(source.machine.getAddress(), otherSource.machine.getAddress());
+    receiver.assertDurableCopy(infos, source);
   }
 
   @Test

@@ -133,6 +133,19 @@ public final class SegmentStore {
   }
 
   /**
+   * Returns whether a bulk writer should wait for the disk. It does so long before the store is
+   * overloaded, which would hold up appends.
+   */
+  public boolean hasWriteBacklog() {
+    return writer.hasWriteBacklog();
+  }
+
+  /** Starts to write the buffered bytes of a segment that will get no more soon. */
+  public void startWrite(SegmentId id) {
+    findSegments(List.of(id)).forEach(writer::flush);
+  }
+
+  /**
    * Returns whether the file of {@code id} has a full burst of dirty pages. A bulk writer waits
    * until it has not, because a larger fsync would delay those of the WAL for longer.
    */

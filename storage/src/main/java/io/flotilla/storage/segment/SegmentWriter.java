@@ -15,6 +15,9 @@ import java.util.function.Supplier;
  * written when it has enough for a large write, when memory is short, or for a sync.
  */
 final class SegmentWriter {
+  /** The full-size writes that can be queued before bulk writers wait. */
+  private static final int BACKLOG_WRITE_COUNT = 16;
+
   private final SegmentStoreOptions options;
   private final IoExecutor executor;
   private final FileAppender appender;
@@ -49,6 +52,13 @@ final class SegmentWriter {
 
   boolean isOverloaded() {
     return getDirtyBytes() + inFlightBytes > options.maxUnwrittenBytes();
+  }
+
+  boolean hasWriteBacklog() {
+    return isOverloaded()
+        || inFlightBytes
+            > Math.min(
+                (long) BACKLOG_WRITE_COUNT * options.flushBytes(), options.maxUnwrittenBytes() / 4);
   }
 
   int getDirtySegmentCount() {

@@ -1,0 +1,181 @@
+"""What the latency scenarios for separate machines share. See docs/load-scenarios.md."""
+
+import json
+import math
+import subprocess
+import time
+from pathlib import Path
+
+from harness.admin import FINAL_STATES, AdminClient, send_request
+from harness.support import LAUNCHER, check_condition, log_event, wait_until
+from harness.workload import Workload, add_workload_arguments
+
+KAFKA_PORT = 9092
+ADMIN_PORT = 9640
+MEGABYTE = 1_000_000
+PRELOAD_RECORD_BYTES = 50_000
+WARMUP_SECONDS = 20
+MAX_LOAD_SECONDS = 3600
+SAMPLE_INTERVAL_SECONDS = 0.5
+PHASE_FIGURES = ("duration_seconds", "p50_ms", "p99_ms", "max_ms")
+
+
+def add_scenario_arguments(parser, partition_count):
+    parser.add_argument("--hosts", required=True, help="the list that start-server got")
+    parser.add_argument("--directory", type=Path, required=True, help="for histories and reports")
+    parser.add_argument("--preload-mb", type=int, default=0, help="data to append before the run")
+    parser.add_argument("--preload-mb-per-second", type=int, default=20)
+    parser.add_argument("--steady-seconds", type=int, default=30)
+    add_workload_arguments(parser, partition_count)
+
+
+class Scenario:
+    """Drives the servers that start-server runs on arguments.hosts. Node i is on hosts[i - 1]."""
+
+    def __init__(self, arguments):
+        arguments.directory.mkdir(parents=True)
+        self._arguments = arguments
+        self._hosts = arguments.hosts.split(",")
+        self._phase_path = arguments.directory / "phases"
+        self._phase_path.touch()
+        self._history_paths = []
+        self._groups = {}
+        self._start_time = time.monotonic()
+        self.admin = AdminClient(lambda: self._list_addresses(ADMIN_PORT))
+        self.leader_changes = []
+        self.promotions = []
+        self.blocked_reasons = []
+
+    def prepare_cluster(self, node_count, group_count):
+        """Forms the cluster from its first node_count nodes, and appends the preload."""
+        command = [LAUNCHER, "init", f"--admin={self._hosts[0]}:{ADMIN_PORT}"]
+        wait_until(
+            "the first server listens",
+            lambda: send_request(f"{self._hosts[0]}:{ADMIN_PORT}", "GET", "/v1/status")[1],
+            120,
+        )
+        command += [f"--groups={group_count}", f"--expected-nodes={node_count}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.admin.wait_until_healthy(120)
+        if self._arguments.preload_mb > 0:
+            self._append_preload()
+
+    def wait_for_operator(self, file_name, instruction):
+        path = self._arguments.directory / file_name
+        log_event(f"{instruction}, then create {path}")
+        wait_until(f"{path} exists", path.exists, MAX_LOAD_SECONDS)
+
+    def wait_for_all_nodes(self):
+        wait_until(
+            "all hosts have joined",
+            lambda: len(self.admin.get_status()["nodes"]) == len(self._hosts),
+            120,
+        )
+
+    def start_load(self, name, options):
+        """Returns a Workload without a history reader, whose bursts would fill a capped link."""
+        directory = self._arguments.directory / name
+        directory.mkdir()
+        workload = Workload(
+            directory,
+            self._list_addresses(KAFKA_PORT),
+            self._arguments,
+            MAX_LOAD_SECONDS,
+            {"history-readers": 0} | options,
+        )
+        self._history_paths.append(workload.get_history_path())
+        return workload
+
+    def start_measured_load(self):
+        return self.start_load(
+            "measured", {"warmup": f"{WARMUP_SECONDS}s", "phase-file": self._phase_path}
+        )
+
+    def measure_steady_state(self, workload):
+        wait_until("the load has started", workload.has_started, 120)
+        time.sleep(WARMUP_SECONDS)
+        self.observe_cluster(self._arguments.steady_seconds)
+
+    def begin_phase(self, name):
+        log_event(f"phase {name}")
+        with self._phase_path.open("a") as phases:
+            phases.write(f"{name}\n")
+
+    def submit_operation(self, spec):
+        """Times in the report count from here."""
+        self._start_time = time.monotonic()
+        return self.admin.submit_operation(spec)
+
+    def observe_cluster(self, seconds, operation_id=None):
+        """Records changes for seconds, or until the operation ends. Returns its last state."""
+        deadline = time.monotonic() + seconds
+        while True:
+            operation = operation_id and self.admin.get_operation(operation_id)
+            self._record_changes(operation)
+            if time.monotonic() >= deadline or (operation and operation["state"] in FINAL_STATES):
+                return operation
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    def finish_run(self, workload, figures):
+        """Stops the load and verifies all histories. figures.json is written before that."""
+        report = workload.stop_load()
+        figures |= {
+            name: report[name]
+            for name in ("steady_p99_ms", "worst_window_p99_ms", "longest_stall_ms")
+        }
+        figures["phases"] = {
+            phase["name"]: {name: phase[name] for name in PHASE_FIGURES}
+            for phase in report["phases"]
+        }
+        figures["leader_changes"] = self.leader_changes
+        (self._arguments.directory / "figures.json").write_text(json.dumps(figures))
+        other_paths = [path for path in self._history_paths if path != workload.get_history_path()]
+        verification = workload.verify_history(self._list_addresses(KAFKA_PORT), *other_paths)
+        return figures | {"verification": verification}
+
+    def _list_addresses(self, port):
+        return [f"{host}:{port}" for host in self._hosts]
+
+    def _append_preload(self):
+        arguments = self._arguments
+        seconds = math.ceil(arguments.preload_mb / arguments.preload_mb_per_second)
+        log_event(f"appending the preload: seconds={seconds}")
+        options = {
+            "warmup": "20s",
+            "request-timeout": "20s",
+            "duration": f"{seconds}s",
+            "rate": arguments.preload_mb_per_second * MEGABYTE // PRELOAD_RECORD_BYTES,
+            "record-size": PRELOAD_RECORD_BYTES,
+            "clients": 4,
+            "zipf": 0,
+            "tail-readers": 0,
+            "probe-rate": 0,
+        }
+        with self.start_load("preload", options) as workload:
+            overall = workload.wait_for_report(seconds + 120)["overall"]
+        check_condition(
+            overall["acknowledged_count"] == overall["append_count"],
+            f"The preload overloaded the cluster; lower --preload-mb-per-second: {overall}",
+        )
+
+    def _record_changes(self, operation):
+        seconds = round(time.monotonic() - self._start_time, 1)
+        for group in self.admin.get_status()["groups"]:
+            previous = self._groups.get(group["id"], group)
+            if group["leader"] is None:
+                continue
+            self._groups[group["id"]] = group
+            if group["term"] > previous["term"]:
+                self.leader_changes.append(
+                    {
+                        "seconds": seconds,
+                        "group": group["id"],
+                        "from": previous["leader"],
+                        "to": group["leader"],
+                        "term_count": group["term"] - previous["term"],
+                    }
+                )
+            for node_id in set(group["voters"]) - set(previous["voters"]):
+                self.promotions.append({"seconds": seconds, "group": group["id"], "node": node_id})
+        if operation and operation["blocked_reason"]:
+            self.blocked_reasons.append(operation["blocked_reason"])

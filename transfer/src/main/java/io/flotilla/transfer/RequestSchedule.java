@@ -1,0 +1,29 @@
+package io.flotilla.transfer;
+
+import io.flotilla.common.runtime.Scheduler;
+
+/** Spaces requests evenly at a rate. */
+final class RequestSchedule {
+  /** A late timer is made up for this long. */
+  static final long BURST_NANOS = 2_000_000;
+
+  private final Scheduler scheduler;
+  private long nextRequestNanos;
+
+  RequestSchedule(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    nextRequestNanos = scheduler.getNanoTime();
+  }
+
+  /** Returns the time until the next request is due; 0 or less means now. */
+  long getWaitNanos() {
+    return nextRequestNanos - scheduler.getNanoTime();
+  }
+
+  /** A request that was not due yet delays the next one by its own duration only. */
+  void recordRequest(int requestBytes, double bytesPerSecond) {
+    long durationNanos = (long) (requestBytes * 1e9 / bytesPerSecond);
+    nextRequestNanos =
+        scheduler.getNanoTime() + Math.clamp(getWaitNanos(), -BURST_NANOS, 0) + durationNanos;
+  }
+}
