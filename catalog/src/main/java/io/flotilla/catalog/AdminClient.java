@@ -6,11 +6,14 @@ import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.log.TopicService.CreationResult;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The admin interface of a node. Called, and calling back, on the node thread. */
@@ -55,6 +58,17 @@ public final class AdminClient implements TopicService {
       callback.accept(cluster.findFounding() == null ? NOT_INITIALIZED : NO_CATALOG);
     } else if (request instanceof AdminRequest.CreateTopics create) {
       topics.createAtomically(create, callback);
+    } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
+      changeTopic(
+          new TopicChange(name, null, new TopicChange.Extend(partitionCount)),
+          new AdminResponse.TopicList(
+              List.of(new AdminResponse.TopicSummary(name, partitionCount))),
+          callback);
+    } else if (request instanceof AdminRequest.DeleteTopic(String name, UUID topicId)) {
+      changeTopic(
+          new TopicChange(name, topicId, new TopicChange.Delete()),
+          new AdminResponse.TopicDeleted(name),
+          callback);
     } else if (request instanceof AdminRequest.GetStatus) {
       fetchStatus(callback);
     } else {
@@ -72,8 +86,36 @@ public final class AdminClient implements TopicService {
   }
 
   @Override
+  public void changeTopics(
+      List<TopicChange> changes,
+      boolean validateOnly,
+      Consumer<List<TopicChange.Result>> callback) {
+    new TopicChangeCall(cluster, scheduler, topics, validateOnly, callback).startCall(changes);
+  }
+
+  @Override
   public void refreshTopics(Consumer<Boolean> callback) {
     topics.refreshTopics(callback);
+  }
+
+  private void changeTopic(
+      TopicChange change, AdminResponse success, Consumer<AdminResponse> callback) {
+    changeTopics(
+        List.of(change),
+        /* validateOnly= */ false,
+        results -> {
+          AdminResponse.FailureKind kind =
+              switch (results.getFirst().outcome()) {
+                case APPLIED, UNCHANGED -> null;
+                case UNKNOWN_TOPIC -> AdminResponse.FailureKind.NOT_FOUND;
+                case INVALID_VALUE -> AdminResponse.FailureKind.INVALID_REQUEST;
+                case UNAVAILABLE -> AdminResponse.FailureKind.UNAVAILABLE;
+              };
+          callback.accept(
+              kind == null
+                  ? success
+                  : new AdminResponse.Failure(kind, results.getFirst().message()));
+        });
   }
 
   private void callLeader(

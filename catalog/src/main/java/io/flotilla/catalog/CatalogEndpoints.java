@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.TopicChanges;
 import io.flotilla.catalog.controller.TopicCreation;
 import io.flotilla.cluster.GroupClient;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -49,6 +50,13 @@ final class CatalogEndpoints {
           Lane.BULK,
           TopicCreation.Request.class,
           TopicCreation.Response.class);
+
+  static final LeaderEndpoint<TopicChanges.Request, TopicChanges.Response> CHANGE_TOPICS =
+      LeaderEndpoint.create(
+          "catalog-change-topics",
+          Lane.BULK,
+          TopicChanges.Request.class,
+          TopicChanges.Response.class);
 
   static final LeaderEndpoint<Endpoint.Empty, TopologyVersion> TOPOLOGY_VERSION =
       LeaderEndpoint.create(

@@ -79,6 +79,9 @@ public final class CatalogHost {
         CatalogEndpoints.CREATE_TOPICS,
         (_, controller, request, callback) -> controller.createTopics(request, callback));
     serveOnLeader(
+        CatalogEndpoints.CHANGE_TOPICS,
+        (_, controller, request, callback) -> controller.changeTopics(request, callback));
+    serveOnLeader(
         CatalogEndpoints.TOPOLOGY_VERSION,
         (leader, _, _, callback) ->
             callback.handleResponse(

@@ -161,6 +161,7 @@ public final class CatalogService implements StateMachine {
       case CatalogCommand.Found _,
           CatalogCommand.CreateTopics _,
           CatalogCommand.ConfirmPartitions _,
+          CatalogCommand.ConfirmDeletion _,
           CatalogCommand.BeginMoves _,
           CatalogCommand.EndMoves _,
           CatalogCommand.ForgetMoves _ -> {}

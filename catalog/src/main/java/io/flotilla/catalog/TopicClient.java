@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates topics through the catalog's leader, and waits until the local view shows them. */
 final class TopicClient {
@@ -154,7 +155,7 @@ final class TopicClient {
       Consumer<List<TopicService.CreationResult>> callback) {
     boolean complete =
         cluster.getTopology().version() >= response.topicsVersion()
-            && response.results().stream().allMatch(this::hasRoutes);
+            && response.results().stream().allMatch(result -> hasRoutes(result.topic()));
     if (!complete && scheduler.getNanoTime() - deadlineNanos < 0) {
       scheduler.schedule(
           ROUTE_POLL_INTERVAL_NANOS, () -> waitForRoutes(response, deadlineNanos, callback));
@@ -164,7 +165,7 @@ final class TopicClient {
         response.results().stream()
             .map(
                 result ->
-                    hasRoutes(result)
+                    hasRoutes(result.topic())
                         ? result
                         : createUnavailable(
                             result.name(),
@@ -173,9 +174,9 @@ final class TopicClient {
             .toList());
   }
 
-  private boolean hasRoutes(TopicService.CreationResult result) {
+  /** Returns whether no partition of {@code topic}, if there is one, lacks a leader. */
+  boolean hasRoutes(@Nullable Topic topic) {
     ClusterView view = cluster.getView();
-    Topic topic = result.topic();
     return topic == null
         || Arrays.stream(topic.partitionIds()).allMatch(id -> view.findRoute(id) != null);
   }

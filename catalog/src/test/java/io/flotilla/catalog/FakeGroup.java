@@ -134,6 +134,13 @@ final class FakeGroup {
             .forEach(id -> acquirePartition(id, new Owned(1, new ArrayList<>())));
         yield new GroupResponse.Accepted();
       }
+      case GroupRequest.DeletePartitions delete -> {
+        Arrays.stream(delete.partitionIds())
+            .mapToObj(id -> partitions.remove(id))
+            .filter(Objects::nonNull)
+            .forEach(owned -> owned.holders().forEach(holder -> holder.heldCount--));
+        yield new GroupResponse.Accepted();
+      }
       case GroupRequest.StartMoves start ->
           new GroupResponse.Moves(
               start.moves().stream()

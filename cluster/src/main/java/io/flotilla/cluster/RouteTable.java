@@ -3,12 +3,14 @@ package io.flotilla.cluster;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable {
   private final List<Consumer<List<Route>>> changeListeners = new ArrayList<>();
   private final List<Consumer<List<Route>>> publicationListeners = new ArrayList<>();
+
+  /** The partitions of the topology's topics. The route of a deleted partition never changes. */
+  private final BitSet listedPartitionIds = new BitSet();
+
+  /** Counts the routes of {@link #listedPartitionIds} only. */
   private final Int2IntOpenHashMap routeCountsByLeader = new Int2IntOpenHashMap();
+
   private RouteArray routes = RouteArray.EMPTY;
   private Topology topology = Topologies.EMPTY;
   private IntSet hiddenNodeIds = IntSet.of();
@@ -42,10 +50,8 @@ public final class RouteTable {
               : findRoute(route.partitionId());
       if (previous == null || route.leaderEpoch() > previous.leaderEpoch()) {
         changes.put(route.partitionId(), route);
-        routeCountsByLeader.addTo(route.leaderNodeId(), 1);
-        if (previous != null) {
-          routeCountsByLeader.addTo(previous.leaderNodeId(), -1);
-        }
+        countRoute(route, 1);
+        countRoute(previous, -1);
       }
     }
     if (!changes.isEmpty()) {
@@ -91,9 +97,29 @@ public final class RouteTable {
   }
 
   void setTopology(long clusterId, Topology newTopology) {
+    if (newTopology.topicsVersion() != topology.topicsVersion()) {
+      recountRoutes(newTopology.topics());
+    }
     topology = newTopology;
     hiddenNodeIds = computeHiddenNodeIds();
     view = view.withTopology(clusterId, topology, hiddenNodeIds);
+  }
+
+  private void recountRoutes(List<Topic> topics) {
+    listedPartitionIds.clear();
+    routeCountsByLeader.clear();
+    for (Topic topic : topics) {
+      for (int partitionId : topic.partitionIds()) {
+        listedPartitionIds.set(partitionId);
+        countRoute(findRoute(partitionId), 1);
+      }
+    }
+  }
+
+  private void countRoute(@Nullable Route route, int increment) {
+    if (route != null && listedPartitionIds.get(route.partitionId())) {
+      routeCountsByLeader.addTo(route.leaderNodeId(), increment);
+    }
   }
 
   private void applyChanges(List<Route> changes) {

@@ -6,8 +6,10 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,18 @@ class RouteTableTest {
   }
 
   @Test
+  void routeOfDeletedPartitionDoesNotKeepRetiredNodeListed() {
+    Topology topology = createTopology(List.of(2, 1), List.of(2));
+    table.mergeRoutes(List.of(new Route(0, 1, 1, 2)));
+    table.setTopology(7, topology);
+    assertThat(table.getView().getBrokers()).hasSize(2);
+    table.setTopology(7, new Topology(2, topology.nodes(), List.of(2), List.of(), 1, 2, List.of()));
+    assertThat(table.getView().getBrokers())
+        .extracting(ClusterView.Broker::nodeId)
+        .containsExactly(1);
+  }
+
+  @Test
   void viewHidesRouteUntilItsLeaderIsBroker() {
     table.setTopology(7, createTopology(List.of(1), List.of()));
     Route route = new Route(0, 1, 1, 2);
@@ -62,6 +76,7 @@ class RouteTableTest {
   private static Topology createTopology(List<Integer> nodeIds, List<Integer> retiredNodeIds) {
     List<NodeInfo> nodes =
         nodeIds.stream().map(id -> new NodeInfo(id, 1, "", "host", 9092, "", "", "")).toList();
-    return new Topology(1, nodes, retiredNodeIds, List.of(), 1, 0, List.of());
+    Topic topic = new Topic("events", new UUID(1, 1), new int[] {0});
+    return new Topology(1, nodes, retiredNodeIds, List.of(), 1, 0, List.of(topic));
   }
 }

@@ -158,7 +158,8 @@ class ControlApiTest {
     client.appendBatch("auth", 0, TestBatches.createBatch("none", new byte[1], new byte[1]));
     assertThat(listOffset("auth", -2, version).offset()).isZero();
     assertThat(listOffset("auth", -1, version).offset()).isEqualTo(2);
-    assertThat(listOffset("auth", 1000, version).errorCode())
+    assertThat(listOffset("auth", Long.MAX_VALUE, version).offset()).isEqualTo(-1);
+    assertThat(listOffset("auth", version < 7 ? -3 : -4, version).errorCode())
         .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     assertThat(listOffset("absent", -1, version).errorCode())
         .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());

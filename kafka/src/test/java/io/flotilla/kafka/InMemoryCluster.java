@@ -8,7 +8,10 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicChange.Outcome;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.log.TopicService.CreationResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -179,12 +182,16 @@ final class InMemoryCluster implements TopicService {
     List.copyOf(readers).forEach(InMemoryReader::completePollIfReady);
   }
 
-  private Topic addTopic(String name, int partitionCount, Retention retention) {
+  private int[] addPartitions(int partitionCount) {
     int[] ids = IntStream.range(partitions.size(), partitions.size() + partitionCount).toArray();
     for (int partitionId : ids) {
       partitions.add(new InMemoryPartition(new Route(partitionId, 1, GROUP_ID, 1)));
     }
-    topics.put(name, new Topic(name, UUID.randomUUID(), ids, retention));
+    return ids;
+  }
+
+  private Topic addTopic(String name, int partitionCount, Retention retention) {
+    topics.put(name, new Topic(name, UUID.randomUUID(), addPartitions(partitionCount), retention));
     return topics.get(name);
   }
 
@@ -206,6 +213,47 @@ final class InMemoryCluster implements TopicService {
     }
     publishView();
     callback.accept(results);
+  }
+
+  @Override
+  public void changeTopics(
+      List<TopicChange> changes,
+      boolean validateOnly,
+      Consumer<List<TopicChange.Result>> callback) {
+    List<TopicChange.Result> results = new ArrayList<>();
+    for (TopicChange change : changes) {
+      Topic topic = topics.get(change.name());
+      if (topic != null && !validateOnly) {
+        topics.compute(topic.name(), (_, _) -> applyAction(topic, change.action()));
+      }
+      results.add(
+          topic == null
+              ? TopicChange.Result.createUnknownTopic(change.name())
+              : TopicChange.Result.APPLIED);
+    }
+    publishView();
+    callback.accept(results);
+  }
+
+  /** Returns null for a deleted topic. */
+  private Topic applyAction(Topic topic, TopicChange.Action action) {
+    return switch (action) {
+      case TopicChange.Delete _ -> null;
+      case TopicChange.Extend(int count) -> {
+        int[] addedIds = addPartitions(validatingOnly ? 0 : count - topic.partitionIds().length);
+        int[] ids =
+            IntStream.concat(IntStream.of(topic.partitionIds()), IntStream.of(addedIds)).toArray();
+        yield new Topic(topic.name(), topic.topicId(), ids, topic.retention());
+      }
+      case TopicChange.SetRetention(Long maxAgeMillis, Long maxBytes) ->
+          new Topic(
+              topic.name(),
+              topic.topicId(),
+              topic.partitionIds(),
+              new Retention(
+                  maxAgeMillis == null ? topic.retention().maxAgeMillis() : maxAgeMillis,
+                  maxBytes == null ? topic.retention().maxBytes() : maxBytes));
+    };
   }
 
   @Override
@@ -239,6 +287,29 @@ final class InMemoryCluster implements TopicService {
             error == LogError.NONE
                 ? new Offsets(error, 0, partition.endOffset, partition.route)
                 : new Offsets(error, -1, -1, partition.route));
+      }
+
+      @Override
+      public void findBatch(
+          int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+        LogError error = checkRead(nodeId, partitionId, expectedLeaderEpoch);
+        callback.accept(
+            new FoundBatch(
+                error,
+                error == LogError.NONE
+                    ? partitions.get(partitionId).findBatch(timestamp)
+                    : new byte[0]));
+      }
+
+      @Override
+      public DiskUsage getDiskUsage() {
+        Map<Integer, Long> partitionBytes = new TreeMap<>();
+        partitions.forEach(
+            each ->
+                partitionBytes.put(
+                    each.route.partitionId(),
+                    (long) each.readBatches(0, Integer.MAX_VALUE, true).length));
+        return new DiskUsage(/* totalBytes= */ 2000, /* freeBytes= */ 1000, partitionBytes);
       }
 
       @Override

@@ -60,4 +60,17 @@ final class InMemoryPartition {
     }
     return output.toByteArray();
   }
+
+  byte[] findBatch(long timestamp) {
+    long target =
+        timestamp == LogService.MAX_TIMESTAMP
+            ? batchesByOffset.values().stream()
+                .mapToLong(batch -> RecordBatches.getMaxTimestamp(batch, 0))
+                .reduce(0, Math::max)
+            : timestamp;
+    return batchesByOffset.values().stream()
+        .filter(batch -> RecordBatches.getMaxTimestamp(batch, 0) >= target)
+        .findFirst()
+        .orElse(new byte[0]);
+  }
 }

@@ -226,4 +226,25 @@ class ProduceTest {
   private static Errors getError(ProduceResponseData.PartitionProduceResponse result) {
     return Errors.forCode(result.errorCode());
   }
+
+  @Test
+  void requestIsAnsweredAsOutcomeUnknownAfterItsTimeout() throws IOException {
+    RawClient client = servers.connectClient();
+    cluster.holdAppends = true;
+    for (int timeoutMillis : new int[] {50, 150, 120_000}) {
+      client.sendRequest(
+          TestRequests.createProduce("auth", 0, TestBatches.createBatch(10))
+              .setTimeoutMs(timeoutMillis),
+          11);
+    }
+    for (int timeoutMillis : new int[] {50, 150}) {
+      var result = client.receiveAppendResult();
+      assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.REQUEST_TIMED_OUT);
+      assertThat(result.baseOffset()).isEqualTo(-1);
+      assertThat(result.errorMessage()).endsWith("timeoutMs=" + timeoutMillis);
+    }
+    cluster.releaseAppends();
+    // The late outcomes of the first two requests produce no second response.
+    assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(2);
+  }
 }

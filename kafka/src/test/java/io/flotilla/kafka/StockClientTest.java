@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -169,9 +168,6 @@ class StockClientTest {
           .hasCauseInstanceOf(InvalidReplicaAssignmentException.class);
       assertThatThrownBy(() -> admin.describeTopics(List.of("c")).allTopicNames().get())
           .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
-      assertThatThrownBy(
-              () -> admin.listOffsets(Map.of(PARTITION, OffsetSpec.forTimestamp(5))).all().get())
-          .hasCauseInstanceOf(UnsupportedVersionException.class);
     }
   }
 

@@ -23,7 +23,7 @@ final class TestRequests {
   private TestRequests() {}
 
   static ProduceRequestData createProduce(String topic, int partitionIndex, byte[] batch) {
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1000);
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(120_000);
     addBatch(request, topic, partitionIndex, batch);
     return request;
   }

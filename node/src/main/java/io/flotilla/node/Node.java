@@ -66,7 +66,11 @@ public final class Node {
     observer = new NodeObserver(context, cluster, host, storage.getWal());
     logService =
         new NodeLogService(
-            router, ReadService.create(context, router), new ProducerIdAllocator(context));
+            context,
+            host,
+            router,
+            ReadService.create(context, router),
+            new ProducerIdAllocator(context));
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());

@@ -2,14 +2,25 @@ package io.flotilla.node;
 
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ProducerIdAllocator;
 import io.flotilla.node.read.ReadService;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.node.replica.ReplicaHost;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** The data interface of a node, composed of its append, read and producer ID parts. */
-record NodeLogService(PartitionRouter router, ReadService reads, ProducerIdAllocator producerIds)
+record NodeLogService(
+    NodeContext context,
+    ReplicaHost host,
+    PartitionRouter router,
+    ReadService reads,
+    ProducerIdAllocator producerIds)
     implements LogService {
   @Override
   public void append(int partitionId, byte[] batch, AppendCallback callback) {
@@ -19,6 +30,29 @@ record NodeLogService(PartitionRouter router, ReadService reads, ProducerIdAlloc
   @Override
   public void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback) {
     reads.getOffsets(partitionId, expectedLeaderEpoch, callback);
+  }
+
+  @Override
+  public void findBatch(
+      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+    reads.findBatch(partitionId, expectedLeaderEpoch, timestamp, callback);
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    Map<Integer, Long> partitionBytes = new HashMap<>();
+    for (Replica replica : host.listReplicas()) {
+      if (replica.getGroup() instanceof DataGroup group) {
+        group
+            .getState()
+            .getPartitions()
+            .forEach(
+                owned ->
+                    partitionBytes.merge(owned.getPartitionId(), owned.getLocalBytes(), Math::max));
+      }
+    }
+    return new DiskUsage(
+        context.getDiskSpace().totalBytes(), context.getDiskSpace().freeBytes(), partitionBytes);
   }
 
   @Override

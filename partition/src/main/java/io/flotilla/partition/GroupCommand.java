@@ -22,6 +22,9 @@ public sealed interface GroupCommand {
 
   record CreatePartitions(int[] partitionIds) implements GroupCommand {}
 
+  /** In the owner, while no move of the partitions is open: drops them and all their history. */
+  record DeletePartitions(int[] partitionIds) implements GroupCommand {}
+
   /** Reserves a block of producer IDs. The time only makes later IDs tend to be higher. */
   record AllocateProducerIds(long wallClockMillis) implements GroupCommand {}
 

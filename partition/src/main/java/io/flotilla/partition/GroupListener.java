@@ -13,6 +13,6 @@ public interface GroupListener {
   void handleAppend(
       int batchIndex, LogError error, long baseOffset, @Nullable OwnedPartition partition);
 
-  /** The partition was created, activated or sealed, or its Prepare was discarded. */
+  /** The partition was created, activated, sealed or deleted, or its Prepare was discarded. */
   void handleOwnershipChange(int partitionId);
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -120,6 +121,8 @@ public final class GroupState {
           }
         }
       }
+      case GroupCommand.DeletePartitions delete ->
+          Arrays.stream(delete.partitionIds()).forEach(id -> deletePartition(id, listener));
       case GroupCommand.AllocateProducerIds allocate ->
           nextProducerNumber =
               PRODUCER_ID_BLOCK_SIZE
@@ -257,6 +260,18 @@ public final class GroupState {
     OwnedPartition partition = findPartition(ownership);
     if (partition != null) {
       ledger.undeliveredReleases.addAll(partition.adoptHistory());
+    }
+  }
+
+  /** The epoch fence stays, so a late CreatePartitions or Activate cannot restore the partition. */
+  private void deletePartition(int partitionId, GroupListener listener) {
+    OwnedPartition partition = partitions.get(partitionId);
+    if (partition != null) {
+      expireSegments(
+          new GroupCommand.Expiry(
+              partition.getOwnership(), partition.getEndOffset(), /* closeActiveSegment= */ true));
+      partitions.remove(partitionId);
+      listener.handleOwnershipChange(partitionId);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.admin;
 
 import io.flotilla.common.log.Retention;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's request. Any of them can be answered with {@link AdminResponse.Failure}. */
@@ -39,6 +40,18 @@ public sealed interface AdminRequest {
    */
   record AlterTopic(String name, @Nullable Long retentionMs, @Nullable Long retentionBytes)
       implements AdminRequest {}
+
+  /**
+   * Adds partitions up to {@code partitionCount}. Answered with {@link AdminResponse.TopicList}.
+   */
+  record ExtendTopic(String name, int partitionCount) implements AdminRequest {}
+
+  /**
+   * Deletes a topic and its records. Answered with {@link AdminResponse.TopicDeleted}.
+   *
+   * @param topicId if not null, a retry succeeds again and never deletes a later topic of that name
+   */
+  record DeleteTopic(String name, @Nullable UUID topicId) implements AdminRequest {}
 
   /** Answered with {@link AdminResponse.TopicList}. */
   record ListTopics() implements AdminRequest {}

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.admin;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link AdminRequest}. Leaders, voters and learners are node IDs. */
@@ -71,12 +72,21 @@ public sealed interface AdminResponse {
   /** Topics, ordered by name. */
   record TopicList(List<TopicSummary> topics) implements AdminResponse {}
 
+  /**
+   * No group serves the topic any more. Its files are removed at the next checkpoint of each node.
+   */
+  record TopicDeleted(String name) implements AdminResponse {}
+
   /** One topic. */
   record TopicSummary(String name, int partitionCount) {}
 
   /** A topic, with its partitions ordered by index. A retention limit of -1 means unlimited. */
   record TopicDescription(
-      String name, long retentionMs, long retentionBytes, List<PartitionStatus> partitions)
+      String name,
+      UUID topicId,
+      long retentionMs,
+      long retentionBytes,
+      List<PartitionStatus> partitions)
       implements AdminResponse {}
 
   /** One partition. The offsets are null if its group did not answer. */

@@ -11,10 +11,12 @@ import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +135,12 @@ public final class Controller {
   }
 
   /** {@code callback} gets null if the leadership is lost. */
+  public void changeTopics(
+      TopicChanges.Request request, Messenger.Callback<TopicChanges.Response> callback) {
+    TopicChanges.changeTopics(context, request, callback);
+  }
+
+  /** {@code callback} gets null if the leadership is lost. */
   public void handleAdminRequest(AdminRequest request, Messenger.Callback<AdminResponse> callback) {
     try {
       switch (request) {
@@ -150,7 +158,10 @@ public final class Controller {
             callback.handleResponse(operationRequests.describeOperation(id));
         case AdminRequest.ControlOperation control ->
             operationRequests.controlOperation(control, callback);
-        case AdminRequest.Init _, AdminRequest.CreateTopics _ ->
+        case AdminRequest.Init _,
+            AdminRequest.CreateTopics _,
+            AdminRequest.ExtendTopic _,
+            AdminRequest.DeleteTopic _ ->
             throw new RefusalException(
                 AdminResponse.FailureKind.INVALID_REQUEST,
                 "The request is not forwarded to the catalog's leader: type="
@@ -164,15 +175,17 @@ public final class Controller {
   private void alterTopic(
       AdminRequest.AlterTopic request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
-    String name = SpecChecks.getTopic(context.state(), request.name()).name();
+    String name = request.name();
+    UUID topicId = SpecChecks.getTopic(context.state(), name).topicId();
     String error = TopicRules.findRetentionError(request.retentionMs(), request.retentionBytes());
     if (error != null) {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }
+    var limits = new TopicChange.SetRetention(request.retentionMs(), request.retentionBytes());
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.SetRetention(name, request.retentionMs(), request.retentionBytes()),
+            new CatalogCommand.ChangeTopics(List.of(new TopicChange(name, topicId, limits))),
             applied -> {
               if (applied) {
                 handleAdminRequest(new AdminRequest.DescribeTopic(name), callback);

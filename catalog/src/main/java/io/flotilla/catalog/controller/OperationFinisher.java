@@ -67,7 +67,8 @@ final class OperationFinisher {
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       GroupResponse.PartitionStatus status =
           context.descriptions().findStatus(move.partitionId(), handoffIndex);
-      if (status == null || !status.settled()) {
+      if ((status == null || !status.settled())
+          && !context.getPartitions().isDeleted(move.partitionId())) {
         unsettledGroupIds.add(context.getPartitions().getOwner(move.partitionId()));
       }
     }

@@ -17,7 +17,10 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Creates partitions in their first owner, and drives moves from their begin to their outcome. */
+/**
+ * Creates and deletes partitions in their owner, and drives moves from their begin to their
+ * outcome.
+ */
 final class PartitionReconciler {
   /** The moves that one request names. */
   private record Batch(int sourceGroupId, int destinationGroupId, boolean cancelled) {}
@@ -33,30 +36,43 @@ final class PartitionReconciler {
   }
 
   void reconcile() {
-    createPartitions();
+    groupByOwner(context.getPartitions().listUnconfirmedIds()).forEach(this::createPartitions);
+    groupByOwner(context.getPartitions().listDeletableIds()).forEach(this::deletePartitions);
     context.getOperations().listRunning().forEach(this::beginMoves);
     groupIntoBatches(context.getPartitions().listOpenMoves()).forEach(this::driveMoves);
     groupIntoBatches(context.getPartitions().listCancelledMoves()).forEach(this::discardPrepared);
   }
 
-  private void createPartitions() {
+  private SortedMap<Integer, IntList> groupByOwner(List<Integer> partitionIds) {
     SortedMap<Integer, IntList> idsByOwner = new TreeMap<>();
-    for (int partitionId : context.getPartitions().listUnconfirmedIds()) {
+    for (int partitionId : partitionIds) {
       idsByOwner
           .computeIfAbsent(context.getPartitions().getOwner(partitionId), _ -> new IntArrayList())
           .add(partitionId);
     }
-    idsByOwner.forEach(
-        (groupId, ids) -> {
-          int[] partitionIds = ids.toIntArray();
-          steps.callLeader(
-              List.of("create-partitions", partitionIds[0]),
-              new GroupRequest.CreatePartitions(groupId, partitionIds),
-              response ->
-                  response instanceof GroupResponse.Accepted
-                      ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)
-                      : null);
-        });
+    return idsByOwner;
+  }
+
+  private void createPartitions(int groupId, IntList ids) {
+    int[] partitionIds = ids.toIntArray();
+    steps.callLeader(
+        List.of("create-partitions", partitionIds[0]),
+        new GroupRequest.CreatePartitions(groupId, partitionIds),
+        response ->
+            response instanceof GroupResponse.Accepted
+                ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)
+                : null);
+  }
+
+  private void deletePartitions(int groupId, IntList ids) {
+    int[] partitionIds = ids.toIntArray();
+    steps.callLeader(
+        List.of("delete-partitions", partitionIds[0]),
+        new GroupRequest.DeletePartitions(groupId, partitionIds),
+        response ->
+            response instanceof GroupResponse.Accepted
+                ? new CatalogCommand.ConfirmDeletion(partitionIds)
+                : null);
   }
 
   private void beginMoves(CatalogOperation operation) {

@@ -103,6 +103,7 @@ final class StatusReporter {
               callback.accept(
                   new AdminResponse.TopicDescription(
                       topic.name(),
+                      topic.topicId(),
                       topic.retention().maxAgeMillis(),
                       topic.retention().maxBytes(),
                       partitions));

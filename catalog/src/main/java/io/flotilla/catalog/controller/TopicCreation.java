@@ -65,6 +65,13 @@ public final class TopicCreation {
                 name,
                 TopicService.Outcome.ALREADY_EXISTS,
                 "Topic '%s' already exists".formatted(name)));
+      } else if (state.getTopics().findDeletingTopic(name) != null) {
+        results.add(
+            createResult(
+                name,
+                TopicService.Outcome.ALREADY_EXISTS,
+                "Topic '%s' is still being deleted; its name is free when every group that owns a partition of it has a leader"
+                    .formatted(name)));
       } else if (nameError != null) {
         results.add(createResult(name, TopicService.Outcome.INVALID_NAME, nameError));
       } else if (countError != null) {

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Turns the goal of an operation into a {@link Plan}. It changes nothing. */
 public final class Planner {
@@ -210,10 +209,7 @@ public final class Planner {
 
   private List<Plan.PartitionMove> balancePartitions(List<Integer> groupIds) {
     return PartitionBalancer.planMoves(
-        IntStream.range(0, state.getPartitions().getPartitionCount())
-            .mapToObj(this::createItem)
-            .toList(),
-        groupIds);
+        state.getPartitions().streamPartitionIds().mapToObj(this::createItem).toList(), groupIds);
   }
 
   private PartitionBalancer.Item createItem(int partitionId) {

@@ -6,10 +6,10 @@ import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.raft.Configuration;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the catalog's log. Its proposer may have seen an older state, so each is validated
@@ -72,7 +72,9 @@ public sealed interface CatalogCommand {
   record FinishOperation(long operationId, CatalogOperation.Outcome outcome)
       implements CatalogCommand {}
 
-  /** Changes the limits that are not null. */
-  record SetRetention(String topicName, @Nullable Long maxAgeMillis, @Nullable Long maxBytes)
-      implements CatalogCommand {}
+  /** Applies each change that is valid. All have a topic ID. */
+  record ChangeTopics(List<TopicChange> changes) implements CatalogCommand {}
+
+  /** Records that the owner has committed the deletion of these partitions. */
+  record ConfirmDeletion(int[] partitionIds) implements CatalogCommand {}
 }

@@ -4,13 +4,9 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
-import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Member;
 import java.util.List;
-import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +16,7 @@ public final class CatalogState {
       Fleet.Snapshot fleet,
       PartitionTable.Snapshot partitions,
       OperationTable.Snapshot operations,
-      List<Topic> topics,
+      TopicTable.Snapshot topics,
       long appliedIndex,
       long topologyVersion,
       long topicsVersion) {}
@@ -30,7 +26,7 @@ public final class CatalogState {
   private final Fleet fleet;
   private final PartitionTable partitions;
   private final OperationTable operations;
-  private final SortedMap<String, Topic> topics = new TreeMap<>();
+  private final TopicTable topics;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
   private long appliedIndex;
@@ -43,7 +39,7 @@ public final class CatalogState {
     operations = new OperationTable(snapshot.operations());
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
-    snapshot.topics().forEach(topic -> topics.put(topic.name(), topic));
+    topics = new TopicTable(snapshot.topics(), partitions);
     appliedIndex = snapshot.appliedIndex();
     topologyVersion = snapshot.topologyVersion();
     topicsVersion = snapshot.topicsVersion();
@@ -55,7 +51,7 @@ public final class CatalogState {
             Fleet.Snapshot.EMPTY,
             PartitionTable.Snapshot.EMPTY,
             OperationTable.Snapshot.EMPTY,
-            List.of(),
+            TopicTable.Snapshot.EMPTY,
             0,
             0,
             0));
@@ -72,7 +68,7 @@ public final class CatalogState {
             fleet.captureSnapshot(),
             partitions.captureSnapshot(),
             operations.captureSnapshot(),
-            listTopics(),
+            topics.captureSnapshot(),
             appliedIndex,
             topologyVersion,
             topicsVersion);
@@ -95,13 +91,17 @@ public final class CatalogState {
     return operations;
   }
 
+  public TopicTable getTopics() {
+    return topics;
+  }
+
   /** Returns the topics ordered by name. */
   public List<Topic> listTopics() {
-    return List.copyOf(topics.values());
+    return topics.listTopics();
   }
 
   public @Nullable Topic findTopic(String name) {
-    return topics.get(name);
+    return topics.findTopic(name);
   }
 
   public long getAppliedIndex() {
@@ -166,7 +166,8 @@ public final class CatalogState {
       case CatalogCommand.RecreateGroup c -> fleetCommands.recreateGroup(c);
       case CatalogCommand.DeleteGroup c -> fleetCommands.deleteGroup(c.groupId());
       case CatalogCommand.CreateTopics c -> createTopics(c);
-      case CatalogCommand.SetRetention c -> setRetention(c);
+      case CatalogCommand.ChangeTopics c -> changeTopics(c);
+      case CatalogCommand.ConfirmDeletion c -> topics.confirmDeletion(c.partitionIds());
       case CatalogCommand.ConfirmPartitions c ->
           partitions.confirmPartitions(c.groupId(), c.partitionIds());
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
@@ -190,56 +191,20 @@ public final class CatalogState {
         || command instanceof CatalogCommand.RecreateGroup
         || command instanceof CatalogCommand.DeleteGroup
         || command instanceof CatalogCommand.CreateTopics
-        || command instanceof CatalogCommand.SetRetention
+        || command instanceof CatalogCommand.ChangeTopics
         || command instanceof CatalogCommand.StartOperation
         || command instanceof CatalogCommand.FinishOperation;
   }
 
   private void createTopics(CatalogCommand.CreateTopics command) {
-    List<Integer> groupIds = listOpenGroupIds();
-    long totalCount =
-        command.topics().stream().mapToLong(CatalogCommand.TopicDefinition::partitionCount).sum();
-    boolean allValid =
-        command.topics().stream().allMatch(this::canCreate)
-            && TopicRules.findCountError(totalCount, partitions.getPartitionCount()) == null;
-    if (groupIds.isEmpty() || (command.atomic() && !allValid)) {
-      return;
-    }
-    for (CatalogCommand.TopicDefinition definition : command.topics()) {
-      if (canCreate(definition)) {
-        int[] partitionIds = new int[definition.partitionCount()];
-        for (int i = 0; i < partitionIds.length; i++) {
-          // Round-robin across topics too: neighbouring partitions tend to be equally busy.
-          partitionIds[i] =
-              partitions.addPartition(
-                  groupIds.get(partitions.getPartitionCount() % groupIds.size()));
-        }
-        topics.put(
-            definition.name(),
-            new Topic(
-                definition.name(), definition.topicId(), partitionIds, definition.retention()));
-        topicsVersion = appliedIndex;
-      }
-    }
-  }
-
-  private void setRetention(CatalogCommand.SetRetention command) {
-    Topic topic = topics.get(command.topicName());
-    if (topic != null) {
-      Retention retention =
-          new Retention(
-              Objects.requireNonNullElse(command.maxAgeMillis(), topic.retention().maxAgeMillis()),
-              Objects.requireNonNullElse(command.maxBytes(), topic.retention().maxBytes()));
-      topics.put(
-          topic.name(), new Topic(topic.name(), topic.topicId(), topic.partitionIds(), retention));
+    if (topics.createTopics(command, listOpenGroupIds())) {
       topicsVersion = appliedIndex;
     }
   }
 
-  private boolean canCreate(CatalogCommand.TopicDefinition definition) {
-    return !topics.containsKey(definition.name())
-        && TopicRules.findNameError(definition.name()) == null
-        && TopicRules.findCountError(definition.partitionCount(), partitions.getPartitionCount())
-            == null;
+  private void changeTopics(CatalogCommand.ChangeTopics command) {
+    List<Integer> groupIds = listOpenGroupIds();
+    command.changes().forEach(change -> topics.changeTopic(change, groupIds));
+    topicsVersion = appliedIndex;
   }
 }

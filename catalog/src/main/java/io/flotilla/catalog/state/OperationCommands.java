@@ -63,7 +63,7 @@ final class OperationCommands {
             .filter(group -> !droppedIds.contains(group.groupId()))
             .toList();
     List<Plan.PartitionMove> moves = new ArrayList<>(plan.partitionMoves());
-    for (int id = 0; id < partitions.getPartitionCount(); id++) {
+    for (int id : partitions.streamPartitionIds().toArray()) {
       if (droppedIds.contains(partitions.getOwner(id)) && !plannedIds.contains(id)) {
         moves.add(
             new Plan.PartitionMove(

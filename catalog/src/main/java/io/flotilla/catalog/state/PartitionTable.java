@@ -5,21 +5,33 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
-/** The owner and ownership epoch of every partition, and the moves between owners. */
+/**
+ * The owner and ownership epoch of every partition, and the moves between owners. A deleted
+ * partition keeps its row, so no partition ID is issued twice.
+ */
 public final class PartitionTable {
   record Snapshot(
-      int[] owners, int[] epochs, List<OpenMove> openMoves, List<OpenMove> cancelledMoves) {
-    static final Snapshot EMPTY = new Snapshot(new int[0], new int[0], List.of(), List.of());
+      int[] owners,
+      int[] epochs,
+      List<OpenMove> openMoves,
+      List<OpenMove> cancelledMoves,
+      List<Integer> deletingIds) {
+    static final Snapshot EMPTY =
+        new Snapshot(new int[0], new int[0], List.of(), List.of(), List.of());
   }
 
+  private static final int NO_OWNER = -1;
   private static final int UNCONFIRMED_EPOCH = 0;
   private static final int FIRST_EPOCH = 1;
 
@@ -33,21 +45,51 @@ public final class PartitionTable {
   private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
   private final SortedSet<Integer> unconfirmedIds = new TreeSet<>();
 
+  /** Deleted partitions that a group may still own. */
+  private final NavigableSet<Integer> deletingIds;
+
   PartitionTable(Snapshot snapshot) {
     for (int id = 0; id < snapshot.owners().length; id++) {
       addPartition(snapshot.owners()[id], snapshot.epochs()[id]);
     }
     snapshot.openMoves().forEach(move -> openMoves.put(move.partitionId(), move));
     cancelledMoves = new ArrayList<>(snapshot.cancelledMoves());
+    deletingIds = new TreeSet<>(snapshot.deletingIds());
   }
 
   Snapshot captureSnapshot() {
     return new Snapshot(
-        owners.toIntArray(), epochs.toIntArray(), listOpenMoves(), listCancelledMoves());
+        owners.toIntArray(),
+        epochs.toIntArray(),
+        listOpenMoves(),
+        listCancelledMoves(),
+        List.copyOf(deletingIds));
   }
 
+  /** Returns the number of partitions that have an owner. */
   public int getPartitionCount() {
-    return owners.size();
+    return owners.size() - countOwnedBy(NO_OWNER);
+  }
+
+  /** Returns the IDs of the partitions that are not deleted, in ascending order. */
+  public IntStream streamPartitionIds() {
+    return IntStream.range(0, owners.size()).filter(id -> !isDeleted(id));
+  }
+
+  public boolean isDeleted(int partitionId) {
+    return !hasOwner(partitionId) || deletingIds.contains(partitionId);
+  }
+
+  /** Returns false once the last owner has committed the partition's deletion. */
+  boolean hasOwner(int partitionId) {
+    return getOwner(partitionId) != NO_OWNER;
+  }
+
+  /**
+   * Returns the deleted partitions whose owner is final: it has created them, and no move is open.
+   */
+  public List<Integer> listDeletableIds() {
+    return deletingIds.stream().filter(id -> isConfirmed(id) && !isMoving(id)).toList();
   }
 
   public int countOwnedBy(int groupId) {
@@ -72,8 +114,10 @@ public final class PartitionTable {
     return openMoves.containsKey(partitionId);
   }
 
+  /** The move of a deleted partition counts as arrived, unless it is still open. */
   public boolean hasArrived(Plan.PartitionMove move) {
-    return getOwner(move.partitionId()) == move.destinationGroupId()
+    return (getOwner(move.partitionId()) == move.destinationGroupId()
+            || isDeleted(move.partitionId()))
         && !isMoving(move.partitionId());
   }
 
@@ -115,9 +159,23 @@ public final class PartitionTable {
     }
   }
 
+  void beginDeletion(int[] partitionIds) {
+    Arrays.stream(partitionIds).forEach(deletingIds::add);
+  }
+
+  void confirmDeletion(int[] partitionIds) {
+    for (int partitionId : partitionIds) {
+      if (deletingIds.remove(partitionId)) {
+        countsByOwner.addTo(owners.set(partitionId, NO_OWNER), -1);
+        countsByOwner.addTo(NO_OWNER, 1);
+      }
+    }
+  }
+
   /** Returns whether a move to {@code destinationGroupId} can be opened now. */
   public boolean canBeginMove(int partitionId, int destinationGroupId) {
     return isConfirmed(partitionId)
+        && !isDeleted(partitionId)
         && !isMoving(partitionId)
         && getOwner(partitionId) != destinationGroupId;
   }

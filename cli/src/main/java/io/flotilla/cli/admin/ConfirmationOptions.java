@@ -19,6 +19,15 @@ final class ConfirmationOptions {
     return !confirmed && Boolean.getBoolean("flotilla.stdin.terminal");
   }
 
+  /** Asks on a terminal. Without one, refuses unless --yes is given. */
+  void requireExplicitConfirmation(String consequence) throws IOException {
+    if (isRequired()) {
+      requestConfirmation(consequence);
+    } else if (!confirmed) {
+      throw CommandException.createUsageError(consequence + " Pass --yes to confirm.");
+    }
+  }
+
   static void requestConfirmation(String consequence) throws IOException {
     System.err.print(consequence + " Continue? [y/N] ");
     String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();

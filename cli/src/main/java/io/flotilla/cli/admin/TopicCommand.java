@@ -2,6 +2,7 @@ package io.flotilla.cli.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse.PartitionStatus;
+import io.flotilla.catalog.admin.AdminResponse.TopicDeleted;
 import io.flotilla.catalog.admin.AdminResponse.TopicDescription;
 import io.flotilla.catalog.admin.AdminResponse.TopicList;
 import io.flotilla.cli.console.CommandException;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code flotilla topic}. */
-@Command(name = "topic", description = "Create, alter, list and describe topics.")
+@Command(name = "topic", description = "Create, alter, extend, delete, list and describe topics.")
 public final class TopicCommand {
   @Command(name = "create", description = "Create topics: all of them, or none.")
   void createTopics(
@@ -68,6 +69,45 @@ public final class TopicCommand {
                 new AdminRequest.AlterTopic(name, retention.maxAgeMillis, retention.maxBytes),
                 TopicDescription.class);
     output.printResult(topic, formatRetention(topic));
+  }
+
+  @Command(
+      name = "extend",
+      description = "Add partitions to a topic. Clients then map keys to other partitions.")
+  void extendTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--partitions",
+              paramLabel = "N",
+              required = true,
+              description = "The total partition count.")
+          int partitionCount,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    printTopics(
+        admin
+            .createConnection()
+            .execute(new AdminRequest.ExtendTopic(name, partitionCount), TopicList.class),
+        output);
+  }
+
+  @Command(name = "delete", description = "Delete a topic and all its records.")
+  void deleteTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ConfirmationOptions confirmation,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    AdminConnection connection = admin.createConnection();
+    TopicDescription topic =
+        connection.execute(new AdminRequest.DescribeTopic(name), TopicDescription.class);
+    confirmation.requireExplicitConfirmation(
+        "Topic '%s' and all records of its %d partitions will be deleted."
+            .formatted(name, topic.partitions().size()));
+    output.printResult(
+        connection.execute(new AdminRequest.DeleteTopic(name, topic.topicId()), TopicDeleted.class),
+        "Deleted topic " + name);
   }
 
   @Command(name = "list", description = "List the topics.")

@@ -38,6 +38,9 @@ public sealed interface GroupRequest {
   /** Creates empty partitions with ownership epoch 1. Answered after the commit. */
   record CreatePartitions(int groupId, int[] partitionIds) implements PartitionRequest {}
 
+  /** Deletes partitions that have no open move, with their history. Answered after the commit. */
+  record DeletePartitions(int groupId, int[] partitionIds) implements PartitionRequest {}
+
   /**
    * Asks the source group to run Prepare, Seal and Activate. Answered with {@link
    * GroupResponse.Moves} when each handoff has finished or failed, or else after 400 ms. Repeat it

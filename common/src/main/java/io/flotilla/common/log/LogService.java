@@ -1,5 +1,6 @@
 package io.flotilla.common.log;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ public interface LogService {
   /** As an expected leader epoch: skips the check. */
   int ANY_LEADER_EPOCH = -1;
 
+  /** As a timestamp to look up: the highest one in the partition. */
+  long MAX_TIMESTAMP = -3;
+
   /** Receives the outcome of an append. */
   interface AppendCallback {
     /** {@code baseOffset} is -1 unless {@code error} is NONE; {@code startOffset} -1 if unknown. */
@@ -22,6 +26,14 @@ public interface LogService {
   record Offsets(LogError error, long startOffset, long endOffset, @Nullable Route route) {}
 
   /**
+   * The result of a lookup by timestamp. {@code batch} is empty if none matches, or after an error.
+   */
+  record FoundBatch(LogError error, byte[] batch) {}
+
+  /** The data disk, and the size of each partition that a local replica owns, by partition ID. */
+  record DiskUsage(long totalBytes, long freeBytes, Map<Integer, Long> partitionBytes) {}
+
+  /**
    * Appends one validated record batch. Appends to a partition take offsets in the order of the
    * calls. The service owns {@code batch} afterwards.
    */
@@ -29,6 +41,18 @@ public interface LogService {
 
   /** Returns bounds that include every append acknowledged before this call. */
   void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback);
+
+  /**
+   * Finds the first batch whose highest timestamp is at least {@code timestamp}. The search
+   * includes every append acknowledged before this call, and history that another group still
+   * holds.
+   *
+   * @param timestamp at least 0, or {@link #MAX_TIMESTAMP}
+   */
+  void findBatch(
+      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback);
+
+  DiskUsage getDiskUsage();
 
   LogReader openReader();
 

@@ -31,6 +31,13 @@ public interface TopicService {
       List<NewTopic> topics, boolean validateOnly, Consumer<List<CreationResult>> callback);
 
   /**
+   * Completes, in request order, when the local view shows the changes, added partitions take
+   * appends, and deleted ones no longer do.
+   */
+  void changeTopics(
+      List<TopicChange> changes, boolean validateOnly, Consumer<List<TopicChange.Result>> callback);
+
+  /**
    * Brings the topics and groups of the local {@link ClusterView} up to date with the catalog. Only
    * after {@code callback} gets true does the absence of a topic prove that it does not exist.
    */

@@ -45,12 +45,20 @@ public final class ApiHandlers {
           new ProduceHandler(
               backend, topicResolver, new ProduceValidator(validationExecutor, limits));
       case FETCH -> new FetchHandler(backend, topicResolver, sessionPartitionPermits);
-      case LIST_OFFSETS -> new ListOffsetsHandler(new OffsetLookup(backend, topicResolver));
+      case LIST_OFFSETS ->
+          new ListOffsetsHandler(
+              new OffsetLookup(backend, topicResolver),
+              new TimestampLookup(backend, validationExecutor));
       case OFFSET_FOR_LEADER_EPOCH ->
           new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
       case METADATA -> new MetadataHandler(backend, topicResolver);
       case FIND_COORDINATOR -> new FindCoordinatorHandler();
       case API_VERSIONS -> new ApiVersionsHandler();
+      case DELETE_TOPICS -> new DeleteTopicsHandler(backend, topicResolver);
+      case CREATE_PARTITIONS -> new CreatePartitionsHandler(backend);
+      case ALTER_CONFIGS -> new AlterConfigsHandler(backend)::handleReplacement;
+      case INCREMENTAL_ALTER_CONFIGS -> new AlterConfigsHandler(backend)::handleIncrement;
+      case DESCRIBE_LOG_DIRS -> new DescribeLogDirsHandler(backend);
       case CREATE_TOPICS -> new CreateTopicsHandler(backend);
       case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(topicResolver);

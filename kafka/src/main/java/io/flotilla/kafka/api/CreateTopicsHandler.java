@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class CreateTopicsHandler implements ApiHandler {
   private static final int SERVER_DEFAULT = -1;
   private static final int DEFAULT_PARTITION_COUNT = 1;
-  private static final int MAX_MESSAGE_LENGTH = 1000;
 
   private record Refusal(Errors error, String message) {}
 
@@ -127,11 +126,10 @@ final class CreateTopicsHandler implements ApiHandler {
     return created;
   }
 
-  /** The message can quote a client's text, and must fit the protocol's string limit. */
   private static CreatableTopicResult createErrorResult(String name, Errors error, String message) {
     return new CreatableTopicResult()
         .setName(name)
         .setErrorCode(error.code())
-        .setErrorMessage(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+        .setErrorMessage(TopicChangeBatch.truncateMessage(message));
   }
 }

@@ -88,12 +88,10 @@ final class DescribeConfigsHandler implements ApiHandler {
     return result;
   }
 
-  /** Read-only, because the Kafka requests that alter settings are not supported. */
   private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
     return new DescribeConfigsResourceResult()
         .setName(name)
         .setValue(String.valueOf(limit))
-        .setReadOnly(true)
         .setConfigSource(
             limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
   }

@@ -1,5 +1,8 @@
 package io.flotilla.kafka.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,23 +14,21 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 
-/** ListOffsets, for the earliest and the latest offset. */
+/** ListOffsets, for the earliest and the latest offset, the highest timestamp or a given one. */
 final class ListOffsetsHandler implements ApiHandler {
   private static final long LATEST_TIMESTAMP = -1;
   private static final long EARLIEST_TIMESTAMP = -2;
   private static final int FIRST_VERSION_WITH_LEADER_EPOCH = 4;
   private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 5;
 
-  /**
-   * Not UNSUPPORTED_FOR_MESSAGE_FORMAT, which the Java consumer reports as "no such record": a
-   * wrong answer instead of an error.
-   */
-  private static final Errors TIMESTAMP_LOOKUP_ERROR = Errors.UNSUPPORTED_VERSION;
+  private static final int FIRST_VERSION_WITH_MAX_TIMESTAMP = 7;
 
   private final OffsetLookup offsetLookup;
+  private final TimestampLookup timestampLookup;
 
-  ListOffsetsHandler(OffsetLookup offsetLookup) {
+  ListOffsetsHandler(OffsetLookup offsetLookup, TimestampLookup timestampLookup) {
     this.offsetLookup = offsetLookup;
+    this.timestampLookup = timestampLookup;
   }
 
   @Override
@@ -35,6 +36,7 @@ final class ListOffsetsHandler implements ApiHandler {
     ListOffsetsRequestData body = request.parseBody(ListOffsetsRequestData::new);
     var response = new ListOffsetsResponseData();
     List<OffsetLookup.Query> queries = new ArrayList<>();
+    List<TimestampLookup.Query> timestampQueries = new ArrayList<>();
     for (ListOffsetsTopic topic : body.topics()) {
       var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResponse);
@@ -42,23 +44,33 @@ final class ListOffsetsHandler implements ApiHandler {
         var result =
             new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
         topicResponse.partitions().add(result);
-        if (partition.timestamp() == LATEST_TIMESTAMP
-            || partition.timestamp() == EARLIEST_TIMESTAMP) {
-          queries.add(createQuery(topic.name(), partition, request.version(), result));
+        if (partition.timestamp()
+            >= (request.version() >= FIRST_VERSION_WITH_MAX_TIMESTAMP
+                ? LogService.MAX_TIMESTAMP
+                : EARLIEST_TIMESTAMP)) {
+          queries.add(
+              createQuery(topic.name(), partition, request.version(), result, timestampQueries));
         } else {
-          result.setErrorCode(TIMESTAMP_LOOKUP_ERROR.code());
+          result.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
         }
       }
     }
     offsetLookup.answerQueries(
-        request, queries, request.version() >= FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE, response);
+        request,
+        queries,
+        request.version() >= FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE,
+        () ->
+            timestampLookup.answerQueries(
+                request, timestampQueries, () -> request.sendResponse(response)));
   }
 
+  /** A lookup by timestamp is added to {@code timestampQueries} once its partition is found. */
   private static OffsetLookup.Query createQuery(
       String topicName,
       ListOffsetsPartition partition,
       short version,
-      ListOffsetsPartitionResponse result) {
+      ListOffsetsPartitionResponse result,
+      List<TimestampLookup.Query> timestampQueries) {
     return new OffsetLookup.Query(
         topicName,
         partition.partitionIndex(),
@@ -68,14 +80,46 @@ final class ListOffsetsHandler implements ApiHandler {
           if (error != Errors.NONE) {
             return;
           }
-          result.setOffset(
-              partition.timestamp() == LATEST_TIMESTAMP
-                  ? offsets.endOffset()
-                  : offsets.startOffset());
-          Route route = offsets.route();
-          if (route != null && version >= FIRST_VERSION_WITH_LEADER_EPOCH) {
-            result.setLeaderEpoch(route.leaderEpoch());
+          Route route = requireNonNull(offsets.route());
+          if (partition.timestamp() == LATEST_TIMESTAMP) {
+            setOffset(result, offsets.endOffset(), route.leaderEpoch(), version);
+          } else if (partition.timestamp() == EARLIEST_TIMESTAMP) {
+            setOffset(result, offsets.startOffset(), route.leaderEpoch(), version);
+          } else {
+            timestampQueries.add(
+                createTimestampQuery(route.partitionId(), partition, version, result));
           }
         });
+  }
+
+  private static TimestampLookup.Query createTimestampQuery(
+      int partitionId,
+      ListOffsetsPartition partition,
+      short version,
+      ListOffsetsPartitionResponse result) {
+    return new TimestampLookup.Query(
+        partitionId,
+        partition.currentLeaderEpoch(),
+        partition.timestamp(),
+        (error, match) -> {
+          result.setErrorCode(
+              ErrorMapping.mapReadError(error, version >= FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE)
+                  .code());
+          if (match != null) {
+            setOffset(
+                result.setTimestamp(match.timestamp()),
+                match.offset(),
+                match.leaderEpoch(),
+                version);
+          }
+        });
+  }
+
+  private static void setOffset(
+      ListOffsetsPartitionResponse result, long offset, int leaderEpoch, short version) {
+    result.setOffset(offset);
+    if (version >= FIRST_VERSION_WITH_LEADER_EPOCH) {
+      result.setLeaderEpoch(leaderEpoch);
+    }
   }
 }

@@ -37,7 +37,11 @@ final class OffsetForLeaderEpochHandler implements ApiHandler {
         queries.add(createQuery(topic.topic(), partition, result));
       }
     }
-    offsetLookup.answerQueries(request, queries, /* offsetNotAvailableKnown= */ false, response);
+    offsetLookup.answerQueries(
+        request,
+        queries,
+        /* offsetNotAvailableKnown= */ false,
+        () -> request.sendResponse(response));
   }
 
   private static OffsetLookup.Query createQuery(

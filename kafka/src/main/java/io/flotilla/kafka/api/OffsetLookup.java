@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Reads the bounds of the partitions in a ListOffsets or OffsetForLeaderEpoch request. */
@@ -38,9 +37,9 @@ final class OffsetLookup {
     this.topicResolver = topicResolver;
   }
 
-  /** Passes each query its result, and then sends {@code response}, which the queries fill in. */
+  /** Passes each query its result, and then runs {@code onComplete}. */
   void answerQueries(
-      Request request, List<Query> queries, boolean offsetNotAvailableKnown, ApiMessage response) {
+      Request request, List<Query> queries, boolean offsetNotAvailableKnown, Runnable onComplete) {
     topicResolver.resolveTopics(
         request,
         lookup ->
@@ -57,7 +56,7 @@ final class OffsetLookup {
                       ErrorMapping.mapReadError(offsets.error(), offsetNotAvailableKnown);
                   resolved.get(i).query().consumer().acceptResult(error, offsets);
                 }
-                request.sendResponse(response);
+                onComplete.run();
               });
         });
   }

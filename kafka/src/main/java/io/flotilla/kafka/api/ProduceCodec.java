@@ -34,7 +34,7 @@ final class ProduceCodec {
   static void parseRequest(WireReader reader, ProduceOperation operation) {
     operation.transactional = reader.readNullableName() != null;
     operation.acks = reader.readShort();
-    int unusedTimeoutMillis = reader.readInt();
+    operation.timeoutMillis = reader.readInt();
     int topicCount = reader.readArrayLength("topicCount", MAX_ENTRY_COUNT);
     for (int i = 0; i < topicCount; i++) {
       String topicName = reader.readNullableName();

@@ -8,8 +8,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Produce. Appends reach the log service in the order in which a connection sent them. acks=1 is
- * treated as acks=all, and the request's timeout is ignored because every append completes in
- * bounded time.
+ * treated as acks=all. After a positive {@code timeout_ms}, all appends of an unanswered request
+ * are reported as having an unknown outcome.
  */
 final class ProduceHandler implements ApiHandler {
   /** An estimate of the heap that a request or an append takes besides the received bytes. */
@@ -33,6 +33,9 @@ final class ProduceHandler implements ApiHandler {
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
         operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);
+    if (operation.acks != 0 && operation.timeoutMillis > 0) {
+      connection.setResponseTimeout(operation, operation.timeoutMillis);
+    }
     if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
       validator.validateAndSubmit(operation);
       return;

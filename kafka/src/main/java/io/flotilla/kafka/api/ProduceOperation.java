@@ -16,15 +16,20 @@ final class ProduceOperation extends PipelinedResponse {
   final int correlationId;
   final List<PartitionAppend> appends = new ArrayList<>(1);
   short acks;
+  int timeoutMillis;
   boolean transactional;
 
   private final Backend backend;
   private int pendingAppendCount;
 
   ProduceOperation(Request request, Backend backend) {
-    this.client = request.client();
-    this.version = request.version();
-    this.correlationId = request.correlationId();
+    this(request.client(), request.version(), request.correlationId(), backend);
+  }
+
+  private ProduceOperation(Client client, short version, int correlationId, Backend backend) {
+    this.client = client;
+    this.version = version;
+    this.correlationId = correlationId;
     this.backend = backend;
   }
 
@@ -81,5 +86,19 @@ final class ProduceOperation extends PipelinedResponse {
     if (acks != 0) {
       ProduceCodec.writeResponse(this, backend.clusterViews(), output);
     }
+  }
+
+  /** Reads only final fields of the appends, whose outcomes the node thread can be writing. */
+  @Override
+  protected void writeTimeoutFrame(ByteBuf output) {
+    var timedOut = new ProduceOperation(client, version, correlationId, backend);
+    for (PartitionAppend append : appends) {
+      var copy =
+          new PartitionAppend(timedOut, append.topicName, append.partitionIndex, new byte[0]);
+      copy.refuse(
+          Errors.REQUEST_TIMED_OUT, "The outcome is unknown after timeoutMs=" + timeoutMillis);
+      timedOut.appends.add(copy);
+    }
+    ProduceCodec.writeResponse(timedOut, backend.clusterViews(), output);
   }
 }

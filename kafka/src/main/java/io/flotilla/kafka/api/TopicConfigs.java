@@ -36,12 +36,21 @@ final class TopicConfigs {
 
   private static long parseLimit(CreatableTopic topic, String name) {
     CreatableTopicConfig config = topic.configs().find(name);
-    return config == null ? Retention.UNLIMITED : Long.parseLong(config.value().strip());
+    return parseLimit(config == null ? null : config.value());
   }
 
-  /** Returns why a new topic cannot have the setting, or null if it can. */
+  /** {@code value} has no refusal reason, or is null for the default. */
+  static long parseLimit(@Nullable String value) {
+    return value == null ? Retention.UNLIMITED : Long.parseLong(value.strip());
+  }
+
+  static boolean isLimit(String name) {
+    return name.equals(RETENTION_MS) || name.equals(RETENTION_BYTES);
+  }
+
+  /** Returns why a topic cannot have the setting, or null if it can. */
   static @Nullable String findRefusalReason(String name, @Nullable String value) {
-    if (name.equals(RETENTION_MS) || name.equals(RETENTION_BYTES)) {
+    if (isLimit(name)) {
       return value != null && LIMIT.matcher(value.strip()).matches()
           ? null
           : "The topic setting %s=%s is invalid; expected -1 or an integer of at least 0"

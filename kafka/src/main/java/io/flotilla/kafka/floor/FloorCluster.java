@@ -5,13 +5,17 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicChange.Outcome;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.log.TopicService.CreationResult;
 import io.flotilla.kafka.KafkaServer;
 import io.flotilla.kafka.KafkaServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 
 /**
  * Kafka listeners in one process that parse and validate every append, acknowledge it at offset 0
@@ -80,6 +85,16 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
   }
 
   @Override
+  public void findBatch(int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+    callback.accept(new FoundBatch(LogError.NONE, new byte[0]));
+  }
+
+  @Override
+  public DiskUsage getDiskUsage() {
+    return new DiskUsage(0, 0, Map.of());
+  }
+
+  @Override
   public LogReader openReader() {
     throw new UnsupportedOperationException("The floor server stores no records to fetch");
   }
@@ -113,6 +128,12 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
         newTopic.name(),
         UUID.randomUUID(),
         IntStream.range(firstPartitionId, nextPartitionId).toArray());
+  }
+
+  @Override
+  public void changeTopics(List<TopicChange> changes, boolean validateOnly, Consumer<List<TopicChange.Result>> callback) {
+    var refusal = new TopicChange.Result(TopicChange.Outcome.INVALID_VALUE, "The floor server changes no topic");
+    callback.accept(Collections.nCopies(changes.size(), refusal));
   }
 
   @Override

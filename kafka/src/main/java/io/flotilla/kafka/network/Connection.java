@@ -52,6 +52,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     responses.addPipelined(response);
   }
 
+  /** Sends the timeout frame of the added {@code response} unless it is complete in time. */
+  public void setResponseTimeout(PipelinedResponse response, int timeoutMillis) {
+    responses.deadlines.setTimeout(response, timeoutMillis);
+  }
+
   /** Must be called for every added response, also after the connection has closed. */
   public void completePipelinedResponse(PipelinedResponse response) {
     response.complete = true;

@@ -7,6 +7,20 @@ public abstract non-sealed class PipelinedResponse implements ResponseQueue.Entr
   int requestBytes;
   boolean complete;
 
+  /** When the client stops waiting, on the clock of {@link System#nanoTime}. */
+  long deadlineNanos;
+
+  boolean hasDeadline;
+
+  /** The deadline has passed, and the response is not complete. */
+  boolean expired;
+
   /** Appends the frame, if the request has a response. Called on the event loop, once. */
   protected abstract void writeFrame(ByteBuf output);
+
+  /**
+   * Called instead of {@link #writeFrame} after the deadline, while other threads can still be
+   * working on the request.
+   */
+  protected abstract void writeTimeoutFrame(ByteBuf output);
 }

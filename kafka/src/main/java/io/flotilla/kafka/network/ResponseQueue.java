@@ -17,16 +17,21 @@ final class ResponseQueue {
   private final MemoryBudget budget;
   private final Runnable writeListener;
   private final Queue<Entry> entries = new ArrayDeque<>(4);
+  final DeadlineTimer deadlines;
   private long pipelinedRequestBytes;
   private long unwrittenBytes;
   private int blockedWriteCount;
   private long lastProgressNanos;
 
-  /** {@code writeListener} runs when a write that the socket did not take at once has finished. */
+  /**
+   * {@code writeListener} runs when a write that the socket did not take at once has finished, and
+   * when a response has expired.
+   */
   ResponseQueue(Channel channel, MemoryBudget budget, Runnable writeListener) {
     this.channel = channel;
     this.budget = budget;
     this.writeListener = writeListener;
+    deadlines = new DeadlineTimer(channel.eventLoop(), entries, writeListener);
   }
 
   void addPipelined(PipelinedResponse response) {
@@ -85,7 +90,7 @@ final class ResponseQueue {
     return switch (entries.peek()) {
       case null -> false;
       case EncodedResponse _ -> true;
-      case PipelinedResponse response -> response.complete;
+      case PipelinedResponse response -> response.complete || response.expired;
     };
   }
 
@@ -96,10 +101,15 @@ final class ResponseQueue {
       return frame;
     }
     ByteBuf frames = channel.alloc().ioBuffer();
-    while (entries.peek() instanceof PipelinedResponse response && response.complete) {
+    while (entries.peek() instanceof PipelinedResponse response
+        && (response.complete || response.expired)) {
       entries.remove();
       pipelinedRequestBytes -= response.requestBytes;
-      response.writeFrame(frames);
+      if (response.complete) {
+        response.writeFrame(frames);
+      } else {
+        response.writeTimeoutFrame(frames);
+      }
     }
     chargeBytes(frames.readableBytes());
     return frames;
@@ -120,6 +130,7 @@ final class ResponseQueue {
   }
 
   void release() {
+    deadlines.cancelTimer();
     for (Entry entry : entries) {
       if (entry instanceof EncodedResponse(ByteBuf frame)) {
         releaseBytes(frame.readableBytes());

@@ -57,6 +57,12 @@ public final class DataRequestHandler {
               new GroupCommand.CreatePartitions(create.partitionIds()),
               GroupResponse.Accepted::new,
               responder);
+      case GroupRequest.DeletePartitions delete ->
+          commitCommand(
+              group,
+              new GroupCommand.DeletePartitions(delete.partitionIds()),
+              GroupResponse.Accepted::new,
+              responder);
       case GroupRequest.StartMoves start ->
           drivers
               .handoff()

@@ -12,7 +12,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Linearizable offset lookups, and the cursors of all open readers. */
 public final class ReadService {
@@ -38,8 +40,33 @@ public final class ReadService {
   /** See {@link LogService#getOffsets}. */
   public void getOffsets(
       int partitionId, int expectedLeaderEpoch, Consumer<LogService.Offsets> callback) {
-    long holdDeadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
-    lookUpOffsets(partitionId, expectedLeaderEpoch, holdDeadlineNanos, callback);
+    confirmOwnership(
+        partitionId,
+        expectedLeaderEpoch,
+        getHoldDeadlineNanos(),
+        (error, route) -> callback.accept(new LogService.Offsets(error, -1, -1, route)),
+        (group, partition) ->
+            callback.accept(
+                new LogService.Offsets(
+                    LogError.NONE,
+                    partition.getStartOffset(),
+                    partition.getEndOffset(),
+                    group.getRoute(partitionId))));
+  }
+
+  /** See {@link LogService#findBatch}. */
+  public void findBatch(
+      int partitionId,
+      int expectedLeaderEpoch,
+      long timestamp,
+      Consumer<LogService.FoundBatch> callback) {
+    confirmOwnership(
+        partitionId,
+        expectedLeaderEpoch,
+        getHoldDeadlineNanos(),
+        (error, _) -> callback.accept(new LogService.FoundBatch(error, new byte[0])),
+        (group, partition) ->
+            TimestampReads.findBatch(context, group.getReplica(), partition, timestamp, callback));
   }
 
   static LogError checkLeaderEpoch(Route route, int expectedLeaderEpoch) {
@@ -71,11 +98,17 @@ public final class ReadService {
     }
   }
 
-  private void lookUpOffsets(
+  private long getHoldDeadlineNanos() {
+    return context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+  }
+
+  /** Passes the partition to {@code reader} after a ReadIndex check, or else reports the error. */
+  private void confirmOwnership(
       int partitionId,
       int expectedLeaderEpoch,
       long holdDeadlineNanos,
-      Consumer<LogService.Offsets> callback) {
+      BiConsumer<LogError, @Nullable Route> errorHandler,
+      BiConsumer<DataGroup, OwnedPartition> reader) {
     Runnable holdOrRedirect =
         () -> {
           boolean routePending =
@@ -86,12 +119,14 @@ public final class ReadService {
                 .schedule(
                     context.getTuning().holdTimeoutNanos() / 25,
                     () ->
-                        lookUpOffsets(
-                            partitionId, expectedLeaderEpoch, holdDeadlineNanos, callback));
+                        confirmOwnership(
+                            partitionId,
+                            expectedLeaderEpoch,
+                            holdDeadlineNanos,
+                            errorHandler,
+                            reader));
           } else {
-            callback.accept(
-                new LogService.Offsets(
-                    LogError.NOT_LEADER, -1, -1, router.findRemoteRoute(partitionId)));
+            errorHandler.accept(LogError.NOT_LEADER, router.findRemoteRoute(partitionId));
           }
         };
     DataGroup group = router.findServingGroup(partitionId);
@@ -113,11 +148,11 @@ public final class ReadService {
               }
               Route route = group.getRoute(partitionId);
               LogError error = checkLeaderEpoch(route, expectedLeaderEpoch);
-              callback.accept(
-                  error == LogError.NONE
-                      ? new LogService.Offsets(
-                          error, partition.getStartOffset(), partition.getEndOffset(), route)
-                      : new LogService.Offsets(error, -1, -1, route));
+              if (error == LogError.NONE) {
+                reader.accept(group, partition);
+              } else {
+                errorHandler.accept(error, route);
+              }
             });
   }
 }

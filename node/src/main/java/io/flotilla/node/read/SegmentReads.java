@@ -52,11 +52,8 @@ final class SegmentReads {
             callback.accept(result);
             return;
           }
-          List<Integer> sources = new ArrayList<>();
-          if (location != null && location.holderGroupId != null) {
-            sources.addAll(context.listSourceNodes(location.holderGroupId));
-          }
-          sources.addAll(replica.listPeerNodes());
+          List<Integer> sources =
+              listSources(context, replica, location == null ? null : location.holderGroupId);
           SegmentExtent extent =
               location == null ? requireNonNull(active).capture() : location.segment;
           context.getTransfer().readRemoteBatches(extent, offset, maxBytes, sources, callback);
@@ -66,6 +63,17 @@ final class SegmentReads {
     } else {
       context.getStore().readBatches(location.segment, offset, maxBytes, localCallback);
     }
+  }
+
+  /** Returns the nodes that can have a segment: those of its holder, if any, then the owner's. */
+  static List<Integer> listSources(
+      NodeContext context, Replica replica, @Nullable Integer holderGroupId) {
+    List<Integer> sources = new ArrayList<>();
+    if (holderGroupId != null) {
+      sources.addAll(context.listSourceNodes(holderGroupId));
+    }
+    sources.addAll(replica.listPeerNodes());
+    return sources;
   }
 
   private static long prorateBytes(SegmentId id, long endOffset, long sizeBytes, long offset) {

@@ -24,6 +24,8 @@ public record AdminCall(String method, String path, byte[] body) {
       case AdminRequest.GetStatus _ -> createGet("/v1/status");
       case AdminRequest.CreateTopics _ -> createPost("/v1/topics", request);
       case AdminRequest.AlterTopic _ -> createPost("/v1/topics/alter", request);
+      case AdminRequest.ExtendTopic _ -> createPost("/v1/topics/extend", request);
+      case AdminRequest.DeleteTopic _ -> createPost("/v1/topics/delete", request);
       case AdminRequest.ListTopics _ -> createGet("/v1/topics");
       case AdminRequest.DescribeTopic(String name) ->
           createGet("/v1/topics/" + URLEncoder.encode(name, UTF_8));

@@ -63,6 +63,14 @@ final class AdminRequestParser {
                       NullNode.getInstance(),
                       "retention_bytes",
                       NullNode.getInstance())));
+      case "POST /v1/topics/extend" ->
+          Optional.of(parseBody(call, AdminRequest.ExtendTopic.class, Map.of()));
+      case "POST /v1/topics/delete" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.DeleteTopic.class,
+                  Map.of("topic_id", NullNode.getInstance())));
       case "POST /v1/operations" ->
           Optional.of(
               parseBody(

@@ -1,0 +1,147 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The topics, and the commands that change them. */
+public final class TopicTable {
+  record Snapshot(List<Topic> topics, List<Topic> deletingTopics) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
+  }
+
+  private final PartitionTable partitions;
+  private final NavigableMap<String, Topic> topics = new TreeMap<>();
+
+  /**
+   * Deleted topics that a group may still serve. Their names cannot be reused yet: a client with
+   * old metadata would get acknowledgments from partitions that are about to be dropped.
+   */
+  private final NavigableMap<String, Topic> deletingTopics = new TreeMap<>();
+
+  TopicTable(Snapshot snapshot, PartitionTable partitions) {
+    this.partitions = partitions;
+    snapshot.topics().forEach(this::putTopic);
+    snapshot.deletingTopics().forEach(topic -> deletingTopics.put(topic.name(), topic));
+  }
+
+  Snapshot captureSnapshot() {
+    return new Snapshot(listTopics(), List.copyOf(deletingTopics.values()));
+  }
+
+  List<Topic> listTopics() {
+    return List.copyOf(topics.values());
+  }
+
+  @Nullable Topic findTopic(String name) {
+    return topics.get(name);
+  }
+
+  /** Returns the topic with the name and the ID of {@code change}, or null. */
+  public @Nullable Topic findTopic(TopicChange change) {
+    Topic topic = topics.get(change.name());
+    return topic != null && topic.topicId().equals(change.topicId()) ? topic : null;
+  }
+
+  /** Returns the deleted topic of that name whose partitions are not all dropped yet, or null. */
+  public @Nullable Topic findDeletingTopic(String name) {
+    return deletingTopics.get(name);
+  }
+
+  /** Returns why {@code action} is invalid for {@code topic}, or null. */
+  public @Nullable String findActionError(Topic topic, TopicChange.Action action) {
+    int currentCount = topic.partitionIds().length;
+    return switch (action) {
+      case TopicChange.Delete _ -> null;
+      case TopicChange.Extend(int count) when count < currentCount ->
+          "Partitions cannot be removed from topic '%s': partitions=%d current=%d"
+              .formatted(topic.name(), count, currentCount);
+      case TopicChange.Extend(int count) ->
+          count == currentCount
+              ? null
+              : TopicRules.findCountError(count - currentCount, partitions.getPartitionCount());
+      case TopicChange.SetRetention limits ->
+          TopicRules.findRetentionError(limits.maxAgeMillis(), limits.maxBytes());
+    };
+  }
+
+  /** Returns whether a topic was created. New partitions go to {@code groupIds}. */
+  boolean createTopics(CatalogCommand.CreateTopics command, List<Integer> groupIds) {
+    long totalCount =
+        command.topics().stream().mapToLong(CatalogCommand.TopicDefinition::partitionCount).sum();
+    boolean allValid =
+        command.topics().stream().allMatch(this::canCreate)
+            && TopicRules.findCountError(totalCount, partitions.getPartitionCount()) == null;
+    if (groupIds.isEmpty() || (command.atomic() && !allValid)) {
+      return false;
+    }
+    int previousCount = topics.size();
+    for (CatalogCommand.TopicDefinition definition : command.topics()) {
+      if (canCreate(definition)) {
+        Topic empty =
+            new Topic(definition.name(), definition.topicId(), new int[0], definition.retention());
+        putTopic(addPartitions(empty, definition.partitionCount(), groupIds));
+      }
+    }
+    return topics.size() > previousCount;
+  }
+
+  /** Applies {@code change} if it is valid. New partitions go to {@code groupIds}. */
+  void changeTopic(TopicChange change, List<Integer> groupIds) {
+    Topic topic = findTopic(change);
+    if (topic == null || findActionError(topic, change.action()) != null) {
+      return;
+    }
+    switch (change.action()) {
+      case TopicChange.Delete _ -> {
+        topics.remove(topic.name());
+        deletingTopics.put(topic.name(), topic);
+        partitions.beginDeletion(topic.partitionIds());
+      }
+      case TopicChange.Extend(int count) ->
+          putTopic(groupIds.isEmpty() ? topic : addPartitions(topic, count, groupIds));
+      case TopicChange.SetRetention limits -> {
+        Retention retention =
+            new Retention(
+                Objects.requireNonNullElse(limits.maxAgeMillis(), topic.retention().maxAgeMillis()),
+                Objects.requireNonNullElse(limits.maxBytes(), topic.retention().maxBytes()));
+        putTopic(new Topic(topic.name(), topic.topicId(), topic.partitionIds(), retention));
+      }
+    }
+  }
+
+  void confirmDeletion(int[] partitionIds) {
+    partitions.confirmDeletion(partitionIds);
+    deletingTopics
+        .values()
+        .removeIf(topic -> Arrays.stream(topic.partitionIds()).noneMatch(partitions::hasOwner));
+  }
+
+  private Topic addPartitions(Topic topic, int totalCount, List<Integer> groupIds) {
+    int[] partitionIds = Arrays.copyOf(topic.partitionIds(), totalCount);
+    for (int i = topic.partitionIds().length; i < totalCount; i++) {
+      // Round-robin across topics too: neighbouring partitions tend to be equally busy.
+      partitionIds[i] =
+          partitions.addPartition(groupIds.get(partitions.getPartitionCount() % groupIds.size()));
+    }
+    return new Topic(topic.name(), topic.topicId(), partitionIds, topic.retention());
+  }
+
+  private void putTopic(Topic topic) {
+    topics.put(topic.name(), topic);
+  }
+
+  private boolean canCreate(CatalogCommand.TopicDefinition definition) {
+    return !topics.containsKey(definition.name())
+        && !deletingTopics.containsKey(definition.name())
+        && TopicRules.findNameError(definition.name()) == null
+        && TopicRules.findCountError(definition.partitionCount(), partitions.getPartitionCount())
+            == null;
+  }
+}

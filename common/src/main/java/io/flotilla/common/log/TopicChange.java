@@ -1,0 +1,48 @@
+package io.flotilla.common.log;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to an existing topic.
+ *
+ * @param topicId if not null, the change applies only to the topic with this ID, so a repeated
+ *     request cannot affect a later topic of the same name
+ */
+public record TopicChange(String name, @Nullable UUID topicId, Action action) {
+  /** What to do. Each action has no effect when it is repeated. */
+  public sealed interface Action {}
+
+  /** Deletes the topic and its records. */
+  public record Delete() implements Action {}
+
+  /** Adds partitions until the topic has {@code partitionCount}. */
+  public record Extend(int partitionCount) implements Action {}
+
+  /** Changes the limits that are not null. See {@link Retention}. */
+  public record SetRetention(@Nullable Long maxAgeMillis, @Nullable Long maxBytes)
+      implements Action {}
+
+  /** The outcome of one change. */
+  public enum Outcome {
+    APPLIED,
+    /** The topic already had the requested partition count. */
+    UNCHANGED,
+    UNKNOWN_TOPIC,
+    /** The partition count or the retention limit is out of range. */
+    INVALID_VALUE,
+    /** No answer in time. The change may still take effect. */
+    UNAVAILABLE
+  }
+
+  /** {@code message} explains an outcome other than APPLIED. */
+  public record Result(Outcome outcome, String message) {
+    public static final Result APPLIED = new Result(Outcome.APPLIED, "");
+
+    public static Result createUnknownTopic(String name) {
+      return new Result(
+          Outcome.UNKNOWN_TOPIC,
+          "Topic '%s' does not exist; 'flotilla topic list' lists the topics".formatted(name));
+    }
+  }
+}

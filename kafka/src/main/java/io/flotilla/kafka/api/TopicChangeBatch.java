@@ -1,0 +1,90 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.security.Permission;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the topic changes of one request, authorizes them and carries them out together. */
+final class TopicChangeBatch {
+  private static final int MAX_MESSAGE_LENGTH = 1000;
+
+  /** Writes the outcome for one topic into the response. */
+  interface ResultWriter {
+    void writeResult(short errorCode, @Nullable String errorMessage);
+  }
+
+  private final Backend backend;
+  private final Request request;
+  private final List<TopicChange> changes = new ArrayList<>();
+  private final List<ResultWriter> writers = new ArrayList<>();
+  private final Set<String> topicNames = new HashSet<>();
+
+  TopicChangeBatch(Backend backend, Request request) {
+    this.backend = backend;
+    this.request = request;
+  }
+
+  /** The message can quote a client's text, and must fit the protocol's string limit. */
+  static String truncateMessage(String message) {
+    return message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+  }
+
+  static void refuseChange(ResultWriter writer, Errors error, String message) {
+    writer.writeResult(error.code(), truncateMessage(message));
+  }
+
+  void addChange(TopicChange change, ResultWriter writer) {
+    if (!request.isTopicAllowed(Permission.MANAGE, change.name())) {
+      refuseChange(
+          writer,
+          Errors.TOPIC_AUTHORIZATION_FAILED,
+          "The permission 'manage' on the topic is required");
+    } else if (!topicNames.add(change.name())) {
+      refuseChange(
+          writer,
+          Errors.INVALID_REQUEST,
+          "The request names topic '%s' again; only its first entry applies"
+              .formatted(change.name()));
+    } else {
+      changes.add(change);
+      writers.add(writer);
+    }
+  }
+
+  /** Passes each writer its result, and then sends {@code response}, which the writers fill in. */
+  void submitChanges(boolean validateOnly, ApiMessage response) {
+    if (changes.isEmpty()) {
+      request.sendResponse(response);
+      return;
+    }
+    request.<List<TopicChange.Result>>callNode(
+        callback -> backend.topicService().changeTopics(changes, validateOnly, callback),
+        results -> {
+          for (int i = 0; i < results.size(); i++) {
+            Errors error = mapOutcome(changes.get(i).action(), results.get(i).outcome());
+            writers
+                .get(i)
+                .writeResult(
+                    error.code(),
+                    error == Errors.NONE ? null : truncateMessage(results.get(i).message()));
+          }
+          request.sendResponse(response);
+        });
+  }
+
+  private static Errors mapOutcome(TopicChange.Action action, TopicChange.Outcome outcome) {
+    return switch (outcome) {
+      case APPLIED -> Errors.NONE;
+      case UNKNOWN_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      case UNCHANGED, INVALID_VALUE ->
+          action instanceof TopicChange.Extend ? Errors.INVALID_PARTITIONS : Errors.INVALID_CONFIG;
+      case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+    };
+  }
+}
