@@ -85,7 +85,8 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
   }
 
   @Override
-  public void findBatch(int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+  public void findBatch(
+      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
     callback.accept(new FoundBatch(LogError.NONE, new byte[0]));
   }
 
@@ -131,8 +132,13 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
   }
 
   @Override
-  public void changeTopics(List<TopicChange> changes, boolean validateOnly, Consumer<List<TopicChange.Result>> callback) {
-    var refusal = new TopicChange.Result(TopicChange.Outcome.INVALID_VALUE, "The floor server changes no topic");
+  public void changeTopics(
+      List<TopicChange> changes,
+      boolean validateOnly,
+      Consumer<List<TopicChange.Result>> callback) {
+    var refusal =
+        new TopicChange.Result(
+            TopicChange.Outcome.INVALID_VALUE, "The floor server changes no topic");
     callback.accept(Collections.nCopies(changes.size(), refusal));
   }
 
