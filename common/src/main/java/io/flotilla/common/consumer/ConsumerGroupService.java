@@ -1,0 +1,129 @@
+package io.flotilla.common.consumer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator of the consumer groups whose partition of {@link OffsetsTopic} this node leads.
+ * Methods are called on the node thread and callbacks run on it, exactly once. Results are
+ * linearizable, and report only committed state.
+ */
+public interface ConsumerGroupService {
+  /** As a generation: the caller is not a member, and commits offsets for assigned partitions. */
+  int NO_GENERATION = -1;
+
+  int MAX_OFFSET_METADATA_CHARACTERS = 4096;
+
+  /**
+   * Names a member.
+   *
+   * @param memberId empty until the coordinator has issued one
+   * @param instanceId set by a static member, and unchanged by its restarts
+   */
+  record MemberIdentity(String memberId, @Nullable String instanceId) {}
+
+  /** An assignment strategy that a member supports, with its subscription. */
+  record Protocol(String name, byte[] metadata) {}
+
+  /** What a member states about itself. {@code protocols} are in order of preference. */
+  record MemberProfile(
+      String clientId,
+      String clientHost,
+      int sessionTimeoutMillis,
+      int rebalanceTimeoutMillis,
+      List<Protocol> protocols) {}
+
+  /** With {@code memberIdRequired}, a new dynamic member first gets only its member ID. */
+  record JoinRequest(
+      MemberIdentity identity,
+      String protocolType,
+      MemberProfile profile,
+      boolean memberIdRequired) {}
+
+  /** {@code metadata} is that of the group's protocol. */
+  record MemberDescription(
+      MemberIdentity identity,
+      String clientId,
+      String clientHost,
+      byte[] metadata,
+      byte[] assignment) {}
+
+  /** The state of a group. The protocol name and the leader are empty without a generation. */
+  record GroupSummary(
+      String groupId,
+      GroupPhase phase,
+      int generation,
+      String protocolType,
+      String protocolName,
+      String leaderId) {}
+
+  record GroupDescription(GroupSummary summary, List<MemberDescription> members) {}
+
+  /**
+   * A member's view of a generation.
+   *
+   * @param group null with MEMBER_ID_REQUIRED; lists the members only for the leader
+   * @param assignmentKept whether a restarted static member took over its previous assignment
+   */
+  record JoinResponse(String memberId, @Nullable GroupDescription group, boolean assignmentKept) {}
+
+  record SyncResponse(GroupSummary summary, byte[] assignment) {}
+
+  /** Has the topic's ID, so that a new topic with the name of a deleted one inherits no offsets. */
+  record PartitionKey(UUID topicId, int partitionIndex) {}
+
+  record CommittedOffset(long offset, int leaderEpoch, String metadata) {}
+
+  /** Creates {@link OffsetsTopic} unless it exists. The caller then checks the cluster view. */
+  void createOffsetsTopic(Runnable callback);
+
+  /** Completes when all members have joined, or after the longest of their rebalance timeouts. */
+  void joinGroup(String groupId, JoinRequest request, Consumer<GroupResult<JoinResponse>> callback);
+
+  /** Completes when the leader has supplied {@code assignments}, which are keyed by member ID. */
+  void syncGroup(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<String, byte[]> assignments,
+      Consumer<GroupResult<SyncResponse>> callback);
+
+  void renewSession(
+      String groupId, MemberIdentity identity, int generation, Consumer<GroupError> callback);
+
+  /** Returns one outcome per member. A static member can be named by its instance ID alone. */
+  void removeMembers(
+      String groupId,
+      List<MemberIdentity> identities,
+      Consumer<GroupResult<List<GroupError>>> callback);
+
+  void commitOffsets(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<PartitionKey, CommittedOffset> offsets,
+      Consumer<GroupError> callback);
+
+  /** Returns the offsets that exist for {@code partitions}, or all of them for null. */
+  void fetchOffsets(
+      String groupId,
+      @Nullable List<PartitionKey> partitions,
+      Consumer<GroupResult<Map<PartitionKey, CommittedOffset>>> callback);
+
+  /** Skips the topics to which a member subscribes, and returns their names. */
+  void deleteOffsets(
+      String groupId,
+      Map<String, List<PartitionKey>> partitionsByTopicName,
+      Consumer<GroupResult<Set<String>>> callback);
+
+  void describeGroup(String groupId, Consumer<GroupResult<GroupDescription>> callback);
+
+  void deleteGroup(String groupId, Consumer<GroupError> callback);
+
+  /** Returns the groups that this node coordinates. */
+  void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback);
+}

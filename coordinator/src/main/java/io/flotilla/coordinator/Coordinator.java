@@ -1,0 +1,245 @@
+package io.flotilla.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.common.consumer.ConsumerGroupService;
+import io.flotilla.common.consumer.GroupError;
+import io.flotilla.common.consumer.GroupPhase;
+import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.coordinator.PartitionCoordinator.LoadedPartition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each consumer group request to the partition of the offsets topic that has its group. */
+public final class Coordinator implements ConsumerGroupService {
+  private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final CoordinatorContext context;
+  private final List<Runnable> creationWaiters = new ArrayList<>();
+
+  /** By partition index. Empty until this node knows the topic. */
+  private List<PartitionCoordinator> partitions = List.of();
+
+  private Coordinator(CoordinatorContext context) {
+    this.context = context;
+  }
+
+  /** Callable from any thread; the result is confined to the node thread. */
+  public static Coordinator start(CoordinatorContext context) {
+    var coordinator = new Coordinator(context);
+    context
+        .scheduler()
+        .scheduleRepeatedly(
+            MAINTENANCE_INTERVAL_NANOS,
+            () -> coordinator.getPartitions().forEach(PartitionCoordinator::runMaintenance));
+    return coordinator;
+  }
+
+  @Override
+  public void createOffsetsTopic(Runnable callback) {
+    creationWaiters.add(callback);
+    if (creationWaiters.size() > 1) {
+      return;
+    }
+    context
+        .topicService()
+        .createTopics(
+            List.of(new TopicService.NewTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT)),
+            /* validateOnly= */ false,
+            _ -> {
+              List<Runnable> waiters = List.copyOf(creationWaiters);
+              creationWaiters.clear();
+              waiters.forEach(Runnable::run);
+            });
+  }
+
+  @Override
+  public void joinGroup(
+      String groupId, JoinRequest request, Consumer<GroupResult<JoinResponse>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) -> partition.members().joinGroup(groupId, request, responder),
+        callback);
+  }
+
+  @Override
+  public void syncGroup(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<String, byte[]> assignments,
+      Consumer<GroupResult<SyncResponse>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) ->
+            partition.members().syncGroup(groupId, identity, generation, assignments, responder),
+        callback);
+  }
+
+  @Override
+  public void renewSession(
+      String groupId, MemberIdentity identity, int generation, Consumer<GroupError> callback) {
+    executeCommand(
+        groupId,
+        partition ->
+            partition
+                .members()
+                .renewSession(groupId, identity, generation, GroupPhase.PREPARING_REBALANCE),
+        callback);
+  }
+
+  @Override
+  public void removeMembers(
+      String groupId,
+      List<MemberIdentity> identities,
+      Consumer<GroupResult<List<GroupError>>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) ->
+            responder.accept(
+                GroupResult.createSuccess(
+                    identities.stream()
+                        .map(identity -> partition.members().leaveGroup(groupId, identity))
+                        .toList())),
+        callback);
+  }
+
+  @Override
+  public void commitOffsets(
+      String groupId,
+      MemberIdentity identity,
+      int generation,
+      Map<PartitionKey, CommittedOffset> offsets,
+      Consumer<GroupError> callback) {
+    executeCommand(
+        groupId,
+        partition -> partition.offsets().commitOffsets(groupId, identity, generation, offsets),
+        callback);
+  }
+
+  @Override
+  public void fetchOffsets(
+      String groupId,
+      @Nullable List<PartitionKey> keys,
+      Consumer<GroupResult<Map<PartitionKey, CommittedOffset>>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) ->
+            responder.accept(
+                GroupResult.createSuccess(partition.offsets().fetchOffsets(groupId, keys))),
+        callback);
+  }
+
+  @Override
+  public void deleteOffsets(
+      String groupId,
+      Map<String, List<PartitionKey>> partitionsByTopicName,
+      Consumer<GroupResult<Set<String>>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) ->
+            responder.accept(partition.offsets().deleteOffsets(groupId, partitionsByTopicName)),
+        callback);
+  }
+
+  @Override
+  public void describeGroup(String groupId, Consumer<GroupResult<GroupDescription>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) -> {
+          StoredGroup group = partition.store().getTable().findGroup(groupId);
+          responder.accept(
+              group == null
+                  ? GroupResult.createFailure(GroupError.GROUP_ID_NOT_FOUND)
+                  : GroupResult.createSuccess(group.describeGroup()));
+        },
+        callback);
+  }
+
+  @Override
+  public void deleteGroup(String groupId, Consumer<GroupError> callback) {
+    executeCommand(groupId, partition -> partition.offsets().deleteGroup(groupId), callback);
+  }
+
+  @Override
+  public void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback) {
+    collectSummaries(
+        getPartitions().stream().filter(PartitionCoordinator::isRoutedHere).toList().iterator(),
+        new ArrayList<>(),
+        callback);
+  }
+
+  private static void collectSummaries(
+      Iterator<PartitionCoordinator> remaining,
+      List<GroupSummary> summaries,
+      Consumer<GroupResult<List<GroupSummary>>> callback) {
+    if (!remaining.hasNext()) {
+      callback.accept(GroupResult.createSuccess(summaries));
+      return;
+    }
+    remaining
+        .next()
+        .<List<GroupSummary>>executeRequest(
+            (partition, responder) -> {
+              for (StoredGroup group : partition.store().getTable().getGroups()) {
+                summaries.add(group.getSummary());
+              }
+              responder.accept(GroupResult.createSuccess(summaries));
+            },
+            result -> {
+              if (result.error() == GroupError.NONE) {
+                collectSummaries(remaining, summaries, callback);
+              } else {
+                callback.accept(result);
+              }
+            });
+  }
+
+  private void executeCommand(
+      String groupId,
+      Function<LoadedPartition, GroupError> command,
+      Consumer<GroupError> callback) {
+    this.<Boolean>executeRequest(
+        groupId,
+        (partition, responder) ->
+            responder.accept(new GroupResult<>(command.apply(partition), true)),
+        result -> callback.accept(result.error()));
+  }
+
+  private <T> void executeRequest(
+      String groupId,
+      BiConsumer<LoadedPartition, Consumer<GroupResult<T>>> handler,
+      Consumer<GroupResult<T>> callback) {
+    if (groupId.isEmpty() || groupId.length() > CoordinatorLimits.MAX_NAME_CHARACTERS) {
+      callback.accept(GroupResult.createFailure(GroupError.INVALID_GROUP_ID));
+    } else if (getPartitions().isEmpty()) {
+      callback.accept(GroupResult.createFailure(GroupError.NOT_COORDINATOR));
+    } else {
+      partitions.get(OffsetsTopic.getPartitionIndex(groupId)).executeRequest(handler, callback);
+    }
+  }
+
+  private List<PartitionCoordinator> getPartitions() {
+    if (partitions.isEmpty()) {
+      Topic topic = context.clusterViews().get().getTopics().get(OffsetsTopic.NAME);
+      if (topic != null) {
+        partitions =
+            Arrays.stream(topic.partitionIds())
+                .mapToObj(partitionId -> new PartitionCoordinator(context, partitionId))
+                .toList();
+      }
+    }
+    return partitions;
+  }
+}

@@ -1,0 +1,27 @@
+package io.flotilla.coordinator;
+
+import java.time.Duration;
+
+/**
+ * The limits of one partition of the offsets topic. They do not depend on the heap, because any
+ * node must be able to load what another has stored.
+ *
+ * @param maxStateBytes the estimated memory of all its groups, beyond which none can grow
+ * @param minCompactionBytes the log growth below which no compaction starts
+ * @param retention how long a group without members and commits is kept
+ * @param expiryInterval the pause between two searches for expired groups
+ */
+public record CoordinatorLimits(
+    long maxStateBytes, long minCompactionBytes, Duration retention, Duration expiryInterval) {
+  public static final CoordinatorLimits DEFAULT =
+      new CoordinatorLimits(16 << 20, 1 << 20, Duration.ofDays(30), Duration.ofMinutes(10));
+
+  // These three keep every record smaller than a record batch.
+  static final int MAX_NAME_CHARACTERS = 255;
+  static final int MAX_MEMBER_FIELD_BYTES = 384 << 10;
+  static final int MAX_OFFSETS_PER_RECORD = 32;
+
+  static final int MAX_PROTOCOL_COUNT = 32;
+  static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
+  static final int MAX_SESSION_TIMEOUT_MILLIS = 30 * 60 * 1000;
+}

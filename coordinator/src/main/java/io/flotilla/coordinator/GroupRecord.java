@@ -1,0 +1,45 @@
+package io.flotilla.coordinator;
+
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
+import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
+import io.flotilla.common.consumer.ConsumerGroupService.MemberProfile;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A change of one consumer group. Each sets or removes a value regardless of the earlier state, so
+ * a replay can start at any offset up to that of the last compaction.
+ */
+sealed interface GroupRecord {
+  Codec<GroupRecord> CODEC = Codec.create(GroupRecord.class);
+
+  String groupId();
+
+  /** {@code lastActiveMillis} is the wall clock time from which an empty group's retention runs. */
+  record Header(GroupSummary summary, long lastActiveMillis) implements GroupRecord {
+    @Override
+    public String groupId() {
+      return summary.groupId();
+    }
+  }
+
+  /** Also replaces another member with the same instance ID, as the leader too. */
+  record Member(String groupId, MemberIdentity identity, MemberProfile profile, byte[] assignment)
+      implements GroupRecord {
+    String getMemberId() {
+      return identity.memberId();
+    }
+  }
+
+  record MemberRemoval(String groupId, String memberId) implements GroupRecord {}
+
+  record Offsets(String groupId, Map<PartitionKey, CommittedOffset> offsets)
+      implements GroupRecord {}
+
+  record OffsetRemoval(String groupId, List<PartitionKey> partitions) implements GroupRecord {}
+
+  record GroupRemoval(String groupId) implements GroupRecord {}
+}

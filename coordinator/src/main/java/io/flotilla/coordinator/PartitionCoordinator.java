@@ -1,0 +1,129 @@
+package io.flotilla.coordinator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.consumer.GroupError;
+import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.log.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Loads one partition of the offsets topic while this node leads it, and runs its requests. */
+final class PartitionCoordinator {
+  private static final long LOAD_RETRY_NANOS = SECONDS.toNanos(1);
+
+  /** The parts that exist while the partition is loaded. */
+  record LoadedPartition(GroupStore store, MemberRequests members, OffsetRequests offsets) {}
+
+  private final CoordinatorContext context;
+  private final int partitionId;
+
+  /** The requests that wait for the running load. They run after it, whatever its outcome. */
+  private final List<Runnable> loadWaiters = new ArrayList<>();
+
+  private @Nullable LoadedPartition loaded;
+  private boolean loading;
+  private long lastLoadNanos;
+  private long lastExpiryNanos;
+
+  PartitionCoordinator(CoordinatorContext context, int partitionId) {
+    this.context = context;
+    this.partitionId = partitionId;
+    lastExpiryNanos = context.scheduler().getNanoTime();
+    lastLoadNanos = lastExpiryNanos - LOAD_RETRY_NANOS;
+  }
+
+  /** Returns whether the route table, which can be outdated, names this node as the leader. */
+  boolean isRoutedHere() {
+    Route route = findRoute();
+    return route != null && route.leaderNodeId() == context.nodeId();
+  }
+
+  /**
+   * Runs {@code handler} on the loaded partition. The result that it reports reaches {@code
+   * callback} only if the state of that moment commits.
+   */
+  <T> void executeRequest(
+      BiConsumer<LoadedPartition, Consumer<GroupResult<T>>> handler,
+      Consumer<GroupResult<T>> callback) {
+    GroupResult<T> refusal = GroupResult.createFailure(GroupError.NOT_COORDINATOR);
+    Runnable request =
+        () -> {
+          LoadedPartition partition = loaded;
+          if (partition == null) {
+            callback.accept(refusal);
+            return;
+          }
+          handler.accept(
+              partition,
+              result ->
+                  partition.store.confirmState(
+                      confirmed -> callback.accept(confirmed ? result : refusal)));
+        };
+    if (loaded == null) {
+      loadWaiters.add(request);
+      startLoad();
+    } else {
+      request.run();
+    }
+  }
+
+  /** Follows the route, and enforces session timeouts and the retention. */
+  void runMaintenance() {
+    long nowNanos = context.scheduler().getNanoTime();
+    LoadedPartition partition = loaded;
+    if (partition == null) {
+      if (isRoutedHere() && nowNanos - lastLoadNanos >= LOAD_RETRY_NANOS) {
+        startLoad();
+      }
+      return;
+    }
+    Route route = findRoute();
+    if (route != null && route.leaderEpoch() > partition.store.getLeaderEpoch()) {
+      partition.store.close();
+      return;
+    }
+    partition.members.checkTimeouts();
+    if (nowNanos - lastExpiryNanos >= context.limits().expiryInterval().toNanos()) {
+      lastExpiryNanos = nowNanos;
+      partition.offsets.expireGroups();
+      partition.offsets.removeOffsetsOfDeletedTopics();
+    }
+  }
+
+  private @Nullable Route findRoute() {
+    return context.clusterViews().get().findRoute(partitionId);
+  }
+
+  private void startLoad() {
+    if (!loading) {
+      loading = true;
+      LogLoader.loadLog(context, partitionId, this::finishLoad);
+    }
+  }
+
+  private void finishLoad(Optional<LogLoader.LoadedLog> log) {
+    loading = false;
+    lastLoadNanos = context.scheduler().getNanoTime();
+    if (log.isPresent()) {
+      var store = new GroupStore(context, partitionId, log.get(), this::unloadPartition);
+      var members = new MemberRequests(context, store);
+      loaded = new LoadedPartition(store, members, new OffsetRequests(context, store, members));
+    }
+    List<Runnable> requests = List.copyOf(loadWaiters);
+    loadWaiters.clear();
+    requests.forEach(Runnable::run);
+  }
+
+  private void unloadPartition() {
+    LoadedPartition partition = loaded;
+    loaded = null;
+    if (partition != null) {
+      partition.members.failWaiters();
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioConsumers.NO_MEMBER;
+import static io.flotilla.simulator.scenario.ScenarioConsumers.createCommit;
+import static io.flotilla.simulator.scenario.ScenarioConsumers.createFetch;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.consumer.GroupError;
+import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.Route;
+import io.flotilla.coordinator.CoordinatorLimits;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.simulator.scenario.ScenarioConsumers.Target;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The durability, linearizability and size of committed offsets. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("io.flotilla.simulator.scenario.ScenarioBase#listSeeds")
+final class CommittedOffsetsTest {
+  @Parameter long seed;
+  private ScenarioCluster cluster;
+  private ScenarioConsumers consumers;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = ScenarioCluster.createWithTopic(seed, 6, 2);
+    consumers = new ScenarioConsumers(cluster);
+  }
+
+  @Test
+  void offsetSurvivesDeletionOfItsDataGroupAndPowerLoss() {
+    consumers.commitOffset(17);
+    if (consumers.getRoute().groupId() == 1) {
+      cluster.waitForSuccess(submitMove());
+    }
+    List<Integer> nodeIds = cluster.listVoterNodeIds(2);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(1, nodeIds)));
+
+    assertThat(consumers.getRoute().groupId()).isEqualTo(1);
+    assertThat(consumers.fetchOffset()).isEqualTo(17);
+    consumers.commitOffset(18);
+    cluster.restartAfterPowerLoss(cluster.listVoters(1));
+    assertThat(consumers.fetchOffset()).isEqualTo(18);
+  }
+
+  @Test
+  void concurrentCommitsAndFaultsLoseNoAcknowledgedOffset() {
+    var random = new SplittableRandom(seed);
+    long minOffset = 0;
+    consumers.commitOffset(minOffset);
+    for (long offset = 1; offset <= 24; offset++) {
+      long moveId = offset % 4 == 0 ? submitMove() : -1;
+      cluster.runFor(ofMillis(random.nextInt(30)));
+      Target target = consumers.findCoordinator();
+      var commit = target.startCall(consumers.createCommit(NO_MEMBER, -1, offset));
+      cluster.runFor(ofMillis(random.nextInt(30)));
+      if (random.nextBoolean()) {
+        cluster.restartAfterPowerLoss(List.of(target.node()));
+      } else {
+        cluster.waitForResult(commit);
+      }
+      minOffset = commit.getNow(null) == GroupError.NONE ? offset : minOffset;
+
+      long fetchedOffset = consumers.fetchOffset();
+      assertThat(fetchedOffset).isBetween(minOffset, offset);
+      minOffset = fetchedOffset;
+      if (moveId >= 0) {
+        cluster.waitForSuccess(moveId);
+      }
+    }
+  }
+
+  @Test
+  void deposedCoordinatorNeitherReadsNorCommits() {
+    consumers.commitOffset(1);
+    Target deposed = consumers.findCoordinator();
+    cluster.isolateNode(deposed.node());
+    deposed.node().getMachine().findProcess().pause();
+    cluster.waitUntil(() -> !consumers.findCoordinator().node().equals(deposed.node()));
+    consumers.commitOffset(2);
+    var fetch = deposed.startCall(createFetch());
+    var commit = deposed.startCall(consumers.createCommit(NO_MEMBER, -1, 1));
+    deposed.node().getMachine().findProcess().resume();
+
+    assertThat(cluster.waitForResult(fetch).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+    assertThat(cluster.waitForResult(commit)).isEqualTo(GroupError.NOT_COORDINATOR);
+    assertThat(consumers.fetchOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void entryOfCoordinatorThatMissedAnotherEntryIsVoid() {
+    Target outdated = consumers.startCoordinator(CoordinatorLimits.DEFAULT);
+    assertThat(consumers.callTarget(outdated, createFetch()).value()).isEmpty();
+    consumers.commitOffset(2);
+
+    assertThat(consumers.callTarget(outdated, consumers.createCommit(NO_MEMBER, -1, 1)))
+        .isEqualTo(GroupError.NOT_COORDINATOR);
+    assertThat(consumers.fetchOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void compactionBoundsLogAndKeepsOldState() {
+    consumers.commitOffset(5);
+    List<MemberIdentity> members = consumers.formGroup("worker");
+    MemberIdentity leader = members.getFirst();
+    Map<PartitionKey, CommittedOffset> offsets = Map.of();
+    // 5 MiB of commits, with a move while the log is being compacted and trimmed.
+    for (int round = 0; round < 320; round++) {
+      offsets = createOffsets(/* count= */ 4, round, "x".repeat(4096));
+      assertThat(consumers.executeCommand(createCommit(leader, 1, offsets)))
+          .isEqualTo(GroupError.NONE);
+      if (round == 150) {
+        var _ = submitMove();
+      }
+      assertThat(consumers.renewSession(members.getLast(), 1)).isEqualTo(GroupError.NONE);
+    }
+    cluster.runFor(ofSeconds(1));
+    Route route = consumers.getRoute();
+    OwnedPartition partition =
+        ScenarioCluster.getState(consumers.findCoordinator().node(), route.groupId())
+            .findPartition(route.partitionId());
+    assertThat(partition.getLocalBytes() + partition.getRemoteBytes()).isLessThan(5 << 19);
+
+    cluster.restartAfterPowerLoss(cluster.listVoters(route.groupId()));
+    assertThat(consumers.fetchOffsets()).hasSize(5).containsAllEntriesOf(offsets);
+    assertThat(consumers.fetchOffset()).isEqualTo(5);
+    assertThat(consumers.syncGroup(leader, 1, "", List.of()).value().assignment())
+        .asString()
+        .isEqualTo("first-0");
+  }
+
+  @Test
+  void fullPartitionRefusesNewOffsetsAndAcceptsUpdates() {
+    Target target =
+        consumers.startCoordinator(new CoordinatorLimits(2048, 1 << 20, ofDays(1), ofDays(1)));
+
+    assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(8, 1, ""))))
+        .isEqualTo(GroupError.NONE);
+    assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(9, 2, ""))))
+        .isEqualTo(GroupError.INVALID_COMMIT_OFFSET_SIZE);
+    assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(8, 3, ""))))
+        .isEqualTo(GroupError.NONE);
+    assertThat(consumers.fetchOffsets()).isEqualTo(createOffsets(8, 3, ""));
+  }
+
+  @Test
+  void offsetsOfDeletedTopicAndOfIdleGroupExpire() {
+    var offsets = createOffsets(1, 1, "");
+    offsets.put(new PartitionKey(new UUID(1, 1), 0), new CommittedOffset(1, -1, ""));
+    consumers.executeCommand(createCommit(NO_MEMBER, -1, offsets));
+    consumers.startCoordinator(new CoordinatorLimits(1 << 20, 1 << 20, ofSeconds(5), ofSeconds(1)));
+
+    cluster.runFor(ofSeconds(3));
+    assertThat(consumers.fetchOffsets()).isEqualTo(createOffsets(1, 1, ""));
+    cluster.runFor(ofSeconds(4));
+    assertThat(consumers.describeGroup().error()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+  }
+
+  @Test
+  void adminApiHidesOffsetsTopicAndRefusesRetention() {
+    assertThat(
+            cluster
+                .executeAdminRequest(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
+                .topics())
+        .extracting(AdminResponse.TopicSummary::name)
+        .containsExactly(ScenarioCluster.TOPIC_NAME);
+    var alter = new AdminRequest.AlterTopic(OffsetsTopic.NAME, 0L, null);
+    assertThat(cluster.executeAdminRequest(alter, AdminResponse.Failure.class).message())
+        .isEqualTo(OffsetsTopic.READ_ONLY_MESSAGE);
+  }
+
+  /** Returns offsets for the partition indexes from 1 to {@code count}. */
+  private Map<PartitionKey, CommittedOffset> createOffsets(int count, long offset, String metadata) {
+    Map<PartitionKey, CommittedOffset> offsets = new LinkedHashMap<>();
+    for (int index = 1; index <= count; index++) {
+      offsets.put(
+          new PartitionKey(consumers.getPartitionKey().topicId(), index),
+          new CommittedOffset(offset, -1, metadata));
+    }
+    return offsets;
+  }
+
+  /** Moves the partition that stores the consumer group to the other data group. */
+  private long submitMove() {
+    return cluster.submitOperation(
+        new OperationSpec.Move(
+            List.of(OffsetsTopic.NAME + ":" + ScenarioConsumers.getPartitionIndex()),
+            3 - consumers.getRoute().groupId()));
+  }
+}

@@ -1,0 +1,132 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioConsumers.NO_MEMBER;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
+import io.flotilla.common.consumer.ConsumerGroupService.JoinResponse;
+import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
+import io.flotilla.common.consumer.GroupError;
+import io.flotilla.common.consumer.GroupPhase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rebalance protocol, in simulated time. */
+final class ConsumerMembershipTest {
+  private final ScenarioCluster cluster = ScenarioCluster.createWithTopic(/* seed= */ 1, 3, 1);
+  private final ScenarioConsumers consumers = new ScenarioConsumers(cluster);
+
+  @Test
+  void stableGroupSurvivesLossOfCoordinator() {
+    List<MemberIdentity> members = consumers.formGroup(null);
+    consumers.findCoordinator().node().getMachine().losePower();
+
+    assertThat(consumers.renewSession(members.getFirst(), 1)).isEqualTo(GroupError.NONE);
+    assertThat(consumers.syncGroup(members.getLast(), 1, "", List.of()).value().assignment())
+        .asString()
+        .isEqualTo("first-1");
+  }
+
+  @Test
+  void waitingJoinIsRedirectedAndRebalanceResumesOnNextCoordinator() {
+    List<MemberIdentity> members = consumers.formGroup(null);
+    var join = consumers.startJoin(NO_MEMBER, "range");
+    cluster.runFor(ofMillis(200));
+    cluster.transferLeadership(1, cluster.listVoters(1).getLast());
+
+    assertThat(cluster.waitForResult(join).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+    assertThat(consumers.renewSession(members.getFirst(), 1))
+        .isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+    assertThat(rejoinGroup(members.getFirst()).group().summary().generation()).isEqualTo(2);
+  }
+
+  @Test
+  void expiredMemberIsRemovedAndCannotCommit() {
+    List<MemberIdentity> members = consumers.formGroup(null);
+    cluster.runFor(ofSeconds(7));
+    assertThat(consumers.renewSession(members.getFirst(), 1)).isEqualTo(GroupError.NONE);
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(commitOffset(members.getLast(), 1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+    assertThat(commitOffset(members.getFirst(), 1)).isEqualTo(GroupError.NONE);
+    assertThat(rejoinGroup(members.getFirst()).group().members()).hasSize(1);
+    assertThat(commitOffset(members.getFirst(), 1)).isEqualTo(GroupError.ILLEGAL_GENERATION);
+    assertThat(commitOffset(members.getFirst(), 2)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+    assertThat(commitOffset(NO_MEMBER, -1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void rebalanceTimeoutRemovesDynamicMemberAndKeepsStaticMember() {
+    List<MemberIdentity> members = consumers.formGroup("worker");
+    JoinResponse join = rejoinGroup(NO_MEMBER);
+
+    assertThat(join.group().summary().leaderId()).isEqualTo(join.memberId());
+    assertThat(join.group().members())
+        .extracting(member -> member.identity().memberId())
+        .containsExactly(members.getLast().memberId(), join.memberId());
+  }
+
+  @Test
+  void leaderThatSendsNoAssignmentIsRemovedDespiteHeartbeats() {
+    var leader = new MemberIdentity(rejoinGroup(NO_MEMBER).memberId(), null);
+    cluster.runFor(ofSeconds(3));
+    assertThat(consumers.renewSession(leader, 1)).isEqualTo(GroupError.NONE);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getSummary().phase()).isEqualTo(GroupPhase.EMPTY);
+  }
+
+  @Test
+  void rejoiningLeaderStartsRebalanceOnlyWithDifferentAssignment() {
+    List<MemberIdentity> members = consumers.formGroup(null);
+    MemberIdentity leader = members.getFirst();
+
+    assertThat(rejoinGroup(leader).group().members()).hasSize(2);
+    assertThat(consumers.syncGroup(leader, 1, "first-", members).error()).isEqualTo(GroupError.NONE);
+    assertThat(consumers.renewSession(members.getLast(), 1)).isEqualTo(GroupError.NONE);
+
+    assertThat(rejoinGroup(leader).group().summary().generation()).isEqualTo(1);
+    assertThat(consumers.syncGroup(leader, 1, "second-", members).error())
+        .isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+    assertThat(getSummary().phase()).isEqualTo(GroupPhase.PREPARING_REBALANCE);
+  }
+
+  @Test
+  void fencingOfStaticMemberSurvivesLossOfCoordinator() {
+    MemberIdentity predecessor = consumers.formGroup("worker").getLast();
+    var successor =
+        new MemberIdentity(rejoinGroup(new MemberIdentity("", "worker")).memberId(), "worker");
+    consumers.findCoordinator().node().getMachine().losePower();
+
+    assertThat(commitOffset(predecessor, 1)).isEqualTo(GroupError.FENCED_INSTANCE_ID);
+    assertThat(consumers.syncGroup(successor, 1, "", List.of()).value().assignment())
+        .asString()
+        .isEqualTo("first-1");
+  }
+
+  @Test
+  void groupUsesProtocolThatAllMembersSupport() {
+    var first = consumers.startJoin(NO_MEMBER, "sticky", "range");
+    var second = consumers.startJoin(NO_MEMBER, "roundrobin", "range");
+    cluster.waitForResult(first);
+
+    assertThat(cluster.waitForResult(second).value().group().summary().protocolName())
+        .isEqualTo("range");
+    assertThat(cluster.waitForResult(consumers.startJoin(NO_MEMBER, "sticky")).error())
+        .isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+  }
+
+  private JoinResponse rejoinGroup(MemberIdentity member) {
+    return cluster.waitForResult(consumers.startJoin(member, "range")).value();
+  }
+
+  private GroupError commitOffset(MemberIdentity member, int generation) {
+    return consumers.executeCommand(consumers.createCommit(member, generation, 1));
+  }
+
+  private GroupSummary getSummary() {
+    return consumers.describeGroup().value().summary();
+  }
+}
