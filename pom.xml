@@ -25,6 +25,7 @@
     <module>partition</module>
     <module>cluster</module>
     <module>catalog</module>
+    <module>coordinator</module>
     <module>node</module>
     <module>kafka</module>
     <module>server</module>

@@ -43,6 +43,7 @@ final class ArchitectureTest {
           "partition",
           "cluster",
           "catalog",
+          "coordinator",
           "node",
           "kafka",
           "server",

@@ -159,7 +159,8 @@ final class MemberRequests {
         || Stream.concat(
                 Protocols.listNames(profile).stream(),
                 Stream.of(
-                    request.protocolType(), requireNonNullElse(request.identity().instanceId(), "")))
+                    request.protocolType(),
+                    requireNonNullElse(request.identity().instanceId(), "")))
             .anyMatch(name -> name.length() > MAX_NAME_CHARACTERS);
   }
 

@@ -200,8 +200,9 @@ final class Membership {
 
   /**
    * Returns whether a known member can join without a rebalance. Unlike in Kafka, this includes the
-   * leader: {@link #acceptAssignments} starts the rebalance if its assignment differs. kafkajs joins
-   * again after every change of a partition leader, which would otherwise stop the whole group.
+   * leader: {@link #acceptAssignments} starts the rebalance if its assignment differs. kafkajs
+   * joins again after every change of a partition leader, which would otherwise stop the whole
+   * group.
    */
   private boolean keepsGeneration(Member previous, JoinRequest request, boolean restarted) {
     String protocolType = group.getSummary().protocolType();
@@ -223,7 +224,8 @@ final class Membership {
   private void acceptAssignments(Map<String, byte[]> assignments) {
     List<Member> changedMembers =
         group.getMembers().stream()
-            .filter(member -> !Arrays.equals(member.assignment(), getAssignment(assignments, member)))
+            .filter(
+                member -> !Arrays.equals(member.assignment(), getAssignment(assignments, member)))
             .toList();
     if (getPhase() == GroupPhase.STABLE) {
       // A restarted static leader sends no assignments.
@@ -313,7 +315,8 @@ final class Membership {
     long elapsedNanos = scheduler.getNanoTime() - phaseStartNanos;
     return group.getMembers().stream()
         .allMatch(
-            member -> elapsedNanos > MILLISECONDS.toNanos(member.profile().rebalanceTimeoutMillis()));
+            member ->
+                elapsedNanos > MILLISECONDS.toNanos(member.profile().rebalanceTimeoutMillis()));
   }
 
   private void removeMembers(Predicate<Member> condition) {

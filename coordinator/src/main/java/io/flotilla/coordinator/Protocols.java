@@ -52,7 +52,8 @@ final class Protocols {
     List<String> votes =
         members.stream()
             .flatMap(
-                member -> listNames(member.profile()).stream().filter(candidates::contains).limit(1))
+                member ->
+                    listNames(member.profile()).stream().filter(candidates::contains).limit(1))
             .toList();
     return Collections.max(
         candidates, Comparator.comparingInt(name -> Collections.frequency(votes, name)));

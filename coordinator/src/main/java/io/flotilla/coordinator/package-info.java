@@ -1,4 +1,6 @@
-/** Consumer groups and committed offsets, stored in an internal topic. Confined to the node thread. */
+/**
+ * Consumer groups and committed offsets, stored in an internal topic. Confined to the node thread.
+ */
 @NullMarked
 package io.flotilla.coordinator;
 

@@ -1,5 +1,6 @@
 package io.flotilla.kafka;
 
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the Kafka wire protocol for one node, on its own event loops. */
 public final class KafkaServer implements AutoCloseable {
@@ -47,7 +49,8 @@ public final class KafkaServer implements AutoCloseable {
    * Binds {@code listenAddress} and starts serving. Blocks, so do not call it on an event loop.
    *
    * @param nodeThread runs tasks in submission order, also those submitted from the node thread;
-   *     both services are called only there
+   *     the services are called only there
+   * @param consumerGroups if null, a consumer group request closes its connection
    * @param clusterViews called on any thread; returns the same instance until the view changes
    */
   public static KafkaServer start(
@@ -55,6 +58,7 @@ public final class KafkaServer implements AutoCloseable {
       Executor nodeThread,
       LogService logService,
       TopicService topicService,
+      @Nullable ConsumerGroupService consumerGroups,
       Supplier<ClusterView> clusterViews,
       int localNodeId,
       KafkaServerOptions options)
@@ -69,7 +73,9 @@ public final class KafkaServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             options.validationThreadCount(),
             new DefaultThreadFactory("kafka-validation", /* daemon= */ true));
-    var backend = new Backend(nodeThread, logService, topicService, clusterViews, localNodeId);
+    var backend =
+        new Backend(
+            nodeThread, logService, topicService, consumerGroups, clusterViews, localNodeId);
     var handlers =
         new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
     var acceptor = new ConnectionAcceptor(options.connectionLimits().maxConnectionCount());

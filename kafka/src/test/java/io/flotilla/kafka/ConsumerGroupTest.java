@@ -159,7 +159,8 @@ final class ConsumerGroupTest {
 
     assertThat(client.call(request, 7, OffsetFetchResponseData.class).errorCode())
         .isEqualTo(Errors.NOT_COORDINATOR.code());
-    assertThat(client.call(request, 1, OffsetFetchResponseData.class).topics().getFirst().partitions())
+    assertThat(
+            client.call(request, 1, OffsetFetchResponseData.class).topics().getFirst().partitions())
         .singleElement()
         .matches(partition -> partition.errorCode() == Errors.NOT_COORDINATOR.code());
   }
@@ -185,7 +186,10 @@ final class ConsumerGroupTest {
   }
 
   private void commitOffset(OffsetAndMetadata offset) throws Exception {
-    admin.alterConsumerGroupOffsets(GROUP_ID, Map.of(PARTITION, offset)).partitionResult(PARTITION).get();
+    admin
+        .alterConsumerGroupOffsets(GROUP_ID, Map.of(PARTITION, offset))
+        .partitionResult(PARTITION)
+        .get();
   }
 
   private void deleteOffset() throws Exception {
@@ -201,7 +205,11 @@ final class ConsumerGroupTest {
   }
 
   private int getOffsetsPartitionId() {
-    return servers.cluster.getView().getTopics().get(OffsetsTopic.NAME)
+    return servers
+        .cluster
+        .getView()
+        .getTopics()
+        .get(OffsetsTopic.NAME)
         .partitionIds()[OffsetsTopic.getPartitionIndex(GROUP_ID)];
   }
 

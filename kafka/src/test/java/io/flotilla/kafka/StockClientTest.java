@@ -109,15 +109,6 @@ class StockClientTest {
   }
 
   @Test
-  void groupConsumerFailsInsteadOfRetrying() {
-    try (var consumer = createConsumer(Map.of("group.id", "settlement"))) {
-      consumer.subscribe(List.of("auth"));
-      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30)))
-          .isInstanceOf(UnsupportedVersionException.class);
-    }
-  }
-
-  @Test
   void adminClientCreatesAndDescribesTopics() throws Exception {
     try (Admin admin = Admin.create(servers.createClientConfig(Map.of()))) {
       createTopic(

@@ -43,6 +43,7 @@ final class TestServers implements AutoCloseable {
         cluster.nodeThread,
         cluster.createLogService(nodeId),
         cluster,
+        InMemoryCoordinators.startCoordinator(cluster, nodeId),
         cluster::getView,
         nodeId,
         options);

@@ -11,17 +11,22 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.coordinator.Coordinator;
+import io.flotilla.coordinator.CoordinatorContext;
+import io.flotilla.coordinator.CoordinatorLimits;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.DataRequestHandler;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ProducerIdAllocator;
+import io.flotilla.node.data.SegmentTrimmer;
 import io.flotilla.node.monitoring.NodeObserver;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.HostedGroup;
@@ -55,6 +60,7 @@ public final class Node {
   private final NodeObserver observer;
   private final LogService logService;
   private final CatalogHost catalog;
+  private final ConsumerGroupService consumerGroups;
 
   private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
     this.context = context;
@@ -74,6 +80,17 @@ public final class Node {
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
+    consumerGroups =
+        Coordinator.start(
+            new CoordinatorContext(
+                context.getNodeId(),
+                context.getScheduler(),
+                context.getRuntime().getRandom(),
+                logService,
+                new SegmentTrimmer(router),
+                catalog.getAdminClient(),
+                cluster::getView,
+                CoordinatorLimits.DEFAULT));
   }
 
   /**
@@ -107,6 +124,10 @@ public final class Node {
 
   public TopicService getTopicService() {
     return getAdminClient();
+  }
+
+  public ConsumerGroupService getConsumerGroups() {
+    return consumerGroups;
   }
 
   public AdminClient getAdminClient() {

@@ -147,6 +147,7 @@ public final class Server implements AutoCloseable {
         nodeThread::execute,
         node.getLogService(),
         node.getTopicService(),
+        node.getConsumerGroups(),
         node::getClusterView,
         options.nodeId(),
         KafkaServerOptions.createDefault(maxHeapBytes, Runtime.getRuntime().availableProcessors()));

@@ -6,6 +6,7 @@ import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Configuration;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -56,6 +57,7 @@ final class StatusReporter {
   AdminResponse.TopicList listTopics() {
     return new AdminResponse.TopicList(
         context.state().listTopics().stream()
+            .filter(topic -> !topic.name().equals(OffsetsTopic.NAME))
             .map(topic -> new AdminResponse.TopicSummary(topic.name(), topic.partitionIds().length))
             .toList());
   }

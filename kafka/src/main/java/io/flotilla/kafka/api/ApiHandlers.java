@@ -40,6 +40,7 @@ public final class ApiHandlers {
   }
 
   private ApiHandler createHandler(Api api) {
+    var groups = new GroupDispatcher(backend);
     return switch (api) {
       case PRODUCE ->
           new ProduceHandler(
@@ -52,7 +53,17 @@ public final class ApiHandlers {
       case OFFSET_FOR_LEADER_EPOCH ->
           new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
       case METADATA -> new MetadataHandler(backend, topicResolver);
-      case FIND_COORDINATOR -> new FindCoordinatorHandler();
+      case FIND_COORDINATOR -> new FindCoordinatorHandler(backend);
+      case JOIN_GROUP -> new GroupMemberHandlers(groups)::joinGroup;
+      case SYNC_GROUP -> new GroupMemberHandlers(groups)::syncGroup;
+      case HEARTBEAT -> new GroupMemberHandlers(groups)::renewSession;
+      case LEAVE_GROUP -> new GroupMemberHandlers(groups)::leaveGroup;
+      case OFFSET_COMMIT -> new OffsetUpdateHandlers(groups, topicResolver)::commitOffsets;
+      case OFFSET_DELETE -> new OffsetUpdateHandlers(groups, topicResolver)::deleteOffsets;
+      case OFFSET_FETCH -> new OffsetFetchHandler(groups, topicResolver);
+      case LIST_GROUPS -> new GroupAdminHandlers(groups)::listGroups;
+      case DESCRIBE_GROUPS -> new GroupAdminHandlers(groups)::describeGroups;
+      case DELETE_GROUPS -> new GroupAdminHandlers(groups)::deleteGroups;
       case API_VERSIONS -> new ApiVersionsHandler();
       case DELETE_TOPICS -> new DeleteTopicsHandler(backend, topicResolver);
       case CREATE_PARTITIONS -> new CreatePartitionsHandler(backend);

@@ -1,18 +1,30 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The node behind the handlers. Both services are confined to {@code nodeThread}. */
+/** The node behind the handlers. The services are confined to {@code nodeThread}. */
 public record Backend(
     Executor nodeThread,
     LogService logService,
     TopicService topicService,
+    @Nullable ConsumerGroupService consumerGroups,
     Supplier<ClusterView> clusterViews,
     int localNodeId) {
+
+  /** Called on an event loop, where the exception closes the connection. */
+  ConsumerGroupService requireConsumerGroups() {
+    if (consumerGroups == null) {
+      throw new InvalidRequestException("This server has no consumer groups; remove group.id");
+    }
+    return consumerGroups;
+  }
 
   ClusterView getView() {
     return clusterViews.get();

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
@@ -45,11 +46,11 @@ final class FindCoordinatorHandler implements ApiHandler {
       sendResponse(request, body.keyType(), keys);
       return;
     }
+    ConsumerGroupService service = backend.requireConsumerGroups();
     var creation = new CompletableFuture<Boolean>();
     request
         .getConnection()
-        .submitToNodeThread(
-            () -> backend.consumerGroups().createOffsetsTopic(() -> creation.complete(true)));
+        .submitToNodeThread(() -> service.createOffsetsTopic(() -> creation.complete(true)));
     Runnable respond = () -> request.runIfOpen(() -> sendResponse(request, body.keyType(), keys));
     var _ =
         creation
@@ -98,7 +99,10 @@ final class FindCoordinatorHandler implements ApiHandler {
         ? createRefusal(
             Errors.COORDINATOR_NOT_AVAILABLE,
             "The group's partition of %s has no leader yet".formatted(OffsetsTopic.NAME))
-        : new Coordinator().setNodeId(broker.nodeId()).setHost(broker.host()).setPort(broker.port());
+        : new Coordinator()
+            .setNodeId(broker.nodeId())
+            .setHost(broker.host())
+            .setPort(broker.port());
   }
 
   private static Coordinator createRefusal(Errors error, String message) {

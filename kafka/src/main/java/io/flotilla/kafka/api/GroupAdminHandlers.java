@@ -38,7 +38,7 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
     Set<String> states = convertToLowerCase(body.statesFilter());
     Set<String> types = convertToLowerCase(body.typesFilter());
     request.<GroupResult<List<GroupSummary>>>callNode(
-        dispatcher.service()::listGroups,
+        dispatcher.backend().requireConsumerGroups()::listGroups,
         result -> {
           var response = new ListGroupsResponseData();
           List<GroupSummary> groups = result.value();

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Authorizes every request that names a consumer group, and passes it to the coordinator. */
-record GroupDispatcher(ConsumerGroupService service) {
+record GroupDispatcher(Backend backend) {
   static final int MAX_GROUP_COUNT = 10_000;
 
   /** Runs on the node thread, and reports one result. */
@@ -34,6 +34,7 @@ record GroupDispatcher(ConsumerGroupService service) {
       GroupCall<GroupResult<T>> call,
       Consumer<GroupResult<T>> continuation) {
     if (request.isGroupAllowed(permission, groupId)) {
+      ConsumerGroupService service = backend.requireConsumerGroups();
       request.callNode(callback -> call.startCall(service, groupId, callback), continuation);
     } else {
       continuation.accept(GroupResult.createFailure(GroupError.GROUP_AUTHORIZATION_FAILED));
@@ -50,7 +51,8 @@ record GroupDispatcher(ConsumerGroupService service) {
     InvalidRequestException.checkRange("groupCount", groupIds.size(), MAX_GROUP_COUNT);
     Set<String> pendingIds = new LinkedHashSet<>(groupIds);
     Map<String, GroupResult<T>> results = new LinkedHashMap<>();
-    pendingIds.forEach(id -> results.put(id, GroupResult.createFailure(GroupError.NOT_COORDINATOR)));
+    pendingIds.forEach(
+        id -> results.put(id, GroupResult.createFailure(GroupError.NOT_COORDINATOR)));
     if (pendingIds.isEmpty()) {
       continuation.accept(results);
     }

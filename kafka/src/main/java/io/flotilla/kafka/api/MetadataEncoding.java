@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
@@ -99,7 +100,7 @@ final class MetadataEncoding {
       writer.writeUuid(topicId);
     }
     if (version >= 1) {
-      output.writeBoolean(false); // Whether the topic is internal.
+      output.writeBoolean(OffsetsTopic.NAME.equals(name)); // Whether the topic is internal.
     }
     writer.writeArrayLength(partitionIds.length);
     for (int index = 0; index < partitionIds.length; index++) {

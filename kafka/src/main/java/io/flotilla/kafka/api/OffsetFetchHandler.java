@@ -84,7 +84,8 @@ record OffsetFetchHandler(GroupDispatcher dispatcher, TopicResolver topicResolve
     return selections;
   }
 
-  private void fetchOffsets(Request request, Map<String, Selection> selections, TopicLookup lookup) {
+  private void fetchOffsets(
+      Request request, Map<String, Selection> selections, TopicLookup lookup) {
     dispatcher.<Map<PartitionKey, CommittedOffset>>callGroups(
         request,
         Permission.DESCRIBE,

@@ -47,7 +47,8 @@ record OffsetUpdateHandlers(GroupDispatcher dispatcher, TopicResolver topicResol
             topic ->
                 topic.partitions().stream()
                     .allMatch(
-                        partition -> hasPartition(lookup, topic.name(), partition.partitionIndex())));
+                        partition ->
+                            hasPartition(lookup, topic.name(), partition.partitionIndex())));
   }
 
   private void commitResolvedOffsets(
@@ -137,7 +138,8 @@ record OffsetUpdateHandlers(GroupDispatcher dispatcher, TopicResolver topicResol
               .filter(topic -> subscribedNames.contains(topic.name()))
               .flatMap(topic -> topic.partitions().stream())
               .filter(partition -> partition.errorCode() == Errors.NONE.code())
-              .forEach(partition -> partition.setErrorCode(Errors.GROUP_SUBSCRIBED_TO_TOPIC.code()));
+              .forEach(
+                  partition -> partition.setErrorCode(Errors.GROUP_SUBSCRIBED_TO_TOPIC.code()));
           request.sendResponse(response);
         });
   }

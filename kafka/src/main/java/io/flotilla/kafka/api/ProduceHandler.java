@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.network.Connection;
@@ -76,6 +77,9 @@ final class ProduceHandler implements ApiHandler {
     boolean resolved = true;
     for (int i = 0; i < operation.appends.size(); i++) {
       PartitionAppend append = operation.appends.get(i);
+      if (OffsetsTopic.NAME.equals(append.topicName)) {
+        append.refuse(Errors.INVALID_TOPIC_EXCEPTION, OffsetsTopic.READ_ONLY_MESSAGE);
+      }
       append.partitionId =
           TopicLookup.findPartitionId(topics.get(append.topicName), append.partitionIndex);
       resolved &= append.partitionId != TopicLookup.NO_PARTITION;

@@ -63,6 +63,7 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
                 Runnable::run,
                 cluster,
                 cluster,
+                /* consumerGroups= */ null,
                 () -> cluster.view,
                 broker.nodeId(),
                 options));

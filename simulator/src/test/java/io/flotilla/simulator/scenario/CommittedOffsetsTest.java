@@ -175,20 +175,18 @@ final class CommittedOffsetsTest {
   }
 
   @Test
-  void adminApiHidesOffsetsTopicAndRefusesRetention() {
+  void adminApiHidesOffsetsTopic() {
     assertThat(
             cluster
                 .executeAdminRequest(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
                 .topics())
         .extracting(AdminResponse.TopicSummary::name)
         .containsExactly(ScenarioCluster.TOPIC_NAME);
-    var alter = new AdminRequest.AlterTopic(OffsetsTopic.NAME, 0L, null);
-    assertThat(cluster.executeAdminRequest(alter, AdminResponse.Failure.class).message())
-        .isEqualTo(OffsetsTopic.READ_ONLY_MESSAGE);
   }
 
   /** Returns offsets for the partition indexes from 1 to {@code count}. */
-  private Map<PartitionKey, CommittedOffset> createOffsets(int count, long offset, String metadata) {
+  private Map<PartitionKey, CommittedOffset> createOffsets(
+      int count, long offset, String metadata) {
     Map<PartitionKey, CommittedOffset> offsets = new LinkedHashMap<>();
     for (int index = 1; index <= count; index++) {
       offsets.put(

@@ -84,7 +84,8 @@ final class ConsumerMembershipTest {
     MemberIdentity leader = members.getFirst();
 
     assertThat(rejoinGroup(leader).group().members()).hasSize(2);
-    assertThat(consumers.syncGroup(leader, 1, "first-", members).error()).isEqualTo(GroupError.NONE);
+    assertThat(consumers.syncGroup(leader, 1, "first-", members).error())
+        .isEqualTo(GroupError.NONE);
     assertThat(consumers.renewSession(members.getLast(), 1)).isEqualTo(GroupError.NONE);
 
     assertThat(rejoinGroup(leader).group().summary().generation()).isEqualTo(1);

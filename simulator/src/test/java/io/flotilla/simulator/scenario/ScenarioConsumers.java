@@ -182,7 +182,8 @@ final class ScenarioConsumers {
     List<Protocol> protocols =
         Arrays.stream(protocolNames).map(name -> new Protocol(name, new byte[6])).toList();
     var profile =
-        new MemberProfile("client", "", SESSION_TIMEOUT_MILLIS, REBALANCE_TIMEOUT_MILLIS, protocols);
+        new MemberProfile(
+            "client", "", SESSION_TIMEOUT_MILLIS, REBALANCE_TIMEOUT_MILLIS, protocols);
     var request = new JoinRequest(member, "consumer", profile, /* memberIdRequired= */ false);
     return findCoordinator()
         .startCall((service, callback) -> service.joinGroup(GROUP_ID, request, callback));

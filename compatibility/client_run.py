@@ -1,0 +1,180 @@
+"""One producer and a group of two consumers of one client library, and the checks of their output.
+
+A driver takes the arguments `produce|consume BOOTSTRAP_SERVERS TOPIC`, and uses the topic as its
+group ID. A producer sends each `KEY:VALUE` line of its input, prints `delivered to partition P
+(offset O)` for acknowledgments, and exits with 0 only if every record was acknowledged. A consumer
+prints `consumed PARTITION OFFSET KEY` until it is killed.
+"""
+
+import re
+import subprocess
+import threading
+import time
+from collections import namedtuple
+
+from harness.support import check_condition
+from local_cluster import SUITE_DIRECTORY, TIMEOUT_SECONDS, get_java_command, run_command
+
+DELIVERED = re.compile(r"delivered to partition (\d+) \(offset (\d+)\)")
+CONSUMED = re.compile(r"^consumed (\d+) (\d+) (\d+)$", re.MULTILINE)
+KCAT_FORMAT = ["-f", r"consumed %p %o %k\n"]
+# Debian's interpreter, which sees Debian's packages.
+PYTHON_DRIVER = ["/usr/bin/python3", SUITE_DIRECTORY / "drivers" / "python_driver.py"]
+KAFKAJS_DRIVER = ["node", SUITE_DIRECTORY / "drivers" / "kafkajs_driver.js"]
+# kcat reads its input in blocks of this size, so a shorter line would wait for later ones.
+LINE_BYTES = 1024
+
+Client = namedtuple("Client", "name idempotent producer_command consumer_command")
+
+
+def list_clients(bootstrap_servers):
+    def create_client(name, idempotent, driver, *options):
+        arguments = [bootstrap_servers, name, *options]
+        return Client(name, idempotent, [*driver, "produce", *arguments], [*driver, "consume", *arguments])
+
+    kcat = ["kcat", "-b", bootstrap_servers]
+    return [
+        create_client("java-4", True, get_java_command("java-4", "JavaDriver")),
+        create_client("java-3", True, get_java_command("java-3", "JavaDriver")),
+        Client(
+            "librdkafka",
+            True,
+            # Without -E, kcat exits when it has no open connection.
+            [*kcat, "-P", "-E", "-t", "librdkafka", "-K:", "-vv", "-X", "enable.idempotence=true"],
+            [*kcat, "-E", "-u", *KCAT_FORMAT, "-X", "auto.offset.reset=earliest"]
+            + ["-G", "librdkafka", "librdkafka"],
+        ),
+        create_client("kafka-python", False, PYTHON_DRIVER),
+        create_client("kafkajs", False, KAFKAJS_DRIVER),
+        create_client("kafkajs-wait-500ms", False, KAFKAJS_DRIVER, "500"),
+    ]
+
+
+class DriverProcess:
+    """Collects the numbers of the output lines that match pattern, with their arrival times."""
+
+    def __init__(self, command, pattern, log_path):
+        self.log_path = log_path
+        self.events = []
+        self.process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        threading.Thread(target=self._read_output, args=[pattern], daemon=True).start()
+
+    def _read_output(self, pattern):
+        with open(self.log_path, "w", buffering=1) as log:
+            for line in self.process.stdout:
+                log.write(f"{time.time():.3f} {line}")
+                if match := pattern.search(line):
+                    self.events.append((time.monotonic(), *map(int, match.groups())))
+
+    def check_running(self):
+        exit_status = self.process.poll()
+        check_condition(
+            exit_status is None, f"A client exited: exit_status={exit_status} log={self.log_path}"
+        )
+
+
+class ClientRun:
+    def __init__(self, client, cluster):
+        self.client = client
+        self._cluster = cluster
+        self._send_times = []  # By key.
+        self._stored_keys = {}  # By partition and offset.
+        self._producer = self._start_driver(client.producer_command, DELIVERED, "producer")
+        self._consumers = [
+            self._start_driver(client.consumer_command, CONSUMED, f"consumer-{index}")
+            for index in range(2)
+        ]
+
+    def _start_driver(self, command, pattern, role):
+        log_path = self._cluster.directory / f"{self.client.name}-{role}.log"
+        return DriverProcess(command, pattern, log_path)
+
+    def send_record(self):
+        self._producer.check_running()
+        line = f"{len(self._send_times)}:".ljust(LINE_BYTES - 1, "x")
+        self._send_times.append(time.monotonic())
+        print(line, file=self._producer.process.stdin, flush=True)
+
+    def are_all_consumers_active(self):
+        return all(consumer.events for consumer in self._consumers)
+
+    def has_consumed_until(self, send_time):
+        """Returns whether every record that was sent before send_time has reached a consumer."""
+        for consumer in self._consumers:
+            consumer.check_running()
+        consumed_keys = {key for *_, key in self._list_consumed()}
+        return all(
+            key in consumed_keys for key, sent in enumerate(self._send_times) if sent < send_time
+        )
+
+    def finish_producer(self):
+        self._producer.process.stdin.close()
+        exit_status = self._producer.process.wait(TIMEOUT_SECONDS)
+        check_condition(
+            exit_status == 0,
+            f"A producer failed: exit_status={exit_status} log={self._producer.log_path}",
+        )
+
+    def verify_stored_log(self):
+        command = ["kcat", "-C", "-e", "-E", "-b", self._cluster.bootstrap_servers, *KCAT_FORMAT]
+        for fields in CONSUMED.findall(run_command([*command, "-t", self.client.name])):
+            partition, offset, key = map(int, fields)
+            self._stored_keys[partition, offset] = key
+        lost_keys = set(range(len(self._send_times))) - set(self._stored_keys.values())
+        self._check_condition(not lost_keys, f"Acknowledged records are lost: keys={lost_keys}")
+        if self.client.idempotent:
+            duplicate_count = len(self._stored_keys) - len(self._send_times)
+            self._check_condition(duplicate_count == 0, f"Duplicates: count={duplicate_count}")
+            for (partition, offset), key in self._stored_keys.items():
+                self._check_condition(
+                    offset == 0 or self._stored_keys[partition, offset - 1] < key,
+                    f"Reordered record: partition={partition} offset={offset} key={key}",
+                )
+
+    def has_committed_whole_log(self):
+        command = [*PYTHON_DRIVER, "committed", self._cluster.bootstrap_servers, self.client.name]
+        return int(run_command(command)) == len(self._stored_keys)
+
+    def has_consumed_whole_log(self):
+        return {event[1:] for event in self._list_consumed()} == {
+            (*position, key) for position, key in self._stored_keys.items()
+        }
+
+    def create_report(self, windows):
+        """windows has the start and the end time of each disruption, by name."""
+        acknowledged = [
+            (event[0], self._stored_keys[event[1:]]) for event in self._producer.events
+        ]
+        consumed = [(event[0], event[3]) for event in self._list_consumed()]
+        report = {
+            "record_count": len(self._send_times),
+            "duplicate_count": len(self._stored_keys) - len(self._send_times),
+            "redelivery_count": len(consumed) - len(self._stored_keys),
+        }
+        for name, window in windows.items():
+            report[f"{name}_producer_stall_ms"] = self._compute_stall_ms(acknowledged, *window)
+            report[f"{name}_end_to_end_stall_ms"] = self._compute_stall_ms(consumed, *window)
+        return report
+
+    def kill_processes(self):
+        for driver in [self._producer, *self._consumers]:
+            driver.process.kill()
+            driver.process.wait()
+
+    def _list_consumed(self):
+        return [event for consumer in self._consumers for event in list(consumer.events)]
+
+    def _compute_stall_ms(self, arrivals, start_time, end_time):
+        """Returns the longest time from sending to first arrival among the window's records."""
+        first_times = {key: arrival_time for arrival_time, key in sorted(arrivals, reverse=True)}
+        latencies = [
+            arrival_time - self._send_times[key]
+            for key, arrival_time in first_times.items()
+            if start_time <= self._send_times[key] < end_time
+        ]
+        return round(1000 * max(latencies)) if latencies else None
+
+    def _check_condition(self, condition, message):
+        check_condition(condition, f"{message} client={self.client.name}")

@@ -1,0 +1,90 @@
+"""A temporary cluster from `flotilla local`, and helpers that both suites use."""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harness.support import LAUNCHER, check_condition, log_event
+
+SUITE_DIRECTORY = Path(__file__).resolve().parent
+TIMEOUT_SECONDS = 180
+
+
+def parse_arguments(description):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--base-port", type=int, default=11000, help="the first of 1,000 ports")
+    return parser.parse_args()
+
+
+def run_command(command, input_text="", timeout_seconds=TIMEOUT_SECONDS):
+    """Returns the standard output of command, which must succeed."""
+    result = subprocess.run(
+        command, input=input_text, capture_output=True, text=True, timeout=timeout_seconds
+    )
+    check_condition(
+        result.returncode == 0,
+        f"Command failed: exit_status={result.returncode} arguments={command[-12:]}\n"
+        + result.stdout[-2000:]
+        + result.stderr[-4000:],
+    )
+    return result.stdout
+
+
+def get_java_command(profile, main_class):
+    target = SUITE_DIRECTORY / "target"
+    return [
+        f"{os.environ['JAVA_HOME']}/bin/java",
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "-Xmx256m",
+        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+        "--class-path",
+        f"{target / 'classes'}:{(target / f'{profile}.classpath').read_text().strip()}",
+        main_class,
+    ]
+
+
+class LocalCluster:
+    def __init__(self, directory):
+        self.directory = directory
+        status = json.loads(self.run_local_command("status", "--json"))
+        self.bootstrap_servers = status["bootstrap_servers"]
+        self._admin_addresses = status["admin"]
+        self._process_ids = {node["id"]: node["pid"] for node in status["nodes"]}
+
+    def run_local_command(self, *arguments):
+        return run_command([LAUNCHER, "local", *arguments, "--directory", self.directory / "cluster"])
+
+    def run_admin_command(self, *arguments):
+        command = [LAUNCHER, *arguments, "--json", "--admin", self._admin_addresses]
+        return json.loads(run_command(command))
+
+    def kill_leader(self, group_id):
+        groups = self.run_admin_command("status")["groups"]
+        leader_id = next(group["leader"] for group in groups if group["id"] == group_id)
+        os.kill(self._process_ids[leader_id], signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def start_cluster(base_port, node_count, group_count):
+    """Deletes the cluster's directory afterwards, unless the test has failed."""
+    directory = Path(tempfile.mkdtemp(prefix="flotilla-compatibility-"))
+    log_event(f"Starting a cluster: directory={directory}")
+    location = ["--directory", directory / "cluster"]
+    size = ["--nodes", str(node_count), "--groups", str(group_count)]
+    try:
+        # The launcher may have to build first.
+        run_command(
+            [LAUNCHER, "local", "start", *location, *size, "--base-port", str(base_port)],
+            timeout_seconds=900,
+        )
+        yield LocalCluster(directory)
+    finally:
+        subprocess.run([LAUNCHER, "local", "stop", *location], stdout=subprocess.DEVNULL)
+    shutil.rmtree(directory)
