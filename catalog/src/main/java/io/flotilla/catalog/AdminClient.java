@@ -2,11 +2,15 @@ package io.flotilla.catalog;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.ProblemCollector;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.common.log.Route;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.log.TopicService.CreationResult;
 import io.flotilla.common.messaging.Messenger;
@@ -15,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The admin interface of a node. Called, and calling back, on the node thread. */
 public final class AdminClient implements TopicService {
@@ -70,7 +75,11 @@ public final class AdminClient implements TopicService {
           new AdminResponse.TopicDeleted(name),
           callback);
     } else if (request instanceof AdminRequest.GetStatus) {
-      fetchStatus(callback);
+      fetchView(request, status -> status, callback);
+    } else if (request instanceof AdminRequest.ListProblems) {
+      fetchView(request, this::listStaleProblems, callback);
+    } else if (request instanceof AdminRequest.ScrubNode scrub) {
+      scrubNode(scrub, callback);
     } else {
       callLeader(
           request,
@@ -123,13 +132,54 @@ public final class AdminClient implements TopicService {
     CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
   }
 
-  private void fetchStatus(Consumer<AdminResponse> callback) {
+  private AdminResponse listStaleProblems(AdminResponse.Status status) {
+    return new ProblemCollector(
+            status,
+            cluster.getTopology().topics(),
+            partitionId -> {
+              Route route = cluster.getRouteTable().findRoute(partitionId);
+              return route == null ? -1 : route.groupId();
+            })
+        .createList();
+  }
+
+  private void scrubNode(AdminRequest.ScrubNode request, Consumer<AdminResponse> callback) {
+    int nodeId = request.nodeId();
+    if (Topologies.findNode(cluster.getTopology(), nodeId) == null) {
+      callback.accept(SpecChecks.createUnknownNodeRefusal(nodeId).toFailure());
+      return;
+    }
+    messenger.call(
+        nodeId,
+        ControlEndpoints.SCRUB,
+        new ControlEndpoints.StartScrub(request.requestId()),
+        REQUEST_TIMEOUT_NANOS,
+        progress ->
+            callback.accept(
+                progress == null
+                    ? new AdminResponse.Failure(
+                        AdminResponse.FailureKind.REFUSED,
+                        "Node %d does not answer; start it, and scrub it again".formatted(nodeId))
+                    : new AdminResponse.Scrub(
+                        nodeId,
+                        progress.finished(),
+                        progress.bytesTotal(),
+                        progress.bytesChecked(),
+                        progress.damagedSegmentCount())));
+  }
+
+  /** Without the catalog, {@code fallback} derives the answer from a stale status. */
+  private void fetchView(
+      AdminRequest request,
+      Function<AdminResponse.Status, AdminResponse> fallback,
+      Consumer<AdminResponse> callback) {
     callLeader(
-        new AdminRequest.GetStatus(),
+        request,
         STATUS_TIMEOUT_NANOS,
         response -> {
           if (response == null) {
-            StaleStatus.collectStatus(cluster, messenger, callback);
+            StaleStatus.collectStatus(
+                cluster, messenger, status -> callback.accept(fallback.apply(status)));
           } else {
             callback.accept(response);
           }

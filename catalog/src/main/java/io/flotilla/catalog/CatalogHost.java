@@ -63,7 +63,8 @@ public final class CatalogHost {
           if (controller != null) {
             controller.handleReport(report);
           }
-          responder.accept(controller == null ? createRedirect() : new GroupResponse.Accepted());
+          responder.accept(
+              controller == null ? createRedirect() : controller.createReportResponse());
         });
     messenger.addDeadPeerListener(
         nodeId -> {

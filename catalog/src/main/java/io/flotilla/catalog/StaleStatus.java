@@ -37,7 +37,7 @@ final class StaleStatus {
 
   /** The node has joined, so its topology has nodes and the catalog group. */
   static void collectStatus(
-      Cluster cluster, Messenger messenger, Consumer<AdminResponse> callback) {
+      Cluster cluster, Messenger messenger, Consumer<AdminResponse.Status> callback) {
     StaleStatus status = new StaleStatus(cluster);
     for (NodeInfo node : status.topology.nodes()) {
       messenger.call(
@@ -56,7 +56,7 @@ final class StaleStatus {
     }
   }
 
-  private AdminResponse createStatus() {
+  private AdminResponse.Status createStatus() {
     Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
     for (Topology.Group group : topology.groups()) {
       Stream.concat(group.voterNodeIds().stream(), group.learnerNodeIds().stream())
@@ -81,6 +81,15 @@ final class StaleStatus {
     return upNodeIds.contains(nodeId) ? AdminResponse.NodeState.UP : AdminResponse.NodeState.DOWN;
   }
 
+  /** A route outlives its leader's quorum, because only an election replaces it. */
+  private boolean hasMajority(Topology.Group group) {
+    return group.voterNodeIds().stream()
+            .mapToInt(Integer::intValue)
+            .filter(upNodeIds::contains)
+            .count()
+        > group.voterNodeIds().size() / 2;
+  }
+
   /** Terms are unknown here and are reported as 0. */
   private List<AdminResponse.GroupStatus> describeGroups() {
     ClusterView view = cluster.getView();
@@ -102,7 +111,7 @@ final class StaleStatus {
             group ->
                 new AdminResponse.GroupStatus(
                     group.groupId(),
-                    leaders.get(group.groupId()),
+                    hasMajority(group) ? leaders.get(group.groupId()) : null,
                     0,
                     group.voterNodeIds(),
                     List.of(),

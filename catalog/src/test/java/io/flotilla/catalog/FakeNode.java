@@ -197,6 +197,7 @@ final class FakeNode implements Cluster.Listener {
               freeDiskBytes,
               1L << 40,
               /* reservedDiskBytes= */ 0,
+              /* syncLatencyNanos= */ 0,
               reported);
       membership
           .getGroupClient()

@@ -68,8 +68,8 @@ public final class Node {
     host = new ReplicaHost(context, storage);
     router = new PartitionRouter(context, host::findReplica);
     membership = new MembershipHandler(context, host);
-    reporter = new NodeReporter(context, host, cluster.getProcessId());
     observer = new NodeObserver(context, cluster, host, storage.getWal());
+    reporter = new NodeReporter(context, host, storage.getWal(), cluster.getProcessId());
     logService =
         new NodeLogService(
             context,

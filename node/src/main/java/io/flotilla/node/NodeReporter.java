@@ -4,15 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
+import io.flotilla.storage.wal.Wal;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the node's state to the catalog's leader, periodically and after each change. */
@@ -22,18 +25,29 @@ final class NodeReporter {
   private final NodeContext context;
   private final ReplicaHost host;
   private final long processId;
+  private final Wal wal;
+  private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
   private boolean stopping;
 
-  NodeReporter(NodeContext context, ReplicaHost host, long processId) {
+  NodeReporter(NodeContext context, ReplicaHost host, Wal wal, long processId) {
+    this.wal = wal;
     this.context = context;
     this.host = host;
     this.processId = processId;
   }
 
   void start() {
-    context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::requestReport);
+    context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::finishInterval);
+    requestReport();
+  }
+
+  private void finishInterval() {
+    // A stalled write has not ended, so only its age shows it.
+    long pendingNanos = wal.getPendingBytes() > 0 ? wal.getSyncLatencyNanos() : 0;
+    syncLatencyNanos =
+        Math.max(wal.takeMaxSyncLatencyNanos(), pendingNanos >= INTERVAL_NANOS ? pendingNanos : 0);
     requestReport();
   }
 
@@ -63,6 +77,7 @@ final class NodeReporter {
             context.getDiskSpace().freeBytes(),
             context.getDiskSpace().totalBytes(),
             context.getTuning().reservedDiskBytes(),
+            syncLatencyNanos,
             host.listReplicas().stream().map(this::describeReplica).toList());
     context
         .getGroupClient()
@@ -71,7 +86,21 @@ final class NodeReporter {
             ControlEndpoints.REPORT,
             report,
             2 * INTERVAL_NANOS,
-            _ -> {});
+            this::applySettings);
+  }
+
+  private void applySettings(@Nullable GroupResponse response) {
+    if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
+      context
+          .getTransfer()
+          .setMaxBytesPerSecond(
+              ControlEndpoints.Settings.CODEC
+                  .decode(bytes)
+                  .values()
+                  .getOrDefault(
+                      ClusterSetting.MAX_TRANSFER_RATE,
+                      context.getTuning().transfer().maxBytesPerSecond()));
+    }
   }
 
   private NodeReport.Replica describeReplica(Replica replica) {

@@ -1,5 +1,6 @@
 package io.flotilla.transfer;
 
+import io.flotilla.common.runtime.ClusterSetting;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -38,9 +39,7 @@ public record TransferOptions(
         4 << 20,
         64 << 20,
         2 << 20,
-        // Delay feedback sees medians, and the tail of WAL latency grew above this rate while the
-        // median hardly did. See journal/transfer-pacing.md.
-        200_000_000,
+        ClusterSetting.MAX_TRANSFER_RATE.getDefaultValue(),
         TimeUnit.MILLISECONDS.toNanos(1),
         TimeUnit.MILLISECONDS.toNanos(10),
         TimeUnit.SECONDS.toNanos(5),

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.admin;
 
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.runtime.ClusterSetting;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,35 @@ public sealed interface AdminRequest {
 
   /** Answered with {@link AdminResponse.Operation}. */
   record ControlOperation(long operationId, Action action) implements AdminRequest {}
+
+  /**
+   * Starts a scrub of a node, or joins the running one. Answered with {@link AdminResponse.Scrub}.
+   *
+   * @param requestId chosen by the client; a repetition with the same value reports the progress
+   */
+  record ScrubNode(String requestId, int nodeId) implements AdminRequest {}
+
+  /** A request about maintenance, settings or problems. */
+  sealed interface MaintenanceRequest extends AdminRequest {}
+
+  /**
+   * Starts or ends the maintenance of {@code nodes}, or of all nodes in {@code zone} if that is not
+   * empty. Answered with {@link AdminResponse.Maintenance}; a repetition reports the progress.
+   */
+  record SetMaintenance(List<Integer> nodes, String zone, boolean enabled)
+      implements MaintenanceRequest {}
+
+  /** Answered with {@link AdminResponse.ProblemList}. */
+  record ListProblems() implements MaintenanceRequest {}
+
+  /** Answered with {@link AdminResponse.PartitionLoadList}. */
+  record ListBusiestPartitions(int limit) implements MaintenanceRequest {}
+
+  /** Answered with {@link AdminResponse.SettingList}. */
+  record ListSettings() implements MaintenanceRequest {}
+
+  /** A null {@code value} restores the default. Answered with {@link AdminResponse.SettingList}. */
+  record SetSetting(ClusterSetting key, @Nullable Long value) implements MaintenanceRequest {}
 
   /** A change to an unfinished operation. */
   enum Action {

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.runtime.ClusterSetting;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,74 @@ public sealed interface AdminResponse {
       @Nullable Integer leader,
       @Nullable Long startOffset,
       @Nullable Long endOffset) {}
+
+  /**
+   * The nodes whose maintenance has started or ended.
+   *
+   * @param pendingReason null when, after a start, they lead nothing, or, after an end, they are up
+   *     and current
+   */
+  record Maintenance(List<Integer> nodes, boolean enabled, @Nullable String pendingReason)
+      implements AdminResponse {}
+
+  /** The progress of a scrub. Damaged segments are repaired from other replicas. */
+  record Scrub(
+      int nodeId, boolean finished, long bytesTotal, long bytesChecked, int damagedSegmentCount)
+      implements AdminResponse {}
+
+  /** The problems, most severe first. {@code healthy} and {@code stale} are those of the status. */
+  record ProblemList(boolean healthy, boolean stale, List<Problem> problems)
+      implements AdminResponse {}
+
+  /**
+   * Something that needs an operator's attention.
+   *
+   * @param partitions the first of the {@code partitionCount} affected partitions
+   * @param nextCommand a command line that remedies or examines the problem
+   */
+  record Problem(
+      ProblemKind kind,
+      String cause,
+      int partitionCount,
+      List<String> partitions,
+      String nextCommand) {}
+
+  /** The class of a {@link Problem}, in descending severity. */
+  enum ProblemKind {
+    NO_LEADER,
+    RECOVERY_PENDING,
+    READ_ONLY,
+    DISK_FULL,
+    NODE_DOWN,
+    MISSING_VOTER,
+    VOTER_BEHIND,
+    SLOW_DISK,
+    OPERATION_BLOCKED,
+    MAINTENANCE
+  }
+
+  /** Partitions in descending order of their append rate. */
+  record PartitionLoadList(List<PartitionLoad> partitions) implements AdminResponse {}
+
+  /** The recent load of a partition, which is written {@code TOPIC:INDEX}. */
+  record PartitionLoad(
+      String partition,
+      int group,
+      @Nullable Integer leader,
+      double appendsPerSecond,
+      double bytesPerSecond,
+      long sizeBytes) {}
+
+  /** All cluster settings. */
+  record SettingList(List<Setting> settings) implements AdminResponse {}
+
+  /** One cluster setting. A value of -1 means unlimited. */
+  record Setting(
+      ClusterSetting key,
+      long value,
+      long defaultValue,
+      ClusterSetting.Unit unit,
+      String description) {}
 
   /** The operation is committed to the catalog. */
   record Submitted(long operationId) implements AdminResponse {}

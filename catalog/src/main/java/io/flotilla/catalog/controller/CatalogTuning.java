@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.common.runtime.ClusterSetting;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -33,7 +34,7 @@ public record CatalogTuning(
         Duration.ofMillis(250).toNanos(),
         Duration.ofSeconds(2).toNanos(),
         Duration.ofSeconds(20).toNanos(),
-        Duration.ofMinutes(15).toNanos(),
+        Duration.ofMillis(ClusterSetting.DEAD_NODE_DELAY.getDefaultValue()).toNanos(),
         Duration.ofSeconds(2).toNanos(),
         Duration.ofMillis(800).toNanos());
   }

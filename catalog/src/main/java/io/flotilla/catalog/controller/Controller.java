@@ -9,6 +9,7 @@ import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.common.log.TopicChange;
@@ -34,6 +35,7 @@ public final class Controller {
   private final ControllerContext context;
   private final List<Runnable> reconcilers;
   private final StatusReporter statusReporter;
+  private final MaintenanceRequests maintenanceRequests;
   private final OperationRequests operationRequests;
   private Scheduler.@Nullable Timer passTimer;
   private boolean passRequested;
@@ -61,11 +63,15 @@ public final class Controller {
             starter::reconcile,
             new PartitionReconciler(context)::reconcile,
             new OperationFinisher(context)::reconcile,
+            new SlowDiskDetector(context)::reconcile,
+            new LeaderEvacuator(context)::reconcile,
             new LeaderBalancer(context)::reconcile);
     statusReporter = new StatusReporter(context);
-    operationRequests =
-        new OperationRequests(
-            context, starter, new OperationReporter(context, starter, membership));
+    var operationReporter = new OperationReporter(context, starter, membership);
+    maintenanceRequests =
+        new MaintenanceRequests(
+            context, new ProblemReporter(context, statusReporter, operationReporter));
+    operationRequests = new OperationRequests(context, starter, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
   }
 
@@ -124,6 +130,12 @@ public final class Controller {
     }
   }
 
+  public GroupResponse createReportResponse() {
+    return new GroupResponse.Encoded(
+        ControlEndpoints.Settings.CODEC.encode(
+            new ControlEndpoints.Settings(context.getMaintenance().getSettings())));
+  }
+
   public void handleRefusedConnection(int nodeId) {
     context.nodes().recordRefusedConnection(nodeId);
   }
@@ -150,6 +162,8 @@ public final class Controller {
             statusReporter.describeTopic(
                 SpecChecks.getTopic(context.state(), name), callback::handleResponse);
         case AdminRequest.AlterTopic alter -> alterTopic(alter, callback);
+        case AdminRequest.MaintenanceRequest maintenance ->
+            maintenanceRequests.handleRequest(maintenance, callback);
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, callback);
         case AdminRequest.ListOperations _ ->
@@ -158,7 +172,7 @@ public final class Controller {
             callback.handleResponse(operationRequests.describeOperation(id));
         case AdminRequest.ControlOperation control ->
             operationRequests.controlOperation(control, callback);
-        case AdminRequest.Init _,
+        case AdminRequest.Init _, AdminRequest.ScrubNode _,
             AdminRequest.CreateTopics _,
             AdminRequest.ExtendTopic _,
             AdminRequest.DeleteTopic _ ->

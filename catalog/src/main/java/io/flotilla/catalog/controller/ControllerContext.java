@@ -4,9 +4,11 @@ import io.flotilla.catalog.planner.Measurements;
 import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.MaintenanceTable;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,15 @@ record ControllerContext(
 
   OperationTable getOperations() {
     return state.getOperations();
+  }
+
+  MaintenanceTable getMaintenance() {
+    return state.getMaintenance();
+  }
+
+  long getDeadTimeoutNanos() {
+    return getMaintenance()
+        .getDurationNanos(ClusterSetting.DEAD_NODE_DELAY, tuning.deadTimeoutNanos());
   }
 
   /** Returns whether every node has reported to this leader or has had the time to. */

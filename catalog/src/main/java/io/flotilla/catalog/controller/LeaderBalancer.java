@@ -85,6 +85,7 @@ final class LeaderBalancer {
                 leader.isCurrent(voter)
                     && group.findReplacement(voter.replicaId()) == null
                     && context.state().acceptsReplicas(voter.nodeId())
+                    && context.getMaintenance().mayLead(voter.nodeId())
                     && nodes.isServingFor(
                         voter.nodeId(), 2 * context.tuning().leaderBalanceIntervalNanos()));
   }

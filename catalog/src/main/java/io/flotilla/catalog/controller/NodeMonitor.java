@@ -142,6 +142,11 @@ final class NodeMonitor {
         && scheduler.getNanoTime() - contacts.get(nodeId).upSinceNanos() >= durationNanos;
   }
 
+  /** Returns the latency of the node's slowest recent WAL write, or 0 if it is idle or down. */
+  long getSyncLatencyNanos(int nodeId) {
+    return isUp(nodeId) ? contacts.get(nodeId).report().syncLatencyNanos() : 0;
+  }
+
   long getFreeDiskBytes(int nodeId) {
     Contact contact = contacts.get(nodeId);
     return contact == null ? 0 : contact.report().freeDiskBytes();

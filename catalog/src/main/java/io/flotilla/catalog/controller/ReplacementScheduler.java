@@ -157,8 +157,9 @@ final class ReplacementScheduler {
           : beginOnBestNode(group, voter, Replacement.REPAIR);
     }
     boolean blocking = context.hasTimedOut(nodeId) && needsAllVoters(group, leader, running);
-    boolean dead = nodes.isSilentFor(nodeId, context.tuning().deadTimeoutNanos()) && !isOutage();
+    boolean dead = nodes.isSilentFor(nodeId, context.getDeadTimeoutNanos()) && !isOutage();
     return (blocking || dead)
+        && !context.getMaintenance().isInMaintenance(nodeId)
         && !leader.isResponsive(voter)
         && beginOnBestNode(group, voter, Replacement.REPAIR);
   }
@@ -168,7 +169,7 @@ final class ReplacementScheduler {
       CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
     if (!hasStayedFull(group, voter.nodeId())
         || !(needsAllVoters(group, leader, running)
-            || nodes.isFullFor(voter.nodeId(), context.tuning().deadTimeoutNanos()))) {
+            || nodes.isFullFor(voter.nodeId(), context.getDeadTimeoutNanos()))) {
       return false;
     }
     long requiredBytes = leader.leadership().storedBytes() + leader.leadership().remoteBytes();
@@ -217,6 +218,7 @@ final class ReplacementScheduler {
     return context.state().acceptsReplicas(nodeId)
         && !context.hasTimedOut(nodeId)
         && !hasStayedFull(group, nodeId)
+        && (nodeId == outgoing.nodeId() || !context.getMaintenance().isInMaintenance(nodeId))
         && !fleet.listOccupiedHosts(group, outgoing).contains(fleet.getNode(nodeId).info().host());
   }
 

@@ -116,8 +116,14 @@ final class StatusReporter {
     if (node.retired()) {
       return AdminResponse.NodeState.RETIRED;
     }
+    if (context.getMaintenance().isInMaintenance(node.getNodeId())) {
+      return AdminResponse.NodeState.MAINTENANCE;
+    }
     if (nodes.isDown(node.getNodeId())) {
       return AdminResponse.NodeState.DOWN;
+    }
+    if (context.getMaintenance().isDegraded(node.getNodeId())) {
+      return AdminResponse.NodeState.DEGRADED;
     }
     return context.getOperations().isRetiring(node.getNodeId())
         ? AdminResponse.NodeState.RETIRING

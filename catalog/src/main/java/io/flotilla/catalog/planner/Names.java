@@ -16,6 +16,11 @@ public final class Names {
     return groupId == CATALOG_GROUP_ID ? "the catalog" : "group " + groupId;
   }
 
+  public static String formatRecoveryCommand(int groupId) {
+    return "flotilla group recover %s --accept-data-loss"
+        .formatted(groupId == CATALOG_GROUP_ID ? "catalog" : String.valueOf(groupId));
+  }
+
   /** Joins the first few values and counts the rest. */
   public static String formatList(List<?> values) {
     String listed =

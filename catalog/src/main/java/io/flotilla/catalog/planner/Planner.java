@@ -1,8 +1,6 @@
 package io.flotilla.catalog.planner;
 
-import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
-import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
@@ -100,11 +98,7 @@ public final class Planner {
 
   private Plan planMove(OperationSpec.Move move) throws RefusalException {
     int groupId = move.toGroup();
-    if (groupId == CATALOG_GROUP_ID || fleet.findGroup(groupId) == null) {
-      throw new RefusalException(
-          AdminResponse.FailureKind.NOT_FOUND,
-          "Group %d is not a data group; 'flotilla status' lists the groups".formatted(groupId));
-    }
+    SpecChecks.checkDataGroup(state, groupId);
     if (state.getOperations().isDraining(groupId)) {
       throw new RefusalException(
           "Group %d is being removed by a resize; choose another group".formatted(groupId));

@@ -46,7 +46,10 @@ public final class ReplicaPlacer {
             state.getFleet().listNodes().stream()
                 .map(CatalogNode::info)
                 .filter(
-                    node -> state.acceptsReplicas(node.nodeId()) && isCandidate.test(node.nodeId()))
+                    node ->
+                        state.acceptsReplicas(node.nodeId())
+                            && !state.getMaintenance().isInMaintenance(node.nodeId())
+                            && isCandidate.test(node.nodeId()))
                 .toList());
     for (CatalogGroup group : state.getFleet().listDataGroups()) {
       if (!droppedGroupIds.contains(group.groupId())

@@ -1,5 +1,7 @@
 package io.flotilla.catalog.planner;
 
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogState;
@@ -18,15 +20,22 @@ public final class SpecChecks {
 
   private SpecChecks() {}
 
-  public static void checkSpec(CatalogState state, OperationSpec spec) throws RefusalException {
-    for (int nodeId : listNamedNodes(spec)) {
+  public static void checkNodes(CatalogState state, List<Integer> nodeIds) throws RefusalException {
+    for (int nodeId : nodeIds) {
       if (state.getFleet().findNode(nodeId) == null) {
-        throw new RefusalException(
-            AdminResponse.FailureKind.NOT_FOUND,
-            "Node %d has not joined the cluster; 'flotilla status' lists the nodes"
-                .formatted(nodeId));
+        throw createUnknownNodeRefusal(nodeId);
       }
     }
+  }
+
+  public static RefusalException createUnknownNodeRefusal(int nodeId) {
+    return new RefusalException(
+        AdminResponse.FailureKind.NOT_FOUND,
+        "Node %d has not joined the cluster; 'flotilla status' lists the nodes".formatted(nodeId));
+  }
+
+  public static void checkSpec(CatalogState state, OperationSpec spec) throws RefusalException {
+    checkNodes(state, listNamedNodes(spec));
     switch (spec) {
       case OperationSpec.Resize resize -> checkGroupCount(resize.groups());
       case OperationSpec.Rebalance _ -> {}
@@ -34,6 +43,11 @@ public final class SpecChecks {
         checkArgument(
             !move.partitions().isEmpty(), "partitions is empty: name at least one partition");
         resolvePartitions(state, move);
+        // A queued move can name a group that an earlier resize has yet to create, but IDs are not
+        // reused.
+        if (move.toGroup() < state.getFleet().getNextGroupId()) {
+          checkDataGroup(state, move.toGroup());
+        }
       }
       case OperationSpec.ReplaceNode replace ->
           checkArgument(
@@ -42,6 +56,14 @@ public final class SpecChecks {
                   .formatted(replace.node(), replace.withNode()));
       case OperationSpec.RetireNodes retire ->
           checkArgument(!retire.nodes().isEmpty(), "nodes is empty: name at least one node");
+    }
+  }
+
+  static void checkDataGroup(CatalogState state, int groupId) throws RefusalException {
+    if (groupId == CATALOG_GROUP_ID || state.getFleet().findGroup(groupId) == null) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.NOT_FOUND,
+          "Group %d is not a data group; 'flotilla status' lists the groups".formatted(groupId));
     }
   }
 
@@ -70,7 +92,7 @@ public final class SpecChecks {
     return partitionIds;
   }
 
-  private static int resolvePartition(CatalogState state, String name) throws RefusalException {
+  public static int resolvePartition(CatalogState state, String name) throws RefusalException {
     Matcher matcher = PARTITION.matcher(name);
     checkArgument(matcher.matches(), "Invalid partition '" + name + "': write TOPIC:INDEX");
     int[] partitionIds = getTopic(state, matcher.group(1)).partitionIds();

@@ -7,9 +7,11 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.raft.Configuration;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the catalog's log. Its proposer may have seen an older state, so each is validated
@@ -77,4 +79,12 @@ public sealed interface CatalogCommand {
 
   /** Records that the owner has committed the deletion of these partitions. */
   record ConfirmDeletion(int[] partitionIds) implements CatalogCommand {}
+
+  /** Starts or ends maintenance. A start has no effect if it would leave a group no quorum. */
+  record SetMaintenance(List<Integer> nodeIds, boolean enabled) implements CatalogCommand {}
+
+  record SetDegraded(int nodeId, boolean degraded) implements CatalogCommand {}
+
+  /** A null {@code value} restores the default. */
+  record SetSetting(ClusterSetting setting, @Nullable Long value) implements CatalogCommand {}
 }

@@ -17,6 +17,7 @@ public final class CatalogState {
       PartitionTable.Snapshot partitions,
       OperationTable.Snapshot operations,
       TopicTable.Snapshot topics,
+      MaintenanceTable.Snapshot maintenance,
       long appliedIndex,
       long topologyVersion,
       long topicsVersion) {}
@@ -27,6 +28,7 @@ public final class CatalogState {
   private final PartitionTable partitions;
   private final OperationTable operations;
   private final TopicTable topics;
+  private final MaintenanceTable maintenance;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
   private long appliedIndex;
@@ -37,6 +39,7 @@ public final class CatalogState {
     fleet = new Fleet(snapshot.fleet());
     partitions = new PartitionTable(snapshot.partitions());
     operations = new OperationTable(snapshot.operations());
+    maintenance = new MaintenanceTable(snapshot.maintenance());
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
@@ -52,6 +55,7 @@ public final class CatalogState {
             PartitionTable.Snapshot.EMPTY,
             OperationTable.Snapshot.EMPTY,
             TopicTable.Snapshot.EMPTY,
+            MaintenanceTable.Snapshot.EMPTY,
             0,
             0,
             0));
@@ -69,6 +73,7 @@ public final class CatalogState {
             partitions.captureSnapshot(),
             operations.captureSnapshot(),
             topics.captureSnapshot(),
+            maintenance.captureSnapshot(),
             appliedIndex,
             topologyVersion,
             topicsVersion);
@@ -93,6 +98,10 @@ public final class CatalogState {
 
   public TopicTable getTopics() {
     return topics;
+  }
+
+  public MaintenanceTable getMaintenance() {
+    return maintenance;
   }
 
   /** Returns the topics ordered by name. */
@@ -176,6 +185,9 @@ public final class CatalogState {
       case CatalogCommand.SubmitOperation c -> operations.submitOperation(c);
       case CatalogCommand.StartOperation c -> operationCommands.startOperation(c);
       case CatalogCommand.SetPaused c -> operationCommands.setPaused(c);
+      case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, fleet);
+      case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
+      case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
       case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
     }

@@ -1,9 +1,12 @@
 package io.flotilla.cluster.protocol;
 
+import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.raft.Member;
 import java.util.List;
+import java.util.Map;
 
 /** The endpoints between the controller and the nodes. */
 public final class ControlEndpoints {
@@ -19,11 +22,30 @@ public final class ControlEndpoints {
   public static final Endpoint<DeleteReplica, GroupResponse> DELETE_REPLICA =
       Endpoint.create("delete-replica", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
 
-  /** Sent by every node and served by the catalog module. Answers Accepted or NotLeader. */
+  /**
+   * Sent by every node and served by the catalog module. Answers NotLeader, or Encoded {@link
+   * Settings}.
+   */
   public static final Endpoint<NodeReport, GroupResponse> REPORT =
       Endpoint.create("report", Lane.CONTROL, NodeReport.class, GroupResponse.class);
 
+  /** Served by every node. */
+  public static final Endpoint<StartScrub, ScrubProgress> SCRUB =
+      Endpoint.create("scrub", Lane.CONTROL, StartScrub.class, ScrubProgress.class);
+
   private ControlEndpoints() {}
+
+  /** The settings that an operator has set. */
+  public record Settings(Map<ClusterSetting, Long> values) {
+    public static final Codec<Settings> CODEC = Codec.create(Settings.class);
+  }
+
+  /** Starts a pass, unless one is running or the latest was requested with {@code requestId}. */
+  public record StartScrub(String requestId) {}
+
+  /** The state of the latest requested pass. */
+  public record ScrubProgress(
+      boolean finished, long bytesTotal, long bytesChecked, int damagedSegmentCount) {}
 
   /**
    * Creates a replica. Refused if the directory ID of {@code member} is not the node's, if a

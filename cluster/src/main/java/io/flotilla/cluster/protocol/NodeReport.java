@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence rises with each report of one process
  * @param stopping the node is transferring its leaderships in order to exit
  * @param reservedDiskBytes with less free space than this, the node is full and copies nothing
+ * @param syncLatencyNanos the slowest WAL write of the last report interval, or 0 without writes
  */
 public record NodeReport(
     NodeInfo node,
@@ -23,6 +24,7 @@ public record NodeReport(
     long freeDiskBytes,
     long totalDiskBytes,
     long reservedDiskBytes,
+    long syncLatencyNanos,
     List<Replica> replicas) {
 
   /**

@@ -8,7 +8,7 @@ public interface Scheduler {
     void cancel();
   }
 
-  /** Returns monotonic time. Only differences are meaningful. */
+  /** Returns monotonic time. Only differences are meaningful. An I/O task can call it too. */
   long getNanoTime();
 
   /** Returns milliseconds since the Unix epoch. The value can jump in both directions. */

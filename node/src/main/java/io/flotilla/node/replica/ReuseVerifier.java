@@ -19,9 +19,6 @@ import java.util.stream.Collectors;
 final class ReuseVerifier {
   private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A longer read was a stall of the disk or the process, which a pause must not repeat. */
-  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
-
   private final NodeContext context;
   private final ReplicaHost host;
 
@@ -76,7 +73,7 @@ final class ReuseVerifier {
     SegmentScan.scanSegment(
         context,
         segment,
-        (_, readNanos) -> Math.min(readNanos, MAX_PAUSE_NANOS),
+        SegmentScan.HALF_DUTY_CYCLE,
         intact -> {
           if (intact && coversUnverifiedBytes(segment)) {
             unverifiedLengths.remove(segment.id());

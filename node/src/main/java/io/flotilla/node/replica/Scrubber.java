@@ -28,16 +28,21 @@ final class Scrubber {
    * The first pass starts at a random time, so that restarts neither align nor starve the passes.
    */
   void start() {
+    RequestedScrub.serveRequests(context, this::listSegments);
     long intervalNanos = context.getTuning().scrubIntervalNanos();
     context
         .getScheduler()
         .schedule(context.getRuntime().getRandom().nextLong(intervalNanos), this::startPass);
   }
 
+  private List<SegmentExtent> listSegments() {
+    return host.listReplicas().stream()
+        .flatMap(replica -> replica.getGroup().listStoredSegments().stream())
+        .toList();
+  }
+
   private void startPass() {
-    List<SegmentExtent> shuffled = new ArrayList<>();
-    host.listReplicas()
-        .forEach(replica -> shuffled.addAll(replica.getGroup().listStoredSegments()));
+    List<SegmentExtent> shuffled = new ArrayList<>(listSegments());
     // A pass over a large disk can outlast the process, so its order differs each time.
 
     Collections.shuffle(shuffled, context.getRuntime().getRandom());

@@ -1,5 +1,7 @@
 package io.flotilla.node.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -8,6 +10,12 @@ import java.util.function.Consumer;
 /** Reads a stored segment from start to end. The store verifies each read and reports damage. */
 final class SegmentScan {
   private static final int READ_BYTES = 256 << 10;
+
+  /** A longer read was a stall of the disk or the process, which a pause must not repeat. */
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Pauses for as long as each read took. */
+  static final Pacing HALF_DUTY_CYCLE = (_, readNanos) -> Math.min(readNanos, MAX_PAUSE_NANOS);
 
   /** Sets the rate of a scan. */
   interface Pacing {

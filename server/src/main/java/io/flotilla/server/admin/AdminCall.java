@@ -22,6 +22,12 @@ public record AdminCall(String method, String path, byte[] body) {
     return switch (request) {
       case AdminRequest.Init _ -> createPost("/v1/init", request);
       case AdminRequest.GetStatus _ -> createGet("/v1/status");
+      case AdminRequest.ListProblems _ -> createGet("/v1/problems");
+      case AdminRequest.SetMaintenance _ -> createPost("/v1/nodes/maintenance", request);
+      case AdminRequest.ScrubNode _ -> createPost("/v1/nodes/scrub", request);
+      case AdminRequest.ListBusiestPartitions _ -> createPost("/v1/partitions/top", request);
+      case AdminRequest.ListSettings _ -> createGet("/v1/settings");
+      case AdminRequest.SetSetting _ -> createPost("/v1/settings", request);
       case AdminRequest.CreateTopics _ -> createPost("/v1/topics", request);
       case AdminRequest.AlterTopic _ -> createPost("/v1/topics/alter", request);
       case AdminRequest.ExtendTopic _ -> createPost("/v1/topics/extend", request);

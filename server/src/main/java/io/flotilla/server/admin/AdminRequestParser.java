@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.common.log.Retention;
 import java.net.URLDecoder;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,6 +36,23 @@ final class AdminRequestParser {
     String endpoint = call.method() + " " + call.path();
     return switch (endpoint) {
       case "GET /v1/status" -> Optional.of(new AdminRequest.GetStatus());
+      case "GET /v1/problems" -> Optional.of(new AdminRequest.ListProblems());
+      case "POST /v1/nodes/maintenance" ->
+          Optional.of(
+              parseBody(
+                  call, AdminRequest.SetMaintenance.class, Map.of("nodes", List.of(), "zone", "")));
+      case "POST /v1/nodes/scrub" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.ScrubNode.class,
+                  Map.of("request_id", UUID.randomUUID().toString())));
+      case "POST /v1/partitions/top" ->
+          Optional.of(
+              parseBody(call, AdminRequest.ListBusiestPartitions.class, Map.of("limit", 20)));
+      case "GET /v1/settings" -> Optional.of(new AdminRequest.ListSettings());
+      case "POST /v1/settings" ->
+          Optional.of(parseBody(call, AdminRequest.SetSetting.class, Map.of()));
       case "GET /v1/topics" -> Optional.of(new AdminRequest.ListTopics());
       case "GET /v1/operations" -> Optional.of(new AdminRequest.ListOperations());
       case "POST /v1/init" ->

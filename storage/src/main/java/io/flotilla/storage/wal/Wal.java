@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -55,6 +56,9 @@ public final class Wal {
   private long commitStartNanos;
   private long lastCommitNanos;
   private long averageLatencyNanos;
+
+  /** Written on the WAL thread, so that it excludes the delays of a busy node thread. */
+  private final AtomicLong maxLatencyNanos = new AtomicLong();
 
   private Wal(NodeRuntime runtime, WalOptions options, WalOpener.OpenLog log) {
     this.options = options;
@@ -221,14 +225,25 @@ public final class Wal {
     return syncLatencies.createCopy();
   }
 
+  /**
+   * Returns the longest time from the submission of a batch to the end of its sync, among the
+   * batches that have ended since the previous call, or 0 if there is none.
+   */
+  public long takeMaxSyncLatencyNanos() {
+    return maxLatencyNanos.getAndSet(0);
+  }
+
   private void submitCommit() {
     WalIdentity currentIdentity = identity;
+    long submitNanos = scheduler.getNanoTime();
     writeExecutor.submit(
-        () -> commitBatch(currentIdentity), commit -> commit.ifPresent(this::completeCommit));
+        () -> commitBatch(currentIdentity, submitNanos),
+        commit -> commit.ifPresent(this::completeCommit));
   }
 
   /** Runs on the WAL thread. The marker is written before any acknowledgment can leave. */
-  private Optional<Commit> commitBatch(WalIdentity currentIdentity) throws IOException {
+  private Optional<Commit> commitBatch(WalIdentity currentIdentity, long submitNanos)
+      throws IOException {
     CommitQueue.Batch batch = commitQueue.takeBatch(options.maxBatchBytes());
     if (batch.records().isEmpty()) {
       return Optional.empty();
@@ -236,6 +251,7 @@ public final class Wal {
     UsedFile file = writer.writeBatch(currentIdentity, batch.records(), batch.payloadBytes());
     long sequence = writer.getDurableSequence();
     marker.writeMapped(currentIdentity, sequence);
+    maxLatencyNanos.accumulateAndGet(scheduler.getNanoTime() - submitNanos, Math::max);
     return Optional.of(new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog()));
   }
 

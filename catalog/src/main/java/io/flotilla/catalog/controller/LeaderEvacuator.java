@@ -1,0 +1,57 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.raft.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Moves all leaderships off the nodes that are in maintenance or degraded, without pacing. */
+final class LeaderEvacuator {
+  private final ControllerContext context;
+  private final NodeMonitor nodes;
+
+  LeaderEvacuator(ControllerContext context) {
+    this.context = context;
+    this.nodes = context.nodes();
+  }
+
+  void reconcile() {
+    // The catalog goes last, because its transfer ends this controller.
+    for (CatalogGroup group : context.getFleet().listGroups().reversed()) {
+      NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+      if (leader != null && !context.getMaintenance().mayLead(leader.nodeId())) {
+        evacuateLeader(group, leader);
+      }
+    }
+  }
+
+  /** Equally suitable successors take turns by group ID. The balancer evens out the rest. */
+  private void evacuateLeader(CatalogGroup group, NodeMonitor.Leader leader) {
+    List<Member> voters = new ArrayList<>(group.configuration().voters());
+    Collections.rotate(voters, group.groupId());
+    voters.stream()
+        .filter(
+            voter ->
+                getPenalty(voter.nodeId()) < getPenalty(leader.nodeId())
+                    && leader.isCurrent(voter)
+                    && nodes.isServing(voter.nodeId()))
+        .min(Comparator.comparingInt(voter -> getPenalty(voter.nodeId())))
+        .ifPresent(
+            voter ->
+                context
+                    .steps()
+                    .callLeader(
+                        new GroupRequest.TransferLeadership(group.groupId(), voter.replicaId())));
+  }
+
+  /** A degraded node is a better leader than one that is about to be switched off. */
+  private int getPenalty(int nodeId) {
+    if (context.getMaintenance().isInMaintenance(nodeId)) {
+      return 2;
+    }
+    return context.getMaintenance().isDegraded(nodeId) ? 1 : 0;
+  }
+}

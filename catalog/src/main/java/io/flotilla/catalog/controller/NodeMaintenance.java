@@ -1,0 +1,150 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.MaintenanceTable;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.raft.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends the maintenance of nodes. */
+final class NodeMaintenance {
+  private final ControllerContext context;
+  private final NodeMonitor nodes;
+
+  NodeMaintenance(ControllerContext context) {
+    this.context = context;
+    this.nodes = context.nodes();
+  }
+
+  void setMaintenance(
+      AdminRequest.SetMaintenance request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    List<Integer> nodeIds = resolveNodes(request);
+    boolean enabled = request.enabled();
+    if (hasState(nodeIds, enabled)) {
+      callback.handleResponse(describeProgress(nodeIds, enabled));
+      return;
+    }
+    if (enabled) {
+      for (CatalogGroup group : context.getFleet().listGroups()) {
+        checkQuorum(group, nodeIds);
+      }
+    }
+    // A concurrent start can void the command. The repeated request is then refused with the
+    // reason.
+    context
+        .steps()
+        .commitCommand(
+            new CatalogCommand.SetMaintenance(nodeIds, enabled),
+            applied ->
+                callback.handleResponse(
+                    applied && hasState(nodeIds, enabled)
+                        ? describeProgress(nodeIds, enabled)
+                        : null));
+  }
+
+  private boolean hasState(List<Integer> nodeIds, boolean enabled) {
+    return nodeIds.stream()
+        .allMatch(nodeId -> context.getMaintenance().isInMaintenance(nodeId) == enabled);
+  }
+
+  private List<Integer> resolveNodes(AdminRequest.SetMaintenance request) throws RefusalException {
+    if (request.nodes().isEmpty() == request.zone().isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST,
+          "Give either nodes or a zone: nodes=%s zone='%s'"
+              .formatted(request.nodes(), request.zone()));
+    }
+    SpecChecks.checkNodes(context.state(), request.nodes());
+    List<Integer> nodeIds =
+        context.getFleet().listNodes().stream()
+            .filter(
+                node ->
+                    request.zone().isEmpty()
+                        ? request.nodes().contains(node.getNodeId())
+                        : node.info().zone().equals(request.zone()) && !node.retired())
+            .map(CatalogNode::getNodeId)
+            .toList();
+    if (nodeIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.NOT_FOUND,
+          "No node is in zone '%s'; 'flotilla status' lists the zones".formatted(request.zone()));
+    }
+    return nodeIds;
+  }
+
+  private void checkQuorum(CatalogGroup group, List<Integer> nodeIds) throws RefusalException {
+    MaintenanceTable maintenance = context.getMaintenance();
+    if (maintenance.keepsQuorum(group, nodeIds, voter -> isCurrent(group, voter))) {
+      return;
+    }
+    List<Integer> otherIds =
+        CatalogState.listNodeIds(group.listMembers()).stream()
+            .filter(nodeId -> !nodeIds.contains(nodeId))
+            .toList();
+    List<Integer> maintainedIds = otherIds.stream().filter(maintenance::isInMaintenance).toList();
+    String remedy;
+    if (maintenance.keepsQuorum(group, nodeIds, _ -> true)) {
+      remedy =
+          "another member is down or behind; start it, and wait until 'flotilla status --check' passes";
+    } else if (!maintainedIds.isEmpty()) {
+      remedy =
+          "another member is in maintenance; first run 'flotilla node maintenance stop %s --wait'"
+              .formatted(Names.formatList(maintainedIds));
+    } else {
+      remedy =
+          "too few members remain; name fewer nodes, or move the replicas with 'flotilla node replace'";
+    }
+    throw new RefusalException(
+        AdminResponse.FailureKind.REFUSED,
+        "Maintenance of nodes %s would leave %s, on nodes %s, without a quorum: %s"
+            .formatted(
+                Names.formatList(nodeIds),
+                Names.formatGroup(group.groupId()),
+                Names.formatList(CatalogState.listNodeIds(group.listMembers())),
+                remedy));
+  }
+
+  private boolean isCurrent(CatalogGroup group, Member voter) {
+    NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+    return leader != null
+        && leader.isCurrent(voter)
+        && nodes.isServing(voter.nodeId())
+        && nodes.findReplica(group.groupId(), voter) != null;
+  }
+
+  private AdminResponse describeProgress(List<Integer> nodeIds, boolean enabled) {
+    return new AdminResponse.Maintenance(nodeIds, enabled, findPendingReason(nodeIds, enabled));
+  }
+
+  private @Nullable String findPendingReason(List<Integer> nodeIds, boolean enabled) {
+    for (int nodeId : nodeIds) {
+      if (!enabled && !nodes.isServing(nodeId)) {
+        return "node %d is down".formatted(nodeId);
+      }
+    }
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+      for (Member voter : group.configuration().voters()) {
+        boolean settled =
+            enabled ? leader != null && leader.nodeId() != voter.nodeId() : isCurrent(group, voter);
+        if (!settled && nodeIds.contains(voter.nodeId())) {
+          return (enabled
+                  ? "%s has no leader other than node %d"
+                  : "the replica of %s on node %d is catching up")
+              .formatted(Names.formatGroup(group.groupId()), voter.nodeId());
+        }
+      }
+    }
+    return null;
+  }
+}

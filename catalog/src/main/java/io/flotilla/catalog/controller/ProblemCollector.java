@@ -1,0 +1,128 @@
+package io.flotilla.catalog.controller;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.PartitionNames;
+import io.flotilla.common.log.Topic;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
+/** Builds a list of problems, starting with those that a status shows, even a stale one. */
+public final class ProblemCollector {
+  private static final int MAX_LISTED_PARTITIONS = 100;
+
+  private final AdminResponse.Status status;
+  private final List<Topic> topics;
+  private final IntUnaryOperator ownerLookup;
+  private final List<AdminResponse.Problem> problems = new ArrayList<>();
+  private final List<Integer> downNodeIds;
+
+  /** {@code ownerLookup} maps a partition ID to a group ID. */
+  public ProblemCollector(
+      AdminResponse.Status status, List<Topic> topics, IntUnaryOperator ownerLookup) {
+    this.status = status;
+    this.topics = topics;
+    this.ownerLookup = ownerLookup;
+    downNodeIds =
+        status.nodes().stream()
+            .filter(node -> node.state() == AdminResponse.NodeState.DOWN)
+            .map(AdminResponse.NodeStatus::id)
+            .toList();
+    if (status.stale()) {
+      addLeaderlessGroup(CATALOG_GROUP_ID, status.catalog().voters());
+    }
+    for (AdminResponse.GroupStatus group : status.groups()) {
+      if (group.leader() == null) {
+        addLeaderlessGroup(group.id(), group.voters());
+      }
+    }
+    status.nodes().forEach(this::addNodeState);
+  }
+
+  public AdminResponse.ProblemList createList() {
+    return new AdminResponse.ProblemList(
+        status.healthy(),
+        status.stale(),
+        problems.stream().sorted(Comparator.comparing(AdminResponse.Problem::kind)).toList());
+  }
+
+  void addProblem(
+      AdminResponse.ProblemKind kind,
+      String cause,
+      IntPredicate affectsPartition,
+      String nextCommand) {
+    Collection<String> names = PartitionNames.findNames(topics, affectsPartition).values();
+    problems.add(
+        new AdminResponse.Problem(
+            kind,
+            cause,
+            names.size(),
+            names.stream().limit(MAX_LISTED_PARTITIONS).toList(),
+            nextCommand));
+  }
+
+  IntPredicate selectPartitionsOfGroup(int groupId) {
+    return partitionId -> ownerLookup.applyAsInt(partitionId) == groupId;
+  }
+
+  IntPredicate selectPartitionsOfNode(int nodeId) {
+    IntSet groupIds =
+        IntOpenHashSet.toSet(
+            status.groups().stream()
+                .filter(group -> group.voters().contains(nodeId))
+                .mapToInt(AdminResponse.GroupStatus::id));
+    return partitionId -> groupIds.contains(ownerLookup.applyAsInt(partitionId));
+  }
+
+  private void addLeaderlessGroup(int groupId, List<Integer> voterIds) {
+    List<Integer> downIds = voterIds.stream().filter(downNodeIds::contains).toList();
+    String cause =
+        2 * downIds.size() >= voterIds.size()
+            ? "nodes %s are down. Start them; recover only if their disks are lost for good"
+                .formatted(Names.formatList(downIds))
+            : "an election is running, or most of nodes %s are unreachable or have lost their data"
+                .formatted(Names.formatList(voterIds));
+    addProblem(
+        AdminResponse.ProblemKind.NO_LEADER,
+        "No leader in %s: %s".formatted(Names.formatGroup(groupId), cause),
+        selectPartitionsOfGroup(groupId),
+        Names.formatRecoveryCommand(groupId) + " --dry-run");
+  }
+
+  private void addNodeState(AdminResponse.NodeStatus node) {
+    int nodeId = node.id();
+    String retirement = "flotilla node retire " + nodeId;
+    switch (node.state()) {
+      case DOWN ->
+          addProblem(
+              AdminResponse.ProblemKind.NODE_DOWN,
+              "Node %d on host %s is down. Start it, or retire it if it is lost"
+                  .formatted(nodeId, node.host()),
+              selectPartitionsOfNode(nodeId),
+              retirement);
+      case DEGRADED ->
+          addProblem(
+              AdminResponse.ProblemKind.SLOW_DISK,
+              "Node %d writes much more slowly than its peers. Check its disk, and retire the node if that lasts"
+                  .formatted(nodeId),
+              selectPartitionsOfNode(nodeId),
+              retirement);
+      case MAINTENANCE ->
+          addProblem(
+              AdminResponse.ProblemKind.MAINTENANCE,
+              "Node %d is in maintenance, so its replicas are not replaced if it fails"
+                  .formatted(nodeId),
+              selectPartitionsOfNode(nodeId),
+              "flotilla node maintenance stop " + nodeId);
+      case UP, RETIRING, RETIRED -> {}
+    }
+  }
+}

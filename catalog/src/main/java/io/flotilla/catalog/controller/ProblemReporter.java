@@ -1,0 +1,92 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.Plan;
+import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
+
+/** Adds the problems that only the controller knows to those of the status. */
+final class ProblemReporter {
+  private final ControllerContext context;
+  private final StatusReporter status;
+  private final OperationReporter operations;
+
+  ProblemReporter(ControllerContext context, StatusReporter status, OperationReporter operations) {
+    this.context = context;
+    this.status = status;
+    this.operations = operations;
+  }
+
+  AdminResponse listProblems() {
+    var problems =
+        new ProblemCollector(
+            status.createStatus(), context.state().listTopics(), context.getPartitions()::getOwner);
+    addFullDisks(problems);
+    context.getFleet().listGroups().forEach(group -> addVoterProblems(problems, group));
+    context
+        .getOperations()
+        .listUnfinished()
+        .forEach(operation -> addBlockedOperation(problems, operation));
+    return problems.createList();
+  }
+
+  private void addFullDisks(ProblemCollector problems) {
+    for (CatalogNode node : context.getFleet().listNodes()) {
+      int nodeId = node.getNodeId();
+      if (!node.retired() && context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0)) {
+        problems.addProblem(
+            AdminResponse.ProblemKind.DISK_FULL,
+            "The disk of node %d is full: free_bytes=%d. Add space, shorten the retention, or move to a larger node"
+                .formatted(nodeId, context.getFreeDiskBytes(nodeId)),
+            problems.selectPartitionsOfNode(nodeId),
+            "flotilla node retire " + nodeId);
+      }
+    }
+  }
+
+  private void addVoterProblems(ProblemCollector problems, CatalogGroup group) {
+    NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
+    if (leader == null) {
+      return;
+    }
+    String name = Names.formatGroup(group.groupId());
+    IntPredicate partitions = problems.selectPartitionsOfGroup(group.groupId());
+    for (Member voter : leader.leadership().configuration().listVoters()) {
+      boolean lost = context.getFleet().hasLostDirectory(voter) || leader.isRegressed(voter);
+      if (context.isUp(voter.nodeId()) && (lost || !leader.isCurrent(voter))) {
+        problems.addProblem(
+            AdminResponse.ProblemKind.VOTER_BEHIND,
+            "The replica of %s on node %d %s"
+                .formatted(
+                    name,
+                    voter.nodeId(),
+                    lost
+                        ? "has lost its data and is being rebuilt"
+                        : "is more than 1 s behind its leader, or cannot reach it"),
+            partitions,
+            "flotilla status --check");
+      }
+    }
+  }
+
+  private void addBlockedOperation(ProblemCollector problems, CatalogOperation operation) {
+    String reason = operations.describeOperation(operation).blockedReason();
+    if (reason != null) {
+      IntSet partitionIds =
+          IntOpenHashSet.toSet(
+              operation.getPlanOrEmpty().partitionMoves().stream()
+                  .mapToInt(Plan.PartitionMove::partitionId));
+      problems.addProblem(
+          AdminResponse.ProblemKind.OPERATION_BLOCKED,
+          "Operation %d is not progressing. %s".formatted(operation.operationId(), reason),
+          partitionIds::contains,
+          "flotilla operation show " + operation.operationId());
+    }
+  }
+}

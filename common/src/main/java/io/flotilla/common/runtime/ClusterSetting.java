@@ -1,0 +1,66 @@
+package io.flotilla.common.runtime;
+
+
+import java.util.Locale;
+
+/** A value that an operator changes for the whole cluster, without a restart. */
+public enum ClusterSetting {
+  DEAD_NODE_DELAY(
+      Unit.MILLISECONDS,
+      15 * 60_000,
+      1000,
+      "How long a node is down or full before its replicas are replaced"),
+  /**
+   * Delay feedback sees medians, and the tail of WAL latency grew above the default rate while the
+   * median hardly did. See journal/transfer-pacing.md.
+   */
+  MAX_TRANSFER_RATE(
+      Unit.BYTES_PER_SECOND,
+      200_000_000,
+      1024,
+      "The highest rate at which a node copies history, in addition to the live append rate"),
+  SLOW_DISK_THRESHOLD(
+      Unit.MILLISECONDS, 25, 1, "The WAL write latency below which no node counts as degraded");
+
+  /** Removes a limit, or turns off what a delay or threshold triggers. */
+  public static final long UNLIMITED = -1;
+
+  /** The unit of a value. */
+  public enum Unit {
+    MILLISECONDS,
+    BYTES_PER_SECOND
+  }
+
+  private final Unit unit;
+  private final long defaultValue;
+  private final long minValue;
+  private final String description;
+
+  ClusterSetting(Unit unit, long defaultValue, long minValue, String description) {
+    this.unit = unit;
+    this.defaultValue = defaultValue;
+    this.minValue = minValue;
+    this.description = description;
+  }
+
+  /** Returns the name that operators use. */
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public Unit getUnit() {
+    return unit;
+  }
+
+  public long getDefaultValue() {
+    return defaultValue;
+  }
+
+  public long getMinValue() {
+    return minValue;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,214 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.simulated.Latency;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Slow disks, maintenance, settings, scrubs and the list of problems. */
+class MaintenanceScenarioTest extends ScenarioBase {
+  private static final Latency FAST_DISK = new Latency(20_000, 500_000);
+  private static final Latency SLOW_DISK = new Latency(60_000_000, 120_000_000);
+  private static final String EVENT_OF_COMMAND = "Catalog command applied";
+
+  @Test
+  void movesLeadershipOffSlowDiskAndRecoversOnce() {
+    SimulatedNode slow = cluster.waitForLeader(SOURCE);
+    client.startLoad();
+    setDiskLatency(slow, SLOW_DISK);
+    cluster.runFor(ofSeconds(7));
+    assertThat(getNodeState(slow)).isEqualTo(AdminResponse.NodeState.DEGRADED);
+    assertThat(cluster.waitForLeader(SOURCE)).isNotEqualTo(slow);
+    assertThat(listProblemKinds()).contains(AdminResponse.ProblemKind.SLOW_DISK);
+
+    long commandCount = cluster.getEventCount(EVENT_OF_COMMAND);
+    for (int round = 0; round < 4; round++) {
+      setDiskLatency(slow, FAST_DISK);
+      cluster.runFor(ofSeconds(8));
+      setDiskLatency(slow, SLOW_DISK);
+      cluster.runFor(ofSeconds(3));
+    }
+    assertThat(cluster.getEventCount(EVENT_OF_COMMAND)).isEqualTo(commandCount);
+
+    setDiskLatency(slow, FAST_DISK);
+    cluster.runFor(ofSeconds(33));
+    assertThat(getNodeState(slow)).isEqualTo(AdminResponse.NodeState.UP);
+  }
+
+  @Test
+  void ignoresEquallySlowDisksAndShortStalls() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    client.startLoad();
+    setDiskLatency(voters.getLast(), SLOW_DISK);
+    cluster.runFor(ofMillis(1500));
+    voters.forEach(node -> setDiskLatency(node, SLOW_DISK));
+    cluster.runFor(ofSeconds(10));
+    assertThat(voters).allMatch(node -> getNodeState(node) == AdminResponse.NodeState.UP);
+    voters.forEach(node -> setDiskLatency(node, FAST_DISK));
+  }
+
+  @Test
+  void appliesSlowDiskThreshold() {
+    setSetting(ClusterSetting.SLOW_DISK_THRESHOLD, 5000L);
+    SimulatedNode slow = cluster.listVoters(SOURCE).getLast();
+    client.startLoad();
+    setDiskLatency(slow, SLOW_DISK);
+    cluster.runFor(ofSeconds(8));
+    assertThat(getNodeState(slow)).isEqualTo(AdminResponse.NodeState.UP);
+    setSetting(ClusterSetting.SLOW_DISK_THRESHOLD, null);
+    cluster.runFor(ofSeconds(5));
+    assertThat(getNodeState(slow)).isEqualTo(AdminResponse.NodeState.DEGRADED);
+  }
+
+  @Test
+  void keepsReplicasOfNodeInMaintenanceAndAppliesDeadNodeDelay() {
+    SimulatedNode node = cluster.waitForLeader(SOURCE);
+    setSetting(ClusterSetting.DEAD_NODE_DELAY, 3000L);
+    setMaintenance(node, true, AdminResponse.Maintenance.class);
+    cluster.runFor(ofSeconds(1));
+    assertThat(cluster.waitForLeader(SOURCE)).isNotEqualTo(node);
+    assertThat(setMaintenance(node, true, AdminResponse.Maintenance.class).pendingReason())
+        .isNull();
+    assertThat(
+            setMaintenance(cluster.waitForLeader(SOURCE), true, AdminResponse.Failure.class)
+                .message())
+        .contains("group " + SOURCE, "flotilla node maintenance stop " + node.getNodeId());
+
+    node.getMachine().crashProcess();
+    cluster.runFor(ofSeconds(15));
+    assertThat(cluster.listVoterNodeIds(SOURCE)).contains(node.getNodeId());
+    assertThat(getNodeState(node)).isEqualTo(AdminResponse.NodeState.MAINTENANCE);
+
+    assertThat(setMaintenance(node, false, AdminResponse.Maintenance.class).pendingReason())
+        .contains("is down");
+    cluster.runFor(ofSeconds(8));
+    assertThat(cluster.listVoterNodeIds(SOURCE)).doesNotContain(node.getNodeId());
+  }
+
+  @Test
+  void refusesMaintenanceWhileAnotherMemberIsDown() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    voters.getLast().getMachine().crashProcess();
+    cluster.runFor(ofSeconds(3));
+    assertThat(setMaintenance(voters.getFirst(), true, AdminResponse.Failure.class).message())
+        .contains("down or behind");
+    assertThat(listProblems())
+        .singleElement()
+        .satisfies(
+            problem -> {
+              assertThat(problem.kind()).isEqualTo(AdminResponse.ProblemKind.NODE_DOWN);
+              assertThat(problem.partitions()).hasSize(1);
+            });
+    setMaintenance(voters.getLast(), true, AdminResponse.Maintenance.class);
+  }
+
+  @Test
+  void appliesTransferRateToRunningCopy() {
+    client.appendBytes(200_000);
+    setSetting(ClusterSetting.MAX_TRANSFER_RATE, 4096L);
+    cluster.runFor(ofSeconds(1));
+    long operationId = activateMove(DESTINATION);
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.getOperation(operationId).bytesCopied()).isLessThan(100_000);
+    setSetting(ClusterSetting.MAX_TRANSFER_RATE, ClusterSetting.UNLIMITED);
+    assertThat(cluster.measureDuration(() -> cluster.waitForSuccess(operationId)))
+        .isLessThan(ofSeconds(15));
+  }
+
+  @Test
+  void refusesQueuedMoveToDeletedGroup() {
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
+    long resizeId = cluster.submitOperation(new OperationSpec.Resize(3, List.of()));
+    cluster.executeAdminRequest(
+        new AdminRequest.ControlOperation(resizeId, AdminRequest.Action.PAUSE),
+        AdminResponse.Operation.class);
+    var move = new OperationSpec.Move(List.of(ScenarioCluster.TOPIC_NAME + ":0"), DESTINATION);
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.SubmitOperation("move", move, false),
+                    AdminResponse.Failure.class)
+                .message())
+        .contains("Group 3 is not a data group");
+  }
+
+  @Test
+  void namesNoLeaderWithoutMajorityInStaleStatus() {
+    List<SimulatedNode> stopped = new ArrayList<>(cluster.listVoters(SOURCE).subList(1, 3));
+    stopped.addAll(cluster.listVoters(CATALOG).subList(1, 3));
+    stopped.forEach(node -> node.getMachine().crashProcess());
+    cluster.runFor(ofSeconds(2));
+    CompletableFuture<AdminResponse> response = new CompletableFuture<>();
+    cluster
+        .waitForLeader(DESTINATION)
+        .findNode()
+        .getAdminClient()
+        .execute(new AdminRequest.GetStatus(), response::complete);
+    var status = (AdminResponse.Status) cluster.waitForResult(response);
+    assertThat(status.stale()).isTrue();
+    assertThat(status.groups())
+        .filteredOn(group -> group.leader() != null)
+        .extracting(AdminResponse.GroupStatus::id)
+        .containsExactly(DESTINATION);
+    assertThat(listProblems().getFirst().nextCommand())
+        .startsWith("flotilla group recover catalog");
+    stopped.forEach(cluster::startNode);
+  }
+
+  @Test
+  void listsBusiestPartitionFirst() {
+    client.startLoad();
+    cluster.runFor(ofSeconds(5));
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.ListBusiestPartitions(1),
+                    AdminResponse.PartitionLoadList.class)
+                .partitions())
+        .singleElement()
+        .matches(load -> load.group() == SOURCE && load.appendsPerSecond() > 0);
+  }
+
+  private static void setDiskLatency(SimulatedNode node, Latency latency) {
+    node.getMachine().findProcess().setIoLatency(latency);
+  }
+
+  private void setSetting(ClusterSetting key, Long value) {
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(key, value), AdminResponse.SettingList.class);
+  }
+
+  private <R extends AdminResponse> R setMaintenance(
+      SimulatedNode node, boolean enabled, Class<R> expectedType) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.SetMaintenance(List.of(node.getNodeId()), "", enabled), expectedType);
+  }
+
+  private AdminResponse.NodeState getNodeState(SimulatedNode node) {
+    return cluster
+        .executeAdminRequest(new AdminRequest.GetStatus(), AdminResponse.Status.class)
+        .nodes()
+        .get(node.getNodeId() - 1)
+        .state();
+  }
+
+  private List<AdminResponse.Problem> listProblems() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+        .problems();
+  }
+
+  private List<AdminResponse.ProblemKind> listProblemKinds() {
+    return listProblems().stream().map(AdminResponse.Problem::kind).toList();
+  }
+}
