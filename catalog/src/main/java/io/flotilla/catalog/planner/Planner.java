@@ -1,6 +1,5 @@
 package io.flotilla.catalog.planner;
 
-
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;

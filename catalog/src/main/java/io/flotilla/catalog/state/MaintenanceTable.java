@@ -7,7 +7,7 @@ import io.flotilla.raft.Member;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -20,8 +20,8 @@ public final class MaintenanceTable {
     static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), Map.of());
   }
 
-  private final SortedSet<Integer> maintenanceNodeIds;
-  private final SortedSet<Integer> degradedNodeIds;
+  private final NavigableSet<Integer> maintenanceNodeIds;
+  private final NavigableSet<Integer> degradedNodeIds;
   private final Map<ClusterSetting, Long> settings = new EnumMap<>(ClusterSetting.class);
 
   MaintenanceTable(Snapshot snapshot) {

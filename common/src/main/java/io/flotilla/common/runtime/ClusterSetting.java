@@ -1,6 +1,5 @@
 package io.flotilla.common.runtime;
 
-
 import java.util.Locale;
 
 /** A value that an operator changes for the whole cluster, without a restart. */
