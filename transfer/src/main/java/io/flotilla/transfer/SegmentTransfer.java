@@ -29,6 +29,7 @@ public final class SegmentTransfer {
   private final SegmentStore store;
   private final TransferContext context;
   private final BlobServer blobServer;
+private final Pacer pacer;
   private final SyncBatcher urgentSyncs;
   private final SyncBatcher pacedSyncs;
   private final Set<SegmentId> repairingIds = new HashSet<>();
@@ -52,7 +53,7 @@ public final class SegmentTransfer {
     pacedSyncs = new SyncBatcher(store::sync);
     Scheduler scheduler = runtime.getScheduler();
     DelayMonitor monitor = new DelayMonitor(scheduler, messenger, options, fsyncLatencyNanos);
-    Pacer pacer = new Pacer(scheduler, options, monitor, liveBytesPerSecond);
+    pacer = new Pacer(scheduler, options, monitor, liveBytesPerSecond);
     SourceHealth health = new SourceHealth(scheduler, options);
     DownloadScheduler downloads =
         new DownloadScheduler(scheduler, messenger, options, monitor, pacer, health);
@@ -151,7 +152,10 @@ public final class SegmentTransfer {
     return download;
   }
 
-  /** Returns the bytes that downloads have received since the node started. */
+  /** Replaces {@link TransferOptions#maxBytesPerSecond}, also for the running downloads. */
+public void setMaxBytesPerSecond(long maxBytesPerSecond) { pacer.setMaxBytesPerSecond(maxBytesPerSecond); }
+
+/** Returns the bytes that downloads have received since the node started. */
   public long getReceivedBytes() {
     return context.downloads().getReceivedBytes();
   }

@@ -172,7 +172,8 @@ public final class Controller {
             callback.handleResponse(operationRequests.describeOperation(id));
         case AdminRequest.ControlOperation control ->
             operationRequests.controlOperation(control, callback);
-        case AdminRequest.Init _, AdminRequest.ScrubNode _,
+        case AdminRequest.Init _,
+            AdminRequest.ScrubNode _,
             AdminRequest.CreateTopics _,
             AdminRequest.ExtendTopic _,
             AdminRequest.DeleteTopic _ ->
