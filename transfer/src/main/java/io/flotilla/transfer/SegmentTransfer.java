@@ -29,7 +29,7 @@ public final class SegmentTransfer {
   private final SegmentStore store;
   private final TransferContext context;
   private final BlobServer blobServer;
-private final Pacer pacer;
+  private final Pacer pacer;
   private final SyncBatcher urgentSyncs;
   private final SyncBatcher pacedSyncs;
   private final Set<SegmentId> repairingIds = new HashSet<>();
@@ -153,9 +153,11 @@ private final Pacer pacer;
   }
 
   /** Replaces {@link TransferOptions#maxBytesPerSecond}, also for the running downloads. */
-public void setMaxBytesPerSecond(long maxBytesPerSecond) { pacer.setMaxBytesPerSecond(maxBytesPerSecond); }
+  public void setMaxBytesPerSecond(long maxBytesPerSecond) {
+    pacer.setMaxBytesPerSecond(maxBytesPerSecond);
+  }
 
-/** Returns the bytes that downloads have received since the node started. */
+  /** Returns the bytes that downloads have received since the node started. */
   public long getReceivedBytes() {
     return context.downloads().getReceivedBytes();
   }
