@@ -57,6 +57,7 @@ public final class Main {
           NodeCommand.class,
           OperationCommand.class,
           BenchCommand.class,
+          CompletionCommand.class,
           VerifyCommand.class);
 
   @Option(
@@ -90,10 +91,14 @@ public final class Main {
         .execute(arguments);
   }
 
-  /** Returns only the named command, if there is one: inspecting the others delays start-up. */
+  /**
+   * Returns only the named command, if there is one: inspecting the others delays start-up. The
+   * completion script describes them all.
+   */
   private static List<Class<?>> selectCommands(String[] arguments) {
     for (Class<?> command : COMMANDS) {
       if (arguments.length > 0
+          && command != CompletionCommand.class
           && command.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(command);
       }

@@ -27,11 +27,20 @@ public final class ServerCommand implements Callable<Integer> {
       description = "A properties file with these flags as keys. The command line overrides it.")
   private @Nullable Path configFile;
 
+  @Option(
+      names = "--check-config",
+      description = "Check the flags and the file of --config, print the settings and exit.")
+  private boolean checkOnly;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     System.setProperty("flotilla.log.default", "INFO"); // Read by logback.xml.
     if (configFile != null) {
       flags.applyConfigFile(configFile, spec.commandLine().getParseResult()::hasMatchedOption);
+    }
+    if (checkOnly) {
+      System.out.println("The settings are valid: " + flags.createOptions());
+      return ExitCode.OK;
     }
     Server server = Server.start(flags.createOptions());
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));

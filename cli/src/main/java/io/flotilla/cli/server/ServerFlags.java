@@ -1,21 +1,13 @@
 package io.flotilla.cli.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Locale;
-import java.util.Properties;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 
 /** The settings of a node, from the command line and from a configuration file. */
 final class ServerFlags {
@@ -71,25 +63,7 @@ final class ServerFlags {
 
   /** Applies the keys of a properties file, except the flags that {@code isOverridden} accepts. */
   void applyConfigFile(Path file, Predicate<String> isOverridden) throws IOException {
-    var properties = new Properties();
-    String text = new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\\uFEFF", "");
-    try {
-      properties.load(new StringReader(text));
-      for (String key : properties.stringPropertyNames()) {
-        var parser = new CommandLine(this);
-        String flag = "--" + key.toLowerCase(Locale.ROOT);
-        if (parser.getCommandSpec().findOption(flag) == null) {
-          throw CommandException.createUsageError(
-              "--config %s has the unknown key '%s'. The keys are the flags of 'flotilla server' without the leading dashes."
-                  .formatted(file, key));
-        }
-        if (!isOverridden.test(flag)) {
-          parser.parseArgs(flag + "=" + properties.getProperty(key).strip());
-        }
-      }
-    } catch (ParameterException | IllegalArgumentException e) {
-      throw CommandException.createUsageError("--config %s: %s".formatted(file, e.getMessage()));
-    }
+    ConfigFile.applySettings(file, this, isOverridden);
   }
 
   ServerOptions createOptions() {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ServerFlagsTest {
@@ -47,6 +50,39 @@ class ServerFlagsTest {
   void rejectsInvalidValueWithFlagAndValue() {
     assertThatThrownBy(() -> parseOptions("kafka-port=high"))
         .hasMessageContainingAll("--kafka-port", "high");
+  }
+
+  @Test
+  void suggestsKeyThatDiffersOnlyInSeparators() {
+    assertThatThrownBy(() -> parseOptions("data.directory=/data"))
+        .hasMessageContaining("Did you mean 'data-directory'?");
+  }
+
+  @Test
+  void rejectsRepeatedKeyInAnyLetterCase() {
+    assertThatThrownBy(() -> parseOptions("zone=a\nZone=b"))
+        .hasMessageContaining("sets the key 'zone' twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data # the fast disk", "\"/data\"", "'/data'", ""})
+  void rejectsValueThatWouldNameAnotherDirectory(String value) {
+    assertThatThrownBy(() -> parseOptions("node-id=1\ndata-directory=" + value))
+        .hasMessageContainingAll("data-directory", "'" + value + "'");
+  }
+
+  @Test
+  void acceptsFalseForSwitch() throws IOException {
+    assertThat(parseOptions("node-id=1\ndata-directory=/data\ninsecure=false").insecure())
+        .isFalse();
+  }
+
+  @Test
+  void namesEncodingOfFileThatIsNotUtf8() throws IOException {
+    Path file = Files.writeString(directory.resolve("utf16"), "node-id=1", StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> new ServerFlags().applyConfigFile(file, _ -> false))
+        .hasMessageContaining("is not UTF-8");
   }
 
   @Test

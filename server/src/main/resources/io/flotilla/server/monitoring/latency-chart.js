@@ -35,11 +35,14 @@ export function drawLatencyChart(svg, points, operations, nowMs) {
 
 function createGrid(axes) {
   const elements = [];
-  for (let exponent = axes.minExponent; exponent <= axes.maxExponent; exponent++) {
-    const y = axes.getY(10 ** exponent);
+  const decadeCount = axes.maxExponent - axes.minExponent;
+  const latenciesMs = Array.from({ length: decadeCount }, (_, index) => 10 ** (axes.minExponent + index))
+    .flatMap((decadeMs) => (decadeCount > 3 ? [1] : [1, 2, 5]).map((factor) => factor * decadeMs));
+  for (const latencyMs of [...latenciesMs, 10 ** axes.maxExponent]) {
+    const y = axes.getY(latencyMs);
     elements.push(
       createSvgElement("line", { class: "grid", x1: axes.left, x2: axes.right, y1: y, y2: y }),
-      createSvgElement("text", { x: axes.left - 6, y: y + 4, "text-anchor": "end" }, formatDuration(10 ** exponent)),
+      createSvgElement("text", { x: axes.left - 6, y: y + 4, "text-anchor": "end" }, formatDuration(latencyMs)),
     );
   }
   const intervalMs =

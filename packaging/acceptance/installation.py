@@ -1,0 +1,106 @@
+"""A launcher and a local cluster that it runs."""
+
+import contextlib
+import json
+import random
+import socket
+import subprocess
+
+from harness.support import check_condition, log_event
+
+COMMAND_TIMEOUT_SECONDS = 300
+PEER_PORT_OFFSET = 348
+ADMIN_PORT_OFFSET = 548
+
+
+def is_port_free(port):
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        return True
+    return False
+
+
+def find_base_port(node_count):
+    """Chooses below the ephemeral range, where no outgoing connection takes a port."""
+    offsets = [
+        offset + index
+        for offset in (0, PEER_PORT_OFFSET, ADMIN_PORT_OFFSET)
+        for index in range(node_count)
+    ]
+    return next(
+        port
+        for port in random.sample(range(12_000, 31_000), 100)
+        if all(is_port_free(port + offset) for offset in offsets)
+    )
+
+
+class Installation:
+    """Runs commands in `directory`. Leaving the context stops every process that it started."""
+
+    def __init__(self, launcher, directory, base_port, environment):
+        self.launcher = launcher
+        self.directory = directory
+        self.base_port = base_port
+        self._processes = []
+        self._environment = {
+            **environment,
+            "FLOTILLA_BOOTSTRAP": f"127.0.0.1:{base_port}",
+            "FLOTILLA_ADMIN": f"127.0.0.1:{base_port + ADMIN_PORT_OFFSET}",
+        }
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self._processes:
+            process.kill()
+            process.wait()
+        if (self.directory / "cluster/cluster.json").exists():
+            self.run_local("stop")
+
+    def get_admin_url(self, node_id):
+        return f"http://127.0.0.1:{self.base_port + ADMIN_PORT_OFFSET + node_id - 1}/"
+
+    def run_command(self, arguments, input_text="", exit_status=0, **variables):
+        """Spaces separate the arguments. Returns standard output, or the errors of a failure."""
+        log_event(f"flotilla {arguments}")
+        result = subprocess.run(
+            [self.launcher, *arguments.split()],
+            cwd=self.directory,
+            env={**self._environment, **variables},
+            input=input_text,
+            text=True,
+            capture_output=True,
+            timeout=COMMAND_TIMEOUT_SECONDS,
+        )
+        check_condition(
+            result.returncode == exit_status,
+            f"'flotilla {arguments}' exited with {result.returncode}, expected {exit_status}:\n"
+            f"{result.stdout}{result.stderr}",
+        )
+        return result.stdout if exit_status == 0 else result.stderr
+
+    def run_json(self, arguments):
+        return json.loads(self.run_command(f"{arguments} --json"))
+
+    def run_local(self, arguments):
+        return self.run_json(f"local {arguments} --directory cluster")
+
+    def start_cluster(self, node_count, group_count):
+        return self.run_local(
+            f"start --nodes {node_count} --groups {group_count} --base-port {self.base_port}"
+        )
+
+    def start_command(self, arguments):
+        """Its output goes to COMMAND.log."""
+        log_event(f"flotilla {arguments} &")
+        with open(self.directory / f"{arguments.split()[0]}.log", "a") as log:
+            process = subprocess.Popen(
+                [self.launcher, *arguments.split()],
+                cwd=self.directory,
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+        self._processes.append(process)
+        return process
