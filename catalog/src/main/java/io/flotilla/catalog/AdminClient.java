@@ -80,6 +80,8 @@ public final class AdminClient implements TopicService {
       fetchView(request, this::listStaleProblems, callback);
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       scrubNode(scrub, callback);
+    } else if (request instanceof AdminRequest.ChangeAccess) {
+      changeAccess(request, callback);
     } else {
       callLeader(
           request,
@@ -130,6 +132,22 @@ public final class AdminClient implements TopicService {
   private void callLeader(
       AdminRequest request, long timeoutNanos, Messenger.Callback<AdminResponse> callback) {
     CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
+  }
+
+  private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
+    callLeader(
+        request,
+        REQUEST_TIMEOUT_NANOS,
+        response -> {
+          if (response instanceof AdminResponse.AccessChanged) {
+            TopologyConfirmation.confirmOnAllNodes(
+                messenger,
+                cluster.getTopology(),
+                nodeIds -> callback.accept(new AdminResponse.AccessChanged(nodeIds)));
+          } else {
+            callback.accept(response == null ? NO_CATALOG : response);
+          }
+        });
   }
 
   private AdminResponse listStaleProblems(AdminResponse.Status status) {

@@ -66,6 +66,11 @@ public final class CatalogHost {
           responder.accept(
               controller == null ? createRedirect() : controller.createReportResponse());
         });
+    messenger.serve(
+        TopologyConfirmation.ENDPOINT,
+        (_, _, responder) ->
+            adminClient.refreshTopics(
+                current -> responder.accept(new TopologyConfirmation.Result(current))));
     messenger.addDeadPeerListener(
         nodeId -> {
           Controller controller = findController();

@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -38,6 +39,7 @@ final class ImmutableClusterView implements ClusterView {
       long clusterId,
       List<Broker> brokers,
       IntSet brokerNodeIds,
+      @Nullable AccessPolicy accessPolicy,
       Int2ObjectMap<List<Integer>> votersByGroup) {}
 
   static final ImmutableClusterView EMPTY =
@@ -99,6 +101,11 @@ final class ImmutableClusterView implements ClusterView {
     return layout.votersByGroup.getOrDefault(groupId, List.of());
   }
 
+  @Override
+  public @Nullable AccessPolicy findAccessPolicy() {
+    return layout.accessPolicy;
+  }
+
   private static Layout createLayout(long clusterId, Topology topology, IntSet hiddenNodeIds) {
     List<Broker> brokers =
         topology.nodes().stream()
@@ -109,6 +116,8 @@ final class ImmutableClusterView implements ClusterView {
     Int2ObjectMap<List<Integer>> votersByGroup = new Int2ObjectOpenHashMap<>();
     topology.groups().forEach(group -> votersByGroup.put(group.groupId(), group.voterNodeIds()));
     IntSet brokerNodeIds = IntOpenHashSet.toSet(brokers.stream().mapToInt(Broker::nodeId));
-    return new Layout(clusterId, brokers, brokerNodeIds, votersByGroup);
+    // Version 0 follows from the founding record, which has no users.
+    AccessPolicy accessPolicy = topology.version() > 0 ? topology.accessPolicy() : null;
+    return new Layout(clusterId, brokers, brokerNodeIds, accessPolicy, votersByGroup);
   }
 }

@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.raft.Member;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topologies {
   /** The topology of a node that has not joined a cluster. */
   public static final Topology EMPTY =
-      new Topology(-1, List.of(), List.of(), List.of(), 0, -1, List.of());
+      new Topology(-1, List.of(), List.of(), List.of(), 0, AccessPolicy.EMPTY, -1, List.of());
 
   private Topologies() {}
 
@@ -22,7 +23,8 @@ public final class Topologies {
   public static Topology createInitial(Founding founding) {
     List<Integer> voterNodeIds = founding.catalogVoters().stream().map(Member::nodeId).toList();
     var catalog = new Topology.Group(Topology.CATALOG_GROUP_ID, voterNodeIds, List.of());
-    return new Topology(0, founding.nodes(), List.of(), List.of(catalog), 1, 0, List.of());
+    return new Topology(
+        0, founding.nodes(), List.of(), List.of(catalog), 1, AccessPolicy.EMPTY, 0, List.of());
   }
 
   public static @Nullable NodeInfo findNode(Topology topology, int nodeId) {
@@ -56,6 +58,7 @@ public final class Topologies {
         topology.retiredNodeIds(),
         topology.groups(),
         topology.nextGroupId(),
+        topology.accessPolicy(),
         topology.topicsVersion(),
         topics);
   }

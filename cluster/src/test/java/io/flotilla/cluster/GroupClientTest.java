@@ -9,6 +9,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulated.Simulation;
@@ -44,7 +45,8 @@ class GroupClientTest {
       startNode(nodeId);
     }
     var group = new Topology.Group(GROUP_ID, List.of(1, 2, 3), List.of());
-    client.setTopology(new Topology(1, List.of(), List.of(), List.of(group), 2, 0, List.of()));
+    client.setTopology(
+        new Topology(1, List.of(), List.of(), List.of(group), 2, AccessPolicy.EMPTY, 0, List.of()));
   }
 
   @Test

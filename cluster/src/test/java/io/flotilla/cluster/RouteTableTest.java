@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -57,7 +58,10 @@ class RouteTableTest {
     table.mergeRoutes(List.of(new Route(0, 1, 1, 2)));
     table.setTopology(7, topology);
     assertThat(table.getView().getBrokers()).hasSize(2);
-    table.setTopology(7, new Topology(2, topology.nodes(), List.of(2), List.of(), 1, 2, List.of()));
+    table.setTopology(
+        7,
+        new Topology(
+            2, topology.nodes(), List.of(2), List.of(), 1, AccessPolicy.EMPTY, 2, List.of()));
     assertThat(table.getView().getBrokers())
         .extracting(ClusterView.Broker::nodeId)
         .containsExactly(1);
@@ -77,6 +81,7 @@ class RouteTableTest {
     List<NodeInfo> nodes =
         nodeIds.stream().map(id -> new NodeInfo(id, 1, "", "host", 9092, "", "", "")).toList();
     Topic topic = new Topic("events", new UUID(1, 1), new int[] {0});
-    return new Topology(1, nodes, retiredNodeIds, List.of(), 1, 0, List.of(topic));
+    return new Topology(
+        1, nodes, retiredNodeIds, List.of(), 1, AccessPolicy.EMPTY, 0, List.of(topic));
   }
 }

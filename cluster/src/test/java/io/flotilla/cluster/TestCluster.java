@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.simulated.NetworkConditions;
 import io.flotilla.simulated.SimulatedNetwork;
 import io.flotilla.simulated.Simulation;
@@ -104,6 +105,7 @@ final class TestCluster {
         List.of(),
         List.of(new Topology.Group(0, relayNodeIds, List.of())),
         1,
+        AccessPolicy.EMPTY,
         topicCount,
         IntStream.range(0, topicCount)
             .mapToObj(i -> new Topic("topic-" + i, new UUID(1, i), new int[] {i}))

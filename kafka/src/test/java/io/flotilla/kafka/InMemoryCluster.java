@@ -12,6 +12,7 @@ import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicChange.Outcome;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.log.TopicService.CreationResult;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,11 @@ final class InMemoryCluster implements TopicService {
           .filter(topic -> topic.topicId().equals(topicId))
           .findAny()
           .orElse(null);
+    }
+
+    @Override
+    public AccessPolicy findAccessPolicy() {
+      return AccessPolicy.EMPTY;
     }
 
     @Override

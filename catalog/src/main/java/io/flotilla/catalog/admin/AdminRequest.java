@@ -107,6 +107,12 @@ public sealed interface AdminRequest {
   /** A null {@code value} restores the default. Answered with {@link AdminResponse.SettingList}. */
   record SetSetting(ClusterSetting key, @Nullable Long value) implements MaintenanceRequest {}
 
+  /** Answered with {@link AdminResponse.UserList}. */
+  record ListUsers() implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.AccessChanged}. */
+  record ChangeAccess(AccessChange change) implements AdminRequest {}
+
   /** A change to an unfinished operation. */
   enum Action {
     PAUSE,

@@ -1,6 +1,8 @@
 package io.flotilla.catalog.admin;
 
 import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.Role;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,11 @@ public sealed interface AdminResponse {
     REFUSED,
     /** No answer in time. The request may have taken effect, and can be repeated. */
     UNAVAILABLE,
-    NOT_INITIALIZED
+    NOT_INITIALIZED,
+    /** The request has no valid credentials. */
+    UNAUTHENTICATED,
+    /** The principal lacks the role that the request needs. */
+    FORBIDDEN
   }
 
   /** With {@code alreadyInitialized}, the call changed nothing. */
@@ -165,6 +171,15 @@ public sealed interface AdminResponse {
       long defaultValue,
       ClusterSetting.Unit unit,
       String description) {}
+
+  /** Users, ordered by name. */
+  record UserList(List<UserSummary> users) implements AdminResponse {}
+
+  /** One user, without its password verifiers. */
+  record UserSummary(String name, Role role, boolean hasPassword, List<Grant> grants) {}
+
+  /** The change is committed. {@code unconfirmedNodes} apply it when they reach the catalog. */
+  record AccessChanged(List<Integer> unconfirmedNodes) implements AdminResponse {}
 
   /** The operation is committed to the catalog. */
   record Submitted(long operationId) implements AdminResponse {}

@@ -166,6 +166,10 @@ public final class Controller {
             maintenanceRequests.handleRequest(maintenance, callback);
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, callback);
+        case AdminRequest.ListUsers _ ->
+            callback.handleResponse(AccessRequests.listUsers(context.state().getAccessPolicy()));
+        case AdminRequest.ChangeAccess access ->
+            AccessRequests.changeAccess(context, access.change(), callback);
         case AdminRequest.ListOperations _ ->
             callback.handleResponse(operationRequests.listOperations());
         case AdminRequest.GetOperation(long id) ->

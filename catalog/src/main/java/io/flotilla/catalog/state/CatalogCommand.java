@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
@@ -48,6 +49,8 @@ public sealed interface CatalogCommand {
 
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
+
+  record ChangeAccess(AccessChange change) implements CatalogCommand {}
 
   /** Records that the owner has committed the creation of these partitions. */
   record ConfirmPartitions(int groupId, int[] partitionIds) implements CatalogCommand {}

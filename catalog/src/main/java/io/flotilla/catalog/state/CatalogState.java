@@ -5,6 +5,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.raft.Member;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ public final class CatalogState {
       OperationTable.Snapshot operations,
       TopicTable.Snapshot topics,
       MaintenanceTable.Snapshot maintenance,
+      AccessPolicy accessPolicy,
       long appliedIndex,
       long topologyVersion,
       long topicsVersion) {}
@@ -31,6 +33,7 @@ public final class CatalogState {
   private final MaintenanceTable maintenance;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
+  private AccessPolicy accessPolicy;
   private long appliedIndex;
   private long topologyVersion;
   private long topicsVersion;
@@ -43,6 +46,7 @@ public final class CatalogState {
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
+    accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
     topologyVersion = snapshot.topologyVersion();
     topicsVersion = snapshot.topicsVersion();
@@ -56,6 +60,7 @@ public final class CatalogState {
             OperationTable.Snapshot.EMPTY,
             TopicTable.Snapshot.EMPTY,
             MaintenanceTable.Snapshot.EMPTY,
+            AccessPolicy.EMPTY,
             0,
             0,
             0));
@@ -74,6 +79,7 @@ public final class CatalogState {
             operations.captureSnapshot(),
             topics.captureSnapshot(),
             maintenance.captureSnapshot(),
+            accessPolicy,
             appliedIndex,
             topologyVersion,
             topicsVersion);
@@ -111,6 +117,10 @@ public final class CatalogState {
 
   public @Nullable Topic findTopic(String name) {
     return topics.findTopic(name);
+  }
+
+  public AccessPolicy getAccessPolicy() {
+    return accessPolicy;
   }
 
   public long getAppliedIndex() {
@@ -153,6 +163,7 @@ public final class CatalogState {
                         listNodeIds(group.configuration().learners())))
             .toList(),
         fleet.getNextGroupId(),
+        accessPolicy,
         topicsVersion,
         listTopics());
   }
@@ -177,6 +188,8 @@ public final class CatalogState {
       case CatalogCommand.CreateTopics c -> createTopics(c);
       case CatalogCommand.ChangeTopics c -> changeTopics(c);
       case CatalogCommand.ConfirmDeletion c -> topics.confirmDeletion(c.partitionIds());
+      case CatalogCommand.ChangeAccess c ->
+          accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
       case CatalogCommand.ConfirmPartitions c ->
           partitions.confirmPartitions(c.groupId(), c.partitionIds());
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
@@ -199,6 +212,7 @@ public final class CatalogState {
   private static boolean affectsTopology(CatalogCommand command) {
     return command instanceof CatalogCommand.Found
         || command instanceof CatalogCommand.RegisterNode
+        || command instanceof CatalogCommand.ChangeAccess
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup
         || command instanceof CatalogCommand.DeleteGroup

@@ -1,6 +1,7 @@
 package io.flotilla.cluster.protocol;
 
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ public record Topology(
     List<Integer> retiredNodeIds,
     List<Group> groups,
     int nextGroupId,
+    AccessPolicy accessPolicy,
     long topicsVersion,
     List<Topic> topics) {
   public static final int CATALOG_GROUP_ID = 0;

@@ -1,5 +1,6 @@
 package io.flotilla.common.log;
 
+import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,6 +21,9 @@ public interface ClusterView {
   Map<String, Topic> getTopics();
 
   @Nullable Topic findTopic(UUID topicId);
+
+  /** Returns the users and ACLs, or null until the node has received them from the catalog. */
+  @Nullable AccessPolicy findAccessPolicy();
 
   /** Returns null if no leader is known. */
   @Nullable Route findRoute(int partitionId);

@@ -3,6 +3,7 @@ package io.flotilla.kafka.floor;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -40,5 +41,10 @@ record FloorView(List<Broker> brokers, Map<String, Topic> topics) implements Clu
   @Override
   public List<Integer> getVoterNodeIds(int groupId) {
     return List.of(groupId);
+  }
+
+  @Override
+  public AccessPolicy findAccessPolicy() {
+    return AccessPolicy.EMPTY;
   }
 }

@@ -36,6 +36,8 @@ public record AdminCall(String method, String path, byte[] body) {
       case AdminRequest.DescribeTopic(String name) ->
           createGet("/v1/topics/" + URLEncoder.encode(name, UTF_8));
       case AdminRequest.SubmitOperation _ -> createPost("/v1/operations", request);
+      case AdminRequest.ListUsers _ -> createGet("/v1/users");
+      case AdminRequest.ChangeAccess _ -> createPost("/v1/users", request);
       case AdminRequest.ListOperations _ -> createGet("/v1/operations");
       case AdminRequest.GetOperation(long operationId) ->
           createGet("/v1/operations/" + operationId);

@@ -143,6 +143,8 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static HttpResponseStatus getHttpStatus(Failure failure) {
     return switch (failure.kind()) {
       case INVALID_REQUEST -> HttpResponseStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case REFUSED -> HttpResponseStatus.CONFLICT;
       case UNAVAILABLE, NOT_INITIALIZED -> HttpResponseStatus.SERVICE_UNAVAILABLE;

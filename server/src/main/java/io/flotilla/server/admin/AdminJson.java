@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
@@ -25,6 +26,17 @@ public final class AdminJson {
   })
   private interface OperationSpecTypes {}
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = AccessChange.CreateUser.class, name = "create_user"),
+    @JsonSubTypes.Type(value = AccessChange.SetRole.class, name = "set_role"),
+    @JsonSubTypes.Type(value = AccessChange.SetPassword.class, name = "set_password"),
+    @JsonSubTypes.Type(value = AccessChange.DeleteUser.class, name = "delete_user"),
+    @JsonSubTypes.Type(value = AccessChange.AddGrants.class, name = "add_grants"),
+    @JsonSubTypes.Type(value = AccessChange.RemoveGrants.class, name = "remove_grants")
+  })
+  private interface AccessChangeTypes {}
+
   private AdminJson() {}
 
   /** Rejects unknown, missing and null fields: a misspelled "dry_run" must not start a resize. */
@@ -45,6 +57,7 @@ public final class AdminJson {
     return JsonMapper.builder()
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+        .addMixIn(AccessChange.class, AccessChangeTypes.class)
         .addMixIn(OperationSpec.class, OperationSpecTypes.class);
   }
 }

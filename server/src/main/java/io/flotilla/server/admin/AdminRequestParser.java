@@ -55,6 +55,9 @@ final class AdminRequestParser {
           Optional.of(parseBody(call, AdminRequest.SetSetting.class, Map.of()));
       case "GET /v1/topics" -> Optional.of(new AdminRequest.ListTopics());
       case "GET /v1/operations" -> Optional.of(new AdminRequest.ListOperations());
+      case "GET /v1/users" -> Optional.of(new AdminRequest.ListUsers());
+      case "POST /v1/users" ->
+          Optional.of(parseBody(call, AdminRequest.ChangeAccess.class, Map.of()));
       case "POST /v1/init" ->
           Optional.of(parseBody(call, AdminRequest.Init.class, Map.of("replication_factor", 3)));
       case "POST /v1/topics" ->

@@ -1,0 +1,176 @@
+package io.flotilla.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.catalog.admin.AccessChange;
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.PasswordVerifier;
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.User;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and applies the changes to users and their grants. */
+public final class AccessRules {
+  // Every node gets the whole policy with each topology, so its size is bounded.
+  static final int MAX_USER_COUNT = 10_000;
+  static final int MAX_GRANT_COUNT = 50_000;
+
+  private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
+  private static final Pattern RESOURCE_PATTERN = Pattern.compile("[^*\\p{Cntrl}]{1,255}\\*?|\\*");
+  private static final Map<String, Integer> KEY_BYTES_BY_MECHANISM =
+      Map.of("SCRAM-SHA-256", 32, "SCRAM-SHA-512", 64);
+
+  // The range of iteration counts that Kafka clients accept.
+  private static final int MIN_ITERATION_COUNT = 4096;
+  private static final int MAX_ITERATION_COUNT = 16_384;
+  private static final int MIN_SALT_BYTES = 16;
+  private static final int MAX_SALT_BYTES = 64;
+
+  private AccessRules() {}
+
+  /** Returns why {@code change} cannot be applied to {@code policy}, or null. */
+  public static @Nullable String findError(AccessPolicy policy, AccessChange change) {
+    if (!USER_NAME.matcher(change.user()).matches()) {
+      return "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
+          .formatted(change.user());
+    }
+    User user = policy.findUser(change.user());
+    if (user == null && !(change instanceof AccessChange.CreateUser)) {
+      return "User '%s' does not exist; 'flotilla user list' shows the users"
+          .formatted(change.user());
+    }
+    return switch (change) {
+      case AccessChange.CreateUser create -> findCreationError(policy, create);
+      case AccessChange.SetPassword set -> findVerifierError(set.verifiers());
+      case AccessChange.AddGrants add -> findGrantError(policy, add.grants());
+      case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
+      case AccessChange.SetRole _, AccessChange.DeleteUser _ -> null;
+    };
+  }
+
+  /** Returns whether {@code policy} is what {@code change} asks for. */
+  public static boolean isInEffect(AccessPolicy policy, AccessChange change) {
+    User user = policy.findUser(change.user());
+    if (user == null) {
+      return change instanceof AccessChange.DeleteUser;
+    }
+    return change instanceof AccessChange.CreateUser create
+        ? findCreationError(policy, create) == null
+        : user.equals(changeUser(user, change));
+  }
+
+  /** Returns {@code policy} itself if {@link #findError} reports an error. */
+  static AccessPolicy applyChange(AccessPolicy policy, AccessChange change) {
+    if (findError(policy, change) != null) {
+      return policy;
+    }
+    SortedMap<String, User> users = new TreeMap<>(policy.usersByName());
+    if (change instanceof AccessChange.CreateUser create) {
+      users.putIfAbsent(
+          create.user(), new User(create.user(), create.role(), create.verifiers(), List.of()));
+    } else {
+      users.computeIfPresent(change.user(), (_, user) -> changeUser(user, change));
+    }
+    return new AccessPolicy(Collections.unmodifiableMap(users));
+  }
+
+  /** Returns null for a deletion. */
+  private static @Nullable User changeUser(User user, AccessChange change) {
+    return switch (change) {
+      case AccessChange.CreateUser _ -> user;
+      case AccessChange.DeleteUser _ -> null;
+      case AccessChange.SetRole set ->
+          new User(user.name(), set.role(), user.verifiers(), user.grants());
+      case AccessChange.SetPassword set ->
+          new User(user.name(), user.role(), set.verifiers(), user.grants());
+      case AccessChange.AddGrants add ->
+          replaceGrants(user, Stream.concat(user.grants().stream(), add.grants().stream()));
+      case AccessChange.RemoveGrants remove ->
+          replaceGrants(user, user.grants().stream().filter(g -> !remove.grants().contains(g)));
+    };
+  }
+
+  private static User replaceGrants(User user, Stream<Grant> grants) {
+    return new User(user.name(), user.role(), user.verifiers(), grants.distinct().toList());
+  }
+
+  /** The repetition of a creation succeeds, so that a client can retry it. */
+  private static @Nullable String findCreationError(
+      AccessPolicy policy, AccessChange.CreateUser create) {
+    User existing = policy.findUser(create.user());
+    if (existing != null) {
+      return existing.role() == create.role() && existing.verifiers().equals(create.verifiers())
+          ? null
+          : "User '%s' already exists; 'flotilla user alter' changes it".formatted(create.user());
+    }
+    return policy.usersByName().size() >= MAX_USER_COUNT
+        ? "The cluster has reached maxUserCount=%d; delete a user".formatted(MAX_USER_COUNT)
+        : findVerifierError(create.verifiers());
+  }
+
+  private static @Nullable String findVerifierError(List<PasswordVerifier> verifiers) {
+    if (verifiers.stream().map(PasswordVerifier::mechanism).distinct().count() < verifiers.size()) {
+      return "The verifiers repeat a mechanism: " + verifiers;
+    }
+    for (PasswordVerifier verifier : verifiers) {
+      Integer keyBytes = KEY_BYTES_BY_MECHANISM.get(verifier.mechanism());
+      if (keyBytes == null) {
+        return "mechanism must be SCRAM-SHA-256 or SCRAM-SHA-512, but is '%s'"
+            .formatted(verifier.mechanism());
+      }
+      if (verifier.iterationCount() < MIN_ITERATION_COUNT
+          || verifier.iterationCount() > MAX_ITERATION_COUNT) {
+        return "iteration_count must be from %d to %d, but is %d"
+            .formatted(MIN_ITERATION_COUNT, MAX_ITERATION_COUNT, verifier.iterationCount());
+      }
+      if (verifier.salt().length < MIN_SALT_BYTES
+          || verifier.salt().length > MAX_SALT_BYTES
+          || verifier.storedKey().length != keyBytes
+          || verifier.serverKey().length != keyBytes) {
+        return "A verifier for %s needs a salt of %d to %d bytes and two keys of %d bytes"
+            .formatted(verifier.mechanism(), MIN_SALT_BYTES, MAX_SALT_BYTES, keyBytes);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String findGrantError(AccessPolicy policy, List<Grant> grants) {
+    for (Grant grant : grants) {
+      if (!RESOURCE_PATTERN.matcher(grant.pattern()).matches()) {
+        return "A pattern is a name of up to 255 characters, a prefix followed by '*', or '*', but is '%s'"
+            .formatted(grant.pattern());
+      }
+      if (grant.resourceType() == ResourceType.CONSUMER_GROUP
+          && grant.permission() == Permission.WRITE) {
+        return "The permission 'write' does not apply to consumer group '%s'; a member needs 'read'"
+            .formatted(grant.pattern());
+      }
+    }
+    int existingCount =
+        policy.usersByName().values().stream().mapToInt(user -> user.grants().size()).sum();
+    return existingCount + grants.size() > MAX_GRANT_COUNT
+        ? "The cluster would exceed maxGrantCount=%d; replace names by prefixes"
+            .formatted(MAX_GRANT_COUNT)
+        : null;
+  }
+
+  /** A revocation that matches nothing is an error, because the access may well remain. */
+  private static @Nullable String findAbsentGrant(User user, AccessChange.RemoveGrants remove) {
+    for (Grant grant : remove.grants()) {
+      if (!user.grants().contains(grant)) {
+        return "User '%s' has no grant of %s on %s '%s'; 'flotilla acl list' shows the grants"
+            .formatted(user.name(), grant.permission(), grant.resourceType(), grant.pattern());
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,92 @@
+package io.flotilla.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AccessChange;
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.PasswordVerifier;
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.Role;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AccessTest {
+  private static final Grant READ_ORDERS = new Grant(ResourceType.TOPIC, "ord*", Permission.READ);
+  private static final AccessChange CREATE_ALICE =
+      new AccessChange.CreateUser("alice", Role.NONE, List.of(createVerifier(4096)));
+
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = FakeCluster.create(/* seed= */ 1, /* nodeCount= */ 6, /* groupCount= */ 2);
+    applyChange(CREATE_ALICE);
+    applyChange(new AccessChange.AddGrants("alice", List.of(READ_ORDERS)));
+  }
+
+  @Test
+  void everyNodeHasAGrantWhenItsRequestReturns() {
+    for (FakeNode node : cluster.listRunningNodes()) {
+      assertThat(node.membership.getTopology().accessPolicy().findUser("alice").grants())
+          .containsExactly(READ_ORDERS);
+    }
+  }
+
+  @Test
+  void retriesChangeNothing() {
+    applyChange(CREATE_ALICE);
+    applyChange(new AccessChange.AddGrants("alice", List.of(READ_ORDERS)));
+    assertThat(listUsers())
+        .containsExactly(
+            new AdminResponse.UserSummary("alice", Role.NONE, true, List.of(READ_ORDERS)));
+  }
+
+  @Test
+  void recreatedUserHasNoGrants() {
+    applyChange(new AccessChange.DeleteUser("alice"));
+    applyChange(CREATE_ALICE);
+    assertThat(listUsers().getFirst().grants()).isEmpty();
+  }
+
+  @Test
+  void invalidChangesAreRefusedWithTheirCause() {
+    assertRefused(new AccessChange.CreateUser("alice", Role.OPERATOR, List.of()), "already exists");
+    assertRefused(new AccessChange.CreateUser("a b", Role.NONE, List.of()), "but is 'a b'");
+    assertRefused(new AccessChange.SetRole("bob", Role.OPERATOR), "'bob' does not exist");
+    assertRefused(new AccessChange.SetPassword("alice", List.of(createVerifier(1))), "but is 1");
+    assertRefused(
+        new AccessChange.AddGrants(
+            "alice", List.of(new Grant(ResourceType.TOPIC, "a*b", Permission.READ))),
+        "but is 'a*b'");
+    assertRefused(
+        new AccessChange.RemoveGrants(
+            "alice", List.of(new Grant(ResourceType.TOPIC, "orders", Permission.READ))),
+        "has no grant of READ on TOPIC 'orders'");
+  }
+
+  private static PasswordVerifier createVerifier(int iterationCount) {
+    return new PasswordVerifier(
+        "SCRAM-SHA-256", iterationCount, new byte[16], new byte[32], new byte[32]);
+  }
+
+  private void applyChange(AccessChange change) {
+    var request = new AdminRequest.ChangeAccess(change);
+    assertThat(cluster.execute(request, AdminResponse.AccessChanged.class).unconfirmedNodes())
+        .isEmpty();
+  }
+
+  private void assertRefused(AccessChange change, String expectedMessagePart) {
+    var request = new AdminRequest.ChangeAccess(change);
+    assertThat(cluster.execute(request, AdminResponse.Failure.class).message())
+        .contains(expectedMessagePart);
+  }
+
+  private List<AdminResponse.UserSummary> listUsers() {
+    return cluster.execute(new AdminRequest.ListUsers(), AdminResponse.UserList.class).users();
+  }
+}
