@@ -2,6 +2,8 @@ package io.flotilla.client;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,10 +33,9 @@ final class FetchSession {
   private final ConnectionPool connections;
   private final Broker leader;
 
-  /** Cursors that received records move to the end, so that full responses starve no partition. */
   private final Set<ReadCursor> cursors = new LinkedHashSet<>();
 
-  private final Set<ReadCursor> changedCursors = new LinkedHashSet<>();
+  private final List<ReadCursor> changedCursors = new ArrayList<>();
   private final Set<Partition> forgottenPartitions = new LinkedHashSet<>();
   private int sessionId;
 
@@ -42,6 +43,7 @@ final class FetchSession {
   private int sessionEpoch;
 
   private boolean fetching;
+  private long deliveryCount;
 
   FetchSession(Reader reader, EventLoop eventLoop, ConnectionPool connections, Broker leader) {
     this.reader = reader;
@@ -52,7 +54,9 @@ final class FetchSession {
 
   void addCursor(ReadCursor cursor) {
     cursors.add(cursor);
-    changedCursors.add(cursor);
+    cursor.session = this;
+    cursor.deliveryNumber = ++deliveryCount;
+    markChanged(cursor);
     forgottenPartitions.remove(cursor.partition);
     if (!fetching) {
       fetching = true;
@@ -96,7 +100,8 @@ final class FetchSession {
             .setSessionId(sessionId)
             .setSessionEpoch(sessionEpoch);
     Map<String, FetchRequestData.FetchTopic> topics = new LinkedHashMap<>();
-    for (ReadCursor cursor : sessionEpoch == 0 ? cursors : changedCursors) {
+    for (ReadCursor cursor : sessionEpoch == 0 ? listCursorsInTurn() : changedCursors) {
+      cursor.changed = false;
       topics
           .computeIfAbsent(
               cursor.partition.getTopic(),
@@ -120,9 +125,21 @@ final class FetchSession {
       }
     }
     // clear() takes time in proportion to the capacity, which is that of the full request.
-    changedCursors.removeIf(_ -> true);
     forgottenPartitions.removeIf(_ -> true);
+    changedCursors.clear();
     return request.setTopics(List.copyOf(topics.values()));
+  }
+
+  /** Cursors that received records come last, so that full responses starve no partition. */
+  private List<ReadCursor> listCursorsInTurn() {
+    return cursors.stream()
+        .sorted(Comparator.comparingLong(cursor -> cursor.deliveryNumber))
+        .toList();
+  }
+
+  private void markChanged(ReadCursor cursor) {
+    cursor.changed = true;
+    changedCursors.add(cursor);
   }
 
   private void handleResponse(FetchResponseData response) {
@@ -143,10 +160,7 @@ final class FetchSession {
       for (FetchResponseData.PartitionData data : topic.partitions()) {
         ReadCursor cursor = reader.findCursor(topic.topic(), data.partitionIndex());
         // A changed cursor was added after the request was sent, so the data is not its own.
-        if (cursor != null
-            && reader.isActive()
-            && cursors.contains(cursor)
-            && !changedCursors.contains(cursor)) {
+        if (cursor != null && reader.isActive() && equals(cursor.session) && !cursor.changed) {
           handlePartitionData(cursor, data);
         }
       }
@@ -157,17 +171,20 @@ final class FetchSession {
     long fetchOffset = cursor.nextOffset;
     if (!reader.handlePartitionData(cursor, data)) {
       cursors.remove(cursor);
+      cursor.session = null;
       forgottenPartitions.add(cursor.partition);
     } else if (cursor.nextOffset != fetchOffset) {
-      cursors.remove(cursor);
-      cursors.add(cursor);
-      changedCursors.add(cursor);
+      cursor.deliveryNumber = ++deliveryCount;
+      markChanged(cursor);
     }
   }
 
   private void releaseCursors(String reason) {
     sessionEpoch = 0;
-    cursors.forEach(cursor -> reader.reassignCursor(cursor, reason));
+    for (ReadCursor cursor : cursors) {
+      cursor.session = null;
+      reader.reassignCursor(cursor, reason);
+    }
     cursors.clear();
     changedCursors.clear();
   }

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class Producer implements AutoCloseable {
   private final long operationTimeoutNanos;
   private final ClusterOperations operations;
   private final Semaphore bufferBytes;
+  private final int maxBufferedBytes;
   private final Consumer<Producer> closeListener;
   private final Queue<PendingAppend> submittedAppends = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -65,6 +67,7 @@ public final class Producer implements AutoCloseable {
     this.operationTimeoutNanos = options.operationTimeout().toNanos();
     this.operations = operations;
     this.bufferBytes = bufferBytes;
+    this.maxBufferedBytes = options.maxBufferedBytes();
     this.closeListener = closeListener;
   }
 
@@ -111,6 +114,16 @@ public final class Producer implements AutoCloseable {
     return CompletableFuture.supplyAsync(this::requestProducerId, eventLoop)
         .thenCompose(Function.identity())
         .thenComposeAsync(_ -> connectToLeaders(partitions), eventLoop);
+  }
+
+  /** Returns the thread of the callbacks. An append from there saves a handoff. */
+  public ScheduledExecutorService getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Returns whether less than an eighth of the client's buffer is free. */
+  public boolean isBufferNearlyFull() {
+    return bufferBytes.availablePermits() < maxBufferedBytes / 8;
   }
 
   /** Ends unfinished appends as refused or unknown, without waiting for responses. */

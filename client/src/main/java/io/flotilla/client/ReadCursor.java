@@ -15,6 +15,15 @@ final class ReadCursor {
   /** The route by which the cursor was assigned to its fetch session. */
   Partition.@Nullable Route route;
 
+  /** The session that fetches the cursor, or null between sessions. */
+  @Nullable FetchSession session;
+
+  /** Whether the session has yet to send {@code nextOffset}. */
+  boolean changed;
+
+  /** Orders the cursors of a session by when they last received records. */
+  long deliveryNumber;
+
   ReadCursor(ReadRange range) {
     partition = range.partition();
     nextOffset = range.startOffset();

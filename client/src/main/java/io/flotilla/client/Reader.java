@@ -32,6 +32,10 @@ public final class Reader implements AutoCloseable {
   private final RecordListener listener;
   private final Consumer<Reader> closeListener;
   private final Map<Partition, ReadCursor> unfinishedCursors = new LinkedHashMap<>();
+
+  /** By topic and partition index; a slot is null if the partition is not read. */
+  private final Map<String, @Nullable ReadCursor[]> cursorsByTopic = new HashMap<>();
+
   private final Map<Broker, FetchSession> sessions = new HashMap<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private long lastProgressNanos = System.nanoTime();
@@ -49,6 +53,15 @@ public final class Reader implements AutoCloseable {
       }
     }
     unfinishedCursors.values().removeIf(ReadCursor::isFinished);
+    for (ReadCursor cursor : unfinishedCursors.values()) {
+      cursorsByTopic
+              .computeIfAbsent(
+                  cursor.partition.getTopic(),
+                  topic ->
+                      new ReadCursor[Objects.requireNonNull(metadata.getPartitions(topic)).size()])[
+              cursor.partition.getIndex()] =
+          cursor;
+    }
     this.eventLoopGroup = FlotillaClient.createEventLoops("flotilla-reader", 1);
     this.eventLoop = eventLoopGroup.next();
     this.metadata = metadata;
@@ -96,10 +109,10 @@ public final class Reader implements AutoCloseable {
     completion.completeExceptionally(cause);
   }
 
-  /** Returns the cursor of a partition in a response, or null if its range has been read. */
+  /** Returns the cursor of a partition in a response, or null if the reader has no range in it. */
   @Nullable ReadCursor findCursor(String topic, int partitionIndex) {
-    return unfinishedCursors.get(
-        Objects.requireNonNull(metadata.getPartitions(topic)).get(partitionIndex));
+    @Nullable ReadCursor[] cursors = cursorsByTopic.get(topic);
+    return cursors != null && partitionIndex < cursors.length ? cursors[partitionIndex] : null;
   }
 
   /** Returns whether the cursor stays in the session that received {@code data}. */

@@ -2,7 +2,6 @@ package io.flotilla.bench.load;
 
 import io.flotilla.bench.history.HistoryEvent;
 import io.flotilla.bench.history.Payload;
-import io.flotilla.bench.report.LatencyStatistics;
 import io.flotilla.client.AppendResult;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -12,70 +11,75 @@ import java.util.function.Consumer;
  * Sends one thread's share of the appends at Poisson arrival times. The schedule never depends on
  * responses, and each client belongs to one generator, so its sequence numbers rise.
  */
-final class AppendGenerator implements Runnable {
+final class AppendGenerator {
   private final RunContext context;
   private final Driver driver;
+  private final Consumer<HistoryEvent.Append> results;
   private final int generatorIndex;
   private final int generatorCount;
+  private final int clientCount;
+  private final double meanGapMicros;
+  private final long timeoutMicros;
   private final SplittableRandom random;
+  private double nextScheduledMicros;
+  private long nextSequence;
 
-  AppendGenerator(RunContext context, Driver driver, int generatorIndex, int generatorCount) {
+  AppendGenerator(
+      RunContext context,
+      Driver driver,
+      Consumer<HistoryEvent.Append> results,
+      int generatorIndex,
+      int generatorCount) {
     this.context = context;
     this.driver = driver;
+    this.results = results;
     this.generatorIndex = generatorIndex;
     this.generatorCount = generatorCount;
-    this.random = new SplittableRandom(context.processId + generatorIndex);
+    int localClientCount = context.options.getLocalClientCount();
+    clientCount = Math.ceilDiv(localClientCount - generatorIndex, generatorCount);
+    meanGapMicros = 1e6 / context.options.getLocalRate() * localClientCount / clientCount;
+    timeoutMicros = TimeUnit.MICROSECONDS.convert(context.options.appendTimeout);
+    random = new SplittableRandom(context.processId + generatorIndex);
+    nextScheduledMicros = random.nextExponential() * meanGapMicros;
+    nextSequence = generatorIndex;
   }
 
-  @Override
-  public void run() {
-    int localClientCount = context.options.getLocalClientCount();
-    int clientCount = Math.ceilDiv(localClientCount - generatorIndex, generatorCount);
-    double meanGapMicros = 1e6 / context.options.getLocalRate() * localClientCount / clientCount;
-    double scheduledMicros = random.nextExponential() * meanGapMicros;
-    for (long sequence = generatorIndex;
-        context.timeline.sleepUntil((long) scheduledMicros);
-        sequence += generatorCount) {
-      sendAppend(
-          generatorIndex + generatorCount * random.nextInt(clientCount),
-          sequence,
-          (long) scheduledMicros);
-      scheduledMicros +=
-          random.nextExponential()
-              * meanGapMicros
-              / context.timeline.getRateFraction(scheduledMicros);
+  long getNextScheduledMicros() {
+    return (long) nextScheduledMicros;
+  }
+
+  /** Runs the whole schedule on the calling thread. */
+  void sendAllAppends() {
+    while (context.timeline.sleepUntil(getNextScheduledMicros())) {
+      sendNextAppend();
     }
   }
 
-  private void sendAppend(int clientIndex, long sequence, long scheduledMicros) {
+  /** Returns whether the next append is so late that it is refused instead of being sent. */
+  boolean isNextAppendExpired(long nowMicros) {
+    return nowMicros - getNextScheduledMicros() > timeoutMicros;
+  }
+
+  void sendNextAppend() {
+    int clientIndex = generatorIndex + generatorCount * random.nextInt(clientCount);
     int partitionIndex = context.partitionDistribution.drawIndex(random);
-    LatencyStatistics statistics = context.timeline.getStatistics(scheduledMicros);
-    statistics.recordScheduled();
-    context.pendingCount.incrementAndGet();
+    long sequence = nextSequence;
+    long scheduledMicros = getNextScheduledMicros();
+    context.timeline.getStatistics(scheduledMicros).recordScheduled();
+    context.pendingCount.increment();
     long sentMicros = context.timeline.getNowMicros();
     Consumer<AppendResult> callback =
-        result -> {
-          long completedMicros = context.timeline.getNowMicros();
-          if (context.options.tailReaderCount > 0) {
-            context.acknowledgmentTimes.recordTime(sequence, completedMicros);
-          }
-          HistoryEvent.Outcome outcome =
-              recordResult(result, statistics, partitionIndex, completedMicros - scheduledMicros);
-          long offset =
-              result instanceof AppendResult.Acknowledged acknowledged ? acknowledged.offset() : 0;
-          context.history.addEvent(
-              new HistoryEvent.Append(
-                  partitionIndex,
-                  outcome,
-                  sequence,
-                  scheduledMicros,
-                  sentMicros,
-                  completedMicros,
-                  offset));
-          context.pendingCount.decrementAndGet();
-        };
-    if (sentMicros - scheduledMicros
-        > TimeUnit.MICROSECONDS.convert(context.options.appendTimeout)) {
+        result ->
+            results.accept(
+                new HistoryEvent.Append(
+                    partitionIndex,
+                    classifyResult(result),
+                    sequence,
+                    scheduledMicros,
+                    sentMicros,
+                    context.timeline.getNowMicros(),
+                    result instanceof AppendResult.Acknowledged(long offset) ? offset : 0));
+    if (isNextAppendExpired(sentMicros)) {
       callback.accept(
           new AppendResult.Refused(
               "Not sent: the client was behind its schedule by more than --timeout"));
@@ -87,26 +91,22 @@ final class AppendGenerator implements Runnable {
               drawRecordBytes(), context.processId, clientIndex, sequence, scheduledMicros, random),
           callback);
     }
+    nextSequence += generatorCount;
+    nextScheduledMicros +=
+        random.nextExponential()
+            * meanGapMicros
+            / context.timeline.getRateFraction(nextScheduledMicros);
   }
 
-  private HistoryEvent.Outcome recordResult(
-      AppendResult result, LatencyStatistics statistics, int partitionIndex, long latencyMicros) {
+  /** Also keeps the reason of a failure for the report. */
+  private HistoryEvent.Outcome classifyResult(AppendResult result) {
     return switch (result) {
-      case AppendResult.Acknowledged(long offset) -> {
-        statistics.recordAcknowledgment(latencyMicros);
-        context.liveLatencyMicros.recordValue(latencyMicros);
-        context.acknowledgedCount.increment();
-        context.acknowledgedEndOffsets.accumulateAndGet(partitionIndex, offset + 1, Math::max);
-        yield HistoryEvent.Outcome.ACKNOWLEDGED;
-      }
+      case AppendResult.Acknowledged _ -> HistoryEvent.Outcome.ACKNOWLEDGED;
       case AppendResult.Refused(String reason) -> {
-        statistics.recordRefusal();
-        context.appendErrorCount.increment();
         context.addError(reason);
         yield HistoryEvent.Outcome.REFUSED;
       }
       case AppendResult.OutcomeUnknown(String reason) -> {
-        context.appendErrorCount.increment();
         context.addError(reason);
         yield HistoryEvent.Outcome.UNKNOWN;
       }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,6 +23,9 @@ public final class BenchOptions {
   private static final List<String> CODECS =
       List.of(NO_COMPRESSION, "gzip", "snappy", "lz4", "zstd");
   private static final int DEFAULT_BATCH_BYTES = 16_384;
+  private static final int APPENDS_PER_THREAD_SECOND = 15_000;
+  private static final int MIN_POLLING_RATE = 50_000;
+  private static final long DEFAULT_POLL_INTERVAL_MICROS = 200;
 
   @Option(
       names = "--rate",
@@ -156,8 +160,16 @@ public final class BenchOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Event loops of the light client (default: one per 20,000 appends/s).")
+      description = "Event loops of the light client (default: one per 15,000 appends/s).")
   public @Nullable Integer threadCount;
+
+  @Option(
+      names = "--poll-interval",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description =
+          "Sleep between iterations of the light client's event loops, which saves CPU and counts as latency (default: 0.2ms from 50,000 appends/s, else 0ms).")
+  public @Nullable Duration pollInterval;
 
   @Option(
       names = "--process-index",
@@ -188,6 +200,7 @@ public final class BenchOptions {
     checkRange("--tail-readers", tailReaderCount, 0, 100);
     checkRange("--history-readers", historyReaderCount, 0, 100);
     checkRange("--history-reader-rate", historyMegabytesPerSecond, 0, 100_000);
+    checkRange("--poll-interval in microseconds", getPollIntervalMicros(), 0, 10_000);
     checkRange("--batch-size", batchBytes, 1, 1 << 20);
     checkRange("--linger in ms", linger.toMillis(), 0, 1_000);
     checkRange("--probe-rate", probeRate, 0, 100_000);
@@ -244,8 +257,15 @@ public final class BenchOptions {
     return Objects.requireNonNullElse(
         threadCount,
         Math.min(
-            Math.ceilDiv(rate / processCount + 1, 20_000),
-            Runtime.getRuntime().availableProcessors()));
+            Math.ceilDiv(rate, APPENDS_PER_THREAD_SECOND * processCount),
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
+  }
+
+  long getPollIntervalMicros() {
+    if (pollInterval != null) {
+      return TimeUnit.MICROSECONDS.convert(pollInterval);
+    }
+    return getLocalRate() < MIN_POLLING_RATE ? 0 : DEFAULT_POLL_INTERVAL_MICROS;
   }
 
   /** Returns this process's share of the indexes below {@code count}. */

@@ -29,10 +29,11 @@ import org.HdrHistogram.Histogram;
 public final class BenchRun {
   private static final int HISTORY_BUFFER_BYTES = 16 << 20;
   private static final int MAX_BUFFERED_BYTES = 256 << 20;
-  private static final int APPENDS_PER_GENERATOR_SECOND = 50_000;
+  private static final int MAX_GENERATOR_THREAD_COUNT = 8;
 
   private final RunContext context;
   private final Driver driver;
+  private final ResultCollector collector;
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
   private final List<TailWorkload> tailWorkloads = new ArrayList<>();
 
@@ -46,7 +47,9 @@ public final class BenchRun {
   private BenchRun(RunContext context, Driver driver, long[] endOffsets) {
     this.context = context;
     this.driver = driver;
+    collector = new ResultCollector(context);
     startWorkloads(endOffsets);
+    var _ = timer.scheduleWithFixedDelay(collector::collectResults, 5, 5, TimeUnit.MILLISECONDS);
     var _ = timer.scheduleWithFixedDelay(context.history::flush, 100, 100, TimeUnit.MILLISECONDS);
     var _ =
         timer.scheduleAtFixedRate(
@@ -127,7 +130,7 @@ public final class BenchRun {
         latencies.getMaxValue() / 1e3,
         context.acknowledgedCount.sum(),
         context.appendErrorCount.sum(),
-        context.pendingCount.get());
+        context.pendingCount.sum());
   }
 
   /** Schedules no more appends. The pending ones still get their results. */
@@ -180,14 +183,21 @@ public final class BenchRun {
     int generatorCount =
         Math.min(
             options.getLocalClientCount(),
-            options.isStockClient()
-                ? 8
-                : (int) Math.ceil(options.getLocalRate() / APPENDS_PER_GENERATOR_SECOND));
+            options.isStockClient() ? MAX_GENERATOR_THREAD_COUNT : options.getThreadCount());
     for (int index = 0; index < options.tailReaderCount; index++) {
-      tailWorkloads.add(new TailWorkload(context, driver, index, endOffsets));
+      tailWorkloads.add(
+          new TailWorkload(context, driver, collector.createDeliveryBuffer(), index, endOffsets));
     }
     for (int index = 0; index < generatorCount; index++) {
-      startTask("bench-generator", new AppendGenerator(context, driver, index, generatorCount));
+      var generator =
+          new AppendGenerator(
+              context, driver, collector.createAppendBuffer(), index, generatorCount);
+      if (driver instanceof LightDriver lightDriver) {
+        // Producers take the event loops in turn, so all those of a generator share one.
+        addTask(EventLoopSchedule.start(context, generator, lightDriver.getProducer(index)));
+      } else {
+        startTask("bench-generator", generator::sendAllAppends);
+      }
     }
     options
         .selectLocalIndexes(options.historyReaderCount)
@@ -198,28 +208,32 @@ public final class BenchRun {
   }
 
   private void startTask(String name, Runnable task) {
+    addTask(CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start));
+  }
+
+  private void addTask(CompletableFuture<Void> completion) {
     tasks.add(
-        CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    stop();
-                  }
-                }));
+        completion.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                stop();
+              }
+            }));
   }
 
   private Measurements finishRun() {
     // The history closes last, because closing the clients produces the remaining results.
     try (HistoryWriter _ = context.history;
+        collector;
         timer;
         FlotillaClient _ = context.client;
         driver) {
       try {
         CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)).join();
-        context.waitUntil(() -> context.pendingCount.get() == 0);
+        context.waitUntil(() -> context.pendingCount.sum() == 0);
         context.waitUntil(
             () ->
-                context.pendingCount.get() > 0
+                context.pendingCount.sum() > 0
                     || context.appendErrorCount.sum() > 0
                     || tailWorkloads.stream().allMatch(TailWorkload::isFinished));
       } finally {

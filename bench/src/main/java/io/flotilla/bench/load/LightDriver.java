@@ -62,6 +62,10 @@ final class LightDriver implements Driver {
             });
   }
 
+  Producer getProducer(int clientIndex) {
+    return producers.get(clientIndex);
+  }
+
   @Override
   public void append(
       int clientIndex, Partition partition, byte[] value, Consumer<AppendResult> callback) {

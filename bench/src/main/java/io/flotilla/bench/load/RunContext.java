@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -28,13 +27,12 @@ final class RunContext {
   final Timeline timeline;
   final ZipfDistribution partitionDistribution;
   final Recorder liveLatencyMicros = new Recorder(2);
-  final AtomicLong pendingCount = new AtomicLong();
+  final LongAdder pendingCount = new LongAdder();
   final LongAdder acknowledgedCount = new LongAdder();
   final LongAdder appendErrorCount = new LongAdder();
   final LongAdder readErrorCount = new LongAdder();
   final LongAdder historyRecordCount = new LongAdder();
   final LongAdder historyBytes = new LongAdder();
-  final AcknowledgmentTimes acknowledgmentTimes = new AcknowledgmentTimes();
 
   /** By partition, the end offset that tail readers must reach before they are stopped. */
   final AtomicLongArray acknowledgedEndOffsets;

@@ -4,26 +4,33 @@ import io.flotilla.bench.history.Payload;
 import io.flotilla.bench.history.ReadRecorder;
 import io.flotilla.client.Partition;
 import io.flotilla.client.ReadRange;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** One tail reader of this process's share of the partitions. */
 final class TailWorkload {
   private final RunContext context;
   private final ReadRecorder recorder;
-  private final Map<Partition, Integer> partitionIndexes = new HashMap<>();
+  private final Consumer<ResultCollector.Delivery> deliveries;
+  private final Object2IntMap<Partition> partitionIndexes = new Object2IntOpenHashMap<>();
   private final AtomicLongArray nextOffsets;
   private final LongAdder recordCount = new LongAdder();
   private final Driver.TailReader reader;
   private volatile boolean failed;
 
-  TailWorkload(RunContext context, Driver driver, int readerIndex, long[] startOffsets) {
+  TailWorkload(
+      RunContext context,
+      Driver driver,
+      Consumer<ResultCollector.Delivery> deliveries,
+      int readerIndex,
+      long[] startOffsets) {
+    this.deliveries = deliveries;
     this.context = context;
     recorder = new ReadRecorder(readerIndex, context.history::addEvent);
     nextOffsets = new AtomicLongArray(startOffsets);
@@ -45,7 +52,9 @@ final class TailWorkload {
   }
 
   long countUnreadRecords() {
-    return partitionIndexes.values().stream()
+    return partitionIndexes
+        .values()
+        .intStream()
         .mapToLong(
             index ->
                 Math.max(0, context.acknowledgedEndOffsets.get(index) - nextOffsets.get(index)))
@@ -62,7 +71,7 @@ final class TailWorkload {
   }
 
   private void handleRecord(Partition partition, long offset, ByteBuffer value) {
-    int index = Objects.requireNonNull(partitionIndexes.get(partition));
+    int index = partitionIndexes.getInt(partition);
     recorder.recordValue(index, offset, value);
     nextOffsets.lazySet(index, offset + 1);
     recordCount.increment();
@@ -71,13 +80,8 @@ final class TailWorkload {
       long scheduledMicros = Payload.getScheduledMicros(value);
       long nowMicros = context.timeline.getNowMicros();
       if (scheduledMicros >= 0 && scheduledMicros <= nowMicros) {
-        context
-            .timeline
-            .getStatistics(scheduledMicros)
-            .recordRead(
-                nowMicros - scheduledMicros,
-                context.acknowledgmentTimes.computeDelayMicros(
-                    Payload.getSequence(value), scheduledMicros, nowMicros));
+        deliveries.accept(
+            new ResultCollector.Delivery(Payload.getSequence(value), scheduledMicros, nowMicros));
       }
     }
   }

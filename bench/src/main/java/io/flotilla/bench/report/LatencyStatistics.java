@@ -2,6 +2,7 @@ package io.flotilla.bench.report;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 
 /** The results of the appends that were scheduled in some period. Thread-safe. */
@@ -20,12 +21,12 @@ public final class LatencyStatistics {
   private final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram readDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram deliveryDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
-  private long scheduledCount;
+  private final LongAdder scheduledCount = new LongAdder();
   private long refusedCount;
   private long maxLatencyMicros;
 
-  public synchronized void recordScheduled() {
-    scheduledCount++;
+  public void recordScheduled() {
+    scheduledCount.increment();
   }
 
   public synchronized void recordRefusal() {
@@ -44,7 +45,7 @@ public final class LatencyStatistics {
 
   public synchronized Snapshot createSnapshot() {
     return new Snapshot(
-        scheduledCount,
+        scheduledCount.sum(),
         refusedCount,
         maxLatencyMicros,
         encodeHistogram(latencyMicros),
@@ -53,7 +54,7 @@ public final class LatencyStatistics {
   }
 
   synchronized void addSnapshot(Snapshot snapshot) {
-    scheduledCount += snapshot.scheduledCount();
+    scheduledCount.add(snapshot.scheduledCount());
     refusedCount += snapshot.refusedCount();
     maxLatencyMicros = Math.max(maxLatencyMicros, snapshot.maxLatencyMicros());
     latencyMicros.add(decodeHistogram(snapshot.latencyHistogram()));
@@ -68,10 +69,10 @@ public final class LatencyStatistics {
         name,
         startSeconds,
         durationSeconds,
-        scheduledCount,
+        scheduledCount.sum(),
         acknowledgedCount,
         refusedCount,
-        scheduledCount - acknowledgedCount - refusedCount,
+        scheduledCount.sum() - acknowledgedCount - refusedCount,
         durationSeconds > 0 ? Math.round(acknowledgedCount / durationSeconds) : 0,
         computeLatencyMillis(50),
         computeLatencyMillis(99),
@@ -85,7 +86,7 @@ public final class LatencyStatistics {
 
   /** An append without an acknowledgment ranks above all others, with infinite latency. */
   synchronized double computeLatencyMillis(double percentile) {
-    long rank = Math.ceilDiv(scheduledCount * Math.round(percentile * 10), 1000);
+    long rank = Math.ceilDiv(scheduledCount.sum() * Math.round(percentile * 10), 1000);
     if (rank > latencyMicros.getTotalCount()) {
       return Double.POSITIVE_INFINITY;
     }
