@@ -14,17 +14,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -38,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the Kafka wire protocol for one node, on its own event loops. */
 public final class KafkaServer implements AutoCloseable {
-  private static final short BUFFER_GROUP_ID = 1;
-  private static final boolean USES_IO_URING = Boolean.getBoolean("flotilla.kafka.ioUring");
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
@@ -77,8 +68,7 @@ public final class KafkaServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             options.eventLoopCount(),
             new DefaultThreadFactory("kafka-network"),
-            CoalescingIoHandler.createFactory(
-                USES_IO_URING ? createIoUringFactory() : EpollIoHandler.newFactory()));
+            CoalescingIoHandler.createFactory(EpollIoHandler.newFactory()));
     // The queue is bounded by the connection count: a connection has at most one task in it.
     ExecutorService validationExecutor =
         Executors.newFixedThreadPool(
@@ -112,37 +102,18 @@ public final class KafkaServer implements AutoCloseable {
     return server;
   }
 
-  /** Multishot receives into a ring of provided buffers, so that a request costs no system call. */
-  private static IoHandlerFactory createIoUringFactory() {
-    return IoUringIoHandler.newFactory(
-        new IoUringIoHandlerConfig()
-            .setRingSize(4096)
-            .setBufferRingConfig(
-                IoUringBufferRingConfig.builder()
-                    .bufferGroupId(BUFFER_GROUP_ID)
-                    .bufferRingSize((short) 512)
-                    .batchSize(256)
-                    .allocator(new IoUringFixedBufferRingAllocator(16 << 10))
-                    .build()));
-  }
-
   private static ServerBootstrap createBootstrap(
       EventLoopGroup eventLoops, ConnectionAcceptor acceptor) {
     return new ServerBootstrap()
         .group(eventLoops)
-        .channel(USES_IO_URING ? IoUringServerSocketChannel.class : EpollServerSocketChannel.class)
+        .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childOption(
-            USES_IO_URING ? IoUringChannelOption.TCP_KEEPIDLE : EpollChannelOption.TCP_KEEPIDLE,
-            KEEPALIVE_IDLE_SECONDS)
+        .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
         // A producer with acks=0 closes its socket without waiting for its requests to be read.
         .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-        .childOption(
-            IoUringChannelOption.IO_URING_BUFFER_GROUP_ID,
-            USES_IO_URING ? (Short) BUFFER_GROUP_ID : null)
         .childHandler(acceptor);
   }
 
