@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * events are sorted into temporary files by shard, and the shards are checked in parallel.
  */
 public final class Verifier {
-  private static final int DEFAULT_SHARD_RECORD_COUNT = 500_000;
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int DEFAULT_SHARD_RECORD_COUNT = 250_000;
+  private static final int MAX_THREAD_COUNT = 16;
   private static final int SHARD_BUFFER_BYTES = 32 << 10;
 
   private final StoredLog log;

@@ -1,6 +1,7 @@
 package io.flotilla.common.runtime;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -22,6 +23,18 @@ public interface Disk {
 
   /** Like {@link #open}, but memory-mapped with a fixed size, so that a write is no system call. */
   DiskFile openMapped(String path, int sizeBytes) throws IOException;
+
+  /**
+   * Fills {@code target} from {@code position} as far as the file goes, and reads nothing ahead. An
+   * absent file counts as empty.
+   */
+  default void readRange(String path, long position, ByteBuffer target) throws IOException {
+    if (exists(path)) {
+      try (DiskFile file = open(path)) {
+        file.read(position, target);
+      }
+    }
+  }
 
   boolean exists(String path) throws IOException;
 

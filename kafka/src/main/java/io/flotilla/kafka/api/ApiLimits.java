@@ -18,11 +18,14 @@ public record ApiLimits(
     Duration sequenceGapTimeout) {
   private static final int MIB = 1 << 20;
 
+  /** Leaves room for partition headers within 1 MiB, above which Netty does not pool a buffer. */
+  private static final int DEFAULT_FETCH_BYTES = 896 << 10;
+
   public static ApiLimits createDefault(long maxHeapBytes) {
     return new ApiLimits(
         /* maxControlRequestBytes= */ Math.clamp(maxHeapBytes / 256, MIB, 8 * MIB),
         /* maxDecompressedBatchBytes= */ 64 * MIB,
-        /* maxFetchBytes= */ 4 * MIB,
+        /* maxFetchBytes= */ DEFAULT_FETCH_BYTES,
         /* maxSessionPartitionCount= */ Math.clamp(maxHeapBytes / 4096, 32_768, 4_194_304),
         /* sequenceGapTimeout= */ Duration.ofSeconds(5));
   }

@@ -9,6 +9,7 @@ import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
@@ -82,6 +83,11 @@ public final class FileDisk implements Disk, Closeable {
     try (FileChannel channel = openChannel(path)) {
       return addFile(MappedFile.mapChannel(channel, sizeBytes, openFiles::remove));
     }
+  }
+
+  @Override
+  public void readRange(String path, long position, ByteBuffer target) throws IOException {
+    ExactReader.readRange(root.resolve(path), position, target);
   }
 
   /** Unlike {@link Files#exists}, does not report an I/O error as an absent file. */

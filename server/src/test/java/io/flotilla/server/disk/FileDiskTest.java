@@ -47,6 +47,29 @@ class FileDiskTest {
   }
 
   @Test
+  void readRangeStopsAtEndOfFileAndCreatesNothing() throws IOException {
+    byte[] contents = createContents(1_000_000);
+    Files.write(root.resolve("file"), contents);
+    ByteBuffer target = ByteBuffer.allocate(contents.length);
+
+    disk.readRange("absent", 0, target);
+    disk.readRange("file", 7, target);
+
+    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(contents, 7, contents.length - 7));
+    assertThat(disk.exists("absent")).isFalse();
+  }
+
+  @Test
+  void readRangeReportsUnreadableFile() throws IOException {
+    disk.createDirectory("directory");
+
+    assertThatIOException()
+        .isThrownBy(() -> disk.readRange("directory", 0, ByteBuffer.allocate(1)))
+        .withMessageContaining("Cannot read")
+        .withMessageContaining("errno=21");
+  }
+
+  @Test
   void readsUnalignedEndOfFileDirectly() throws IOException {
     byte[] contents = createContents(BLOCK_BYTES + 100);
     Files.write(root.resolve("file"), contents);

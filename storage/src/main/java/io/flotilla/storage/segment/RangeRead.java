@@ -1,6 +1,7 @@
 package io.flotilla.storage.segment;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A read of stored bytes in two parts: the node thread copies what is buffered, and an I/O thread
@@ -29,8 +30,18 @@ final class RangeRead {
     if (!isBlocking()) {
       return buffered;
     }
-    byte[] bytes = new byte[fileBytes + buffered.length];
-    files.read(segment, position, ByteBuffer.wrap(bytes, 0, fileBytes));
+    return readInto(files, new byte[getLengthBytes()]);
+  }
+
+  int getLengthBytes() {
+    return fileBytes + buffered.length;
+  }
+
+  /** Puts the unverified bytes at the start of {@code bytes}, and returns that array. */
+  byte[] readInto(SegmentFiles files, byte[] bytes) {
+    ByteBuffer target = ByteBuffer.wrap(bytes, 0, fileBytes);
+    files.read(segment, position, target);
+    Arrays.fill(bytes, target.position(), fileBytes, (byte) 0);
     System.arraycopy(buffered, 0, bytes, fileBytes, buffered.length);
     return bytes;
   }

@@ -50,11 +50,7 @@ final class SegmentFiles {
   void read(StoredSegment segment, long position, ByteBuffer target) {
     String path = getPath(segment);
     try {
-      if (disk.exists(path)) {
-        try (DiskFile file = disk.open(path)) {
-          file.read(HEADER_BYTES + position, target);
-        }
-      }
+      disk.readRange(path, HEADER_BYTES + position, target);
     } catch (IOException e) {
       LOGGER.warn(
           "Cannot read a segment: path={} position={} cause={}", path, position, e.toString());

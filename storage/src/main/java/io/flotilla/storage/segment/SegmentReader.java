@@ -23,6 +23,7 @@ final class SegmentReader {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentReader.class);
   private static final int MAX_READ_BYTES = 8 << 20;
+  private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
   /** A read of at most {@code maxBytes} from the first batch that satisfies both lower bounds. */
   record Query(
@@ -36,6 +37,10 @@ final class SegmentReader {
   private final SegmentFiles files;
   private final List<IoExecutor> executors;
   private final int[] pendingReadCounts;
+
+  /** By read thread, and used only there. Decoders must not keep a reference to it. */
+  private final byte[][] scratchArrays;
+
   private final int maxPendingReads;
   private final IndexCache indexCache;
   private final byte[] header = new byte[RecordBatches.HEADER_BYTES];
@@ -45,6 +50,7 @@ final class SegmentReader {
     this.files = files;
     this.executors = executors;
     this.pendingReadCounts = new int[executors.size()];
+    this.scratchArrays = new byte[executors.size()][0];
     this.maxPendingReads = options.maxPendingReads();
     this.indexCache = new IndexCache(options.indexCacheBytes());
   }
@@ -127,7 +133,7 @@ final class SegmentReader {
         new RangeRead(segment, slice.getStartPosition(), lengthBytes),
         bytes ->
             slice.verifyBlocks(bytes)
-                ? Optional.of(extractBatches(query, bytes))
+                ? Optional.of(extractBatches(query, bytes, lengthBytes))
                 : Optional.empty(),
         extracted -> {
           ReadResult result = extracted.result;
@@ -140,7 +146,7 @@ final class SegmentReader {
   private record Extracted(ReadResult result, long endPosition) {}
 
   /** Runs on a read thread. */
-  private static Extracted extractBatches(Query query, byte[] bytes) {
+  private static Extracted extractBatches(Query query, byte[] bytes, int lengthBytes) {
     byte[] header = new byte[RecordBatches.HEADER_BYTES];
     LongFunction<byte[]> headerReader =
         position -> {
@@ -149,7 +155,7 @@ final class SegmentReader {
         };
     Selection selection =
         BatchSelector.selectBatches(
-            headerReader, 0, bytes.length, query.offset, query.timestamp, query.maxBytes);
+            headerReader, 0, lengthBytes, query.offset, query.timestamp, query.maxBytes);
     byte[] batches =
         Arrays.copyOfRange(bytes, (int) selection.position(), (int) selection.endPosition());
     return new Extracted(
@@ -190,11 +196,23 @@ final class SegmentReader {
     executors
         .get(thread)
         .submit(
-            () -> decoder.apply(read.readBytes(files)),
+            () ->
+                decoder.apply(read.readInto(files, getScratchArray(thread, read.getLengthBytes()))),
             decoded -> {
               pendingReadCounts[thread]--;
               handleDecoded(query, decoded, next);
             });
+  }
+
+  /** Runs on the read thread {@code thread}. */
+  private byte[] getScratchArray(int thread, int lengthBytes) {
+    if (lengthBytes > MAX_SCRATCH_BYTES) {
+      return new byte[lengthBytes];
+    }
+    if (scratchArrays[thread].length < lengthBytes) {
+      scratchArrays[thread] = new byte[Math.min(2 * lengthBytes, MAX_SCRATCH_BYTES)];
+    }
+    return scratchArrays[thread];
   }
 
   private <T> void handleDecoded(Query query, Optional<T> decoded, Consumer<T> next) {
