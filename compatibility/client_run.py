@@ -6,6 +6,7 @@ group ID. A producer sends each `KEY:VALUE` line of its input, prints `delivered
 prints `consumed PARTITION OFFSET KEY` until it is killed.
 """
 
+import json
 import re
 import subprocess
 import threading
@@ -21,6 +22,15 @@ KCAT_FORMAT = ["-f", r"consumed %p %o %k\n"]
 # Debian's interpreter, which sees Debian's packages.
 PYTHON_DRIVER = ["/usr/bin/python3", SUITE_DIRECTORY / "drivers" / "python_driver.py"]
 KAFKAJS_DRIVER = ["node", SUITE_DIRECTORY / "drivers" / "kafkajs_driver.js"]
+# What docs/clients.md recommends.
+KAFKAJS_SETTINGS = {
+    "maxWaitTimeInMs": 500,
+    "sessionTimeout": 6000,
+    "heartbeatInterval": 1000,
+    "retry": {"retries": 1},
+}
+# Without -E, kcat exits when it has no open connection. -m is its metadata timeout.
+KCAT = ["kcat", "-E", "-m", str(TIMEOUT_SECONDS)]
 # kcat reads its input in blocks of this size, so a shorter line would wait for later ones.
 LINE_BYTES = 1024
 
@@ -30,23 +40,23 @@ Client = namedtuple("Client", "name idempotent producer_command consumer_command
 def list_clients(bootstrap_servers):
     def create_client(name, idempotent, driver, *options):
         arguments = [bootstrap_servers, name, *options]
-        return Client(name, idempotent, [*driver, "produce", *arguments], [*driver, "consume", *arguments])
+        commands = ([*driver, mode, *arguments] for mode in ("produce", "consume"))
+        return Client(name, idempotent, *commands)
 
-    kcat = ["kcat", "-b", bootstrap_servers]
+    kcat = [*KCAT, "-b", bootstrap_servers]
     return [
         create_client("java-4", True, get_java_command("java-4", "JavaDriver")),
         create_client("java-3", True, get_java_command("java-3", "JavaDriver")),
         Client(
             "librdkafka",
             True,
-            # Without -E, kcat exits when it has no open connection.
-            [*kcat, "-P", "-E", "-t", "librdkafka", "-K:", "-vv", "-X", "enable.idempotence=true"],
-            [*kcat, "-E", "-u", *KCAT_FORMAT, "-X", "auto.offset.reset=earliest"]
+            [*kcat, "-P", "-t", "librdkafka", "-K:", "-vv", "-X", "enable.idempotence=true"],
+            [*kcat, "-u", *KCAT_FORMAT, "-X", "auto.offset.reset=earliest"]
             + ["-G", "librdkafka", "librdkafka"],
         ),
         create_client("kafka-python", False, PYTHON_DRIVER),
         create_client("kafkajs", False, KAFKAJS_DRIVER),
-        create_client("kafkajs-wait-500ms", False, KAFKAJS_DRIVER, "500"),
+        create_client("kafkajs-tuned", False, KAFKAJS_DRIVER, json.dumps(KAFKAJS_SETTINGS)),
     ]
 
 
@@ -118,7 +128,7 @@ class ClientRun:
         )
 
     def verify_stored_log(self):
-        command = ["kcat", "-C", "-e", "-E", "-b", self._cluster.bootstrap_servers, *KCAT_FORMAT]
+        command = [*KCAT, "-C", "-e", "-b", self._cluster.bootstrap_servers, *KCAT_FORMAT]
         for fields in CONSUMED.findall(run_command([*command, "-t", self.client.name])):
             partition, offset, key = map(int, fields)
             self._stored_keys[partition, offset] = key
@@ -134,7 +144,8 @@ class ClientRun:
                 )
 
     def has_committed_whole_log(self):
-        command = [*PYTHON_DRIVER, "committed", self._cluster.bootstrap_servers, self.client.name]
+        bootstrap_servers = self._cluster.get_live_address()
+        command = [*PYTHON_DRIVER, "committed", bootstrap_servers, self.client.name]
         return int(run_command(command)) == len(self._stored_keys)
 
     def has_consumed_whole_log(self):

@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.support import LAUNCHER, check_condition, log_event
+from harness.support import LAUNCHER, check_condition, log_event, wait_until
 
 SUITE_DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 180
@@ -56,7 +56,10 @@ class LocalCluster:
         status = json.loads(self.run_local_command("status", "--json"))
         self.bootstrap_servers = status["bootstrap_servers"]
         self._admin_addresses = status["admin"]
-        self._process_ids = {node["id"]: node["pid"] for node in status["nodes"]}
+        self._live_nodes = {node["id"]: node for node in status["nodes"]}
+
+    def get_live_address(self):
+        return next(iter(self._live_nodes.values()))["kafka_address"]
 
     def run_local_command(self, *arguments):
         return run_command([LAUNCHER, "local", *arguments, "--directory", self.directory / "cluster"])
@@ -66,9 +69,12 @@ class LocalCluster:
         return json.loads(run_command(command))
 
     def kill_leader(self, group_id):
-        groups = self.run_admin_command("status")["groups"]
-        leader_id = next(group["leader"] for group in groups if group["id"] == group_id)
-        os.kill(self._process_ids[leader_id], signal.SIGKILL)
+        def find_leader_id():
+            groups = self.run_admin_command("status")["groups"]
+            return next(group.get("leader") for group in groups if group["id"] == group_id)
+
+        leader_id = wait_until(f"group {group_id} has a leader", find_leader_id, TIMEOUT_SECONDS)
+        os.kill(self._live_nodes.pop(leader_id)["pid"], signal.SIGKILL)
 
 
 @contextlib.contextmanager

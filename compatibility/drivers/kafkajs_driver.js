@@ -1,16 +1,29 @@
-// kafkajs. client_run.py describes the arguments and the output. A fourth argument sets the
-// consumer's maxWaitTimeInMs.
+// kafkajs. client_run.py describes the arguments and the output. A fourth argument has the
+// consumer's settings as JSON.
 const readline = require('node:readline')
 const { once } = require('node:events')
 const { setTimeout: sleep } = require('node:timers/promises')
 const { Kafka, Partitioners } = require('kafkajs')
 
-const [mode, bootstrapServers, topic, maxWaitMillis] = process.argv.slice(2)
+const RETRY_DELAY_MILLIS = 300
+const [mode, bootstrapServers, topic, consumerSettings = '{}'] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrapServers.split(',') })
+
+// Takes over when kafkajs has used up its own five retries.
+async function retryUntilSuccess(action) {
+  for (;;) {
+    try {
+      return await action()
+    } catch (error) {
+      console.error(`Retrying in the application: ${error}`)
+      await sleep(RETRY_DELAY_MILLIS)
+    }
+  }
+}
 
 async function produceRecords() {
   const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner })
-  await producer.connect()
+  await retryUntilSuccess(() => producer.connect())
   const queuedMessages = []
   let inputOpen = true
   const input = readline.createInterface({ input: process.stdin })
@@ -25,7 +38,8 @@ async function produceRecords() {
       continue
     }
     // One send at a time: concurrent sends are reordered by retries.
-    for (const result of await producer.send({ topic, messages: queuedMessages.splice(0) })) {
+    const messages = queuedMessages.splice(0)
+    for (const result of await retryUntilSuccess(() => producer.send({ topic, messages }))) {
       console.log(`delivered to partition ${result.partition} (offset ${result.baseOffset})`)
     }
   }
@@ -33,9 +47,12 @@ async function produceRecords() {
 }
 
 async function consumeRecords() {
-  const consumer = kafka.consumer({
-    groupId: topic,
-    maxWaitTimeInMs: maxWaitMillis && Number(maxWaitMillis),
+  const consumer = kafka.consumer({ groupId: topic, ...JSON.parse(consumerSettings) })
+  // kafkajs restarts a crashed consumer after some errors only, and leaves the rest to its caller.
+  consumer.on(consumer.events.CRASH, ({ payload }) => {
+    if (!payload.restart) {
+      retryUntilSuccess(consumeRecords)
+    }
   })
   await consumer.connect()
   await consumer.subscribe({ topics: [topic], fromBeginning: true })
@@ -48,5 +65,5 @@ async function consumeRecords() {
 if (mode === 'produce') {
   produceRecords()
 } else {
-  consumeRecords()
+  retryUntilSuccess(consumeRecords)
 }
