@@ -20,7 +20,8 @@ def move_topics(cluster, topics, group_id):
         partitions = cluster.run_admin_command("topic", "describe", topic)["partitions"]
         return [f"{topic}:{entry['index']}" for entry in partitions if entry["group"] != group_id]
 
-    partitions = [name for topic in topics for name in list_partitions(topic)]
+    with ThreadPoolExecutor(len(topics)) as executor:
+        partitions = [name for names in executor.map(list_partitions, topics) for name in names]
     cluster.run_admin_command("move", *partitions, "--to-group", str(group_id), "--wait", "--yes")
 
 

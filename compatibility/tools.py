@@ -9,6 +9,7 @@ from local_cluster import get_java_command, parse_arguments, run_command, start_
 # The main class of each of Kafka's scripts.
 TOOL_CLASSES = {
     "topics": "TopicCommand",
+    "configs": "ConfigCommand",
     "console-producer": "ConsoleProducer",
     "console-consumer": "consumer.ConsoleConsumer",
     "consumer-groups": "consumer.group.ConsumerGroupCommand",
@@ -44,6 +45,13 @@ def check_topic_tool(tools):
     tools.check_output(
         "topics --describe --topic fees", r"PartitionCount: 3\s+ReplicationFactor: 3.*Partition: 2\s+Leader: \d"
     )
+    tools.check_output("topics --alter --topic fees --partitions 5", r"\A\Z")
+    tools.check_output(
+        "configs --alter --topic fees --add-config retention.ms=86400000", "Completed updating config"
+    )
+    tools.check_output("topics --describe --topic fees", r"PartitionCount: 5\s.*retention.ms=86400000")
+    tools.check_output("topics --delete --topic fees", r"\A\Z")
+    tools.check_output("topics --list", r"\A(?!.*\bfees\b)")
 
 
 def check_console_and_group_tools(tools):
@@ -53,6 +61,7 @@ def check_console_and_group_tools(tools):
     tools.check_output("console-producer --topic auth", r"\A[>\s]*\Z", "a\nb\nc\nd\ne\n")
     tools.check_output("get-offsets --topic auth", r"\Aauth:0:5\n\Z")
     tools.check_output("get-offsets --topic auth --time earliest", r"\Aauth:0:0\n\Z")
+    tools.check_output("get-offsets --topic auth --time 1000", r"\Aauth:0:0\n\Z")
     tools.check_output(f"{consume} 3", r"\Aa\nb\nc\n\Z")
     tools.check_output("consumer-groups --list", r"\bsettlement\b")
     # The columns are the partition, the committed offset, the end offset and the lag.

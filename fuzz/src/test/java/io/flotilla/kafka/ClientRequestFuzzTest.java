@@ -91,7 +91,8 @@ class ClientRequestFuzzTest {
             new DescribeClusterRequestData(),
             new ApiVersionsRequestData());
     List<byte[]> requests = new ArrayList<>();
-    for (ApiMessage body : bodies) {
+    for (ApiMessage body :
+        Stream.concat(bodies.stream(), GroupRequests.listRequests("group").stream()).toList()) {
       for (int version = body.lowestSupportedVersion();
           version <= body.highestSupportedVersion();
           version++) {

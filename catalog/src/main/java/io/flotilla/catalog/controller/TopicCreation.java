@@ -55,7 +55,7 @@ public final class TopicCreation {
     for (CatalogCommand.TopicDefinition definition : topics) {
       String name = definition.name();
       Topic topic = state.findTopic(name);
-      String nameError = TopicRules.findNameError(name);
+      String nameError = TopicRules.findNameError(definition);
       String countError = TopicRules.findCountError(definition.partitionCount(), existingCount);
       if (topic != null && topic.topicId().equals(definition.topicId())) {
         results.add(new TopicService.CreationResult(name, TopicService.Outcome.CREATED, "", topic));

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,14 @@ public final class TopicRules {
 
   private TopicRules() {}
 
-  /** Returns why {@code name} is invalid, or null. */
-  public static @Nullable String findNameError(String name) {
+  /** Returns why {@code definition} cannot have its name, or null. */
+  public static @Nullable String findNameError(CatalogCommand.TopicDefinition definition) {
+    String name = definition.name();
+    if (name.equals(OffsetsTopic.NAME)
+        && (definition.partitionCount() != OffsetsTopic.PARTITION_COUNT
+            || !definition.retention().equals(Retention.FOREVER))) {
+      return OffsetsTopic.READ_ONLY_MESSAGE;
+    }
     if (NAME.matcher(name).matches()) {
       return null;
     }

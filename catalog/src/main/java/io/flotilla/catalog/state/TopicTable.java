@@ -140,7 +140,7 @@ public final class TopicTable {
   private boolean canCreate(CatalogCommand.TopicDefinition definition) {
     return !topics.containsKey(definition.name())
         && !deletingTopics.containsKey(definition.name())
-        && TopicRules.findNameError(definition.name()) == null
+        && TopicRules.findNameError(definition) == null
         && TopicRules.findCountError(definition.partitionCount(), partitions.getPartitionCount())
             == null;
   }

@@ -184,6 +184,15 @@ final class CommittedOffsetsTest {
         .containsExactly(ScenarioCluster.TOPIC_NAME);
   }
 
+  @Test
+  void offsetsTopicCannotBeCreatedWithAnotherLayout() {
+    ScenarioCluster newCluster = ScenarioCluster.createWithTopic(seed, 3, 1);
+    var request = new AdminRequest.CreateTopics("request", List.of(OffsetsTopic.NAME), 1);
+
+    assertThat(newCluster.executeAdminRequest(request, AdminResponse.Failure.class).message())
+        .isEqualTo(OffsetsTopic.READ_ONLY_MESSAGE);
+  }
+
   /** Returns offsets for the partition indexes from 1 to {@code count}. */
   private Map<PartitionKey, CommittedOffset> createOffsets(
       int count, long offset, String metadata) {
