@@ -19,11 +19,21 @@ size once 32 KiB of it has arrived. When one of the other two is exhausted, the 
 have held it for 2 s are closed. A Fetch may return four times the previous response, at least
 128 KiB, and reserves only the part above that.
 
-The bound is not tight. Each connection can also hold about 100 KiB of input, and fetches that were
-admitted together can each return 128 KiB or one batch. Clients that keep stalling after 32 KiB can
+The bound is not tight. Each connection can also hold about 100 KiB of input and 32 KiB of fetched
+records, so a small heap needs a lower `--max-connections`. Clients that keep stalling after 32 KiB can
 delay large requests, but not small ones.
 
 ## What the tests found
 Sockets stay half-open so that the last requests of an `acks=0` producer are stored. That also kept
 a consumer's socket and reader for up to 30 s after it had disconnected in a long poll. The end of
 the input now closes a connection at once if it is in a long poll.
+
+The first design let fetches that were admitted together each return one batch of up to 1 MiB, and called that
+a loose bound. It was no bound: in `ClientLimitsIT`, 250 clients that fetched one 1 MB batch and did not read
+ended a node with a 128 MiB heap with `OutOfMemoryError`. Reserving 1 MiB per poll was rejected, because
+thousands of polls wait at the tail and one append can wake them all. `FetchResultGate` checks after the read
+instead, once on the node thread and once on the event loop, and drops the records of a result that does not
+fit. The client gets the bounds and fetches again, and that fetch waits for the budget. The cost is a wasted read.
+
+One client could also take every connection, and clients could take every file descriptor. The defaults now
+leave a quarter of the connections to other addresses and a quarter of the descriptors to storage and peers.

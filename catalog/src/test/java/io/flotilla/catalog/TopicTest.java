@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.TopicService.CreationResult;
 import io.flotilla.common.log.TopicService.NewTopic;
 import io.flotilla.common.log.TopicService.Outcome;
@@ -72,6 +73,21 @@ class TopicTest {
     assertThat(cluster.<Boolean>waitForResult(other.catalogHost.getAdminClient()::refreshTopics))
         .isTrue();
     assertThat(other.membership.getView().getTopics().containsKey("u")).isEqualTo(!validateOnly);
+  }
+
+  @Test
+  void offsetsTopicCannotBeDeletedExtendedOrLimited() {
+    var topic = new NewTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT);
+    cluster.<List<CreationResult>>waitForResult(
+        callback -> cluster.getAdminClient().createTopics(List.of(topic), false, callback));
+    for (AdminRequest request :
+        List.of(
+            new AdminRequest.DeleteTopic(topic.name(), null),
+            new AdminRequest.ExtendTopic(topic.name(), 100),
+            new AdminRequest.AlterTopic(topic.name(), 1L, null))) {
+      assertThat(cluster.execute(request, AdminResponse.Failure.class).message())
+          .isEqualTo(OffsetsTopic.READ_ONLY_MESSAGE);
+    }
   }
 
   private List<String> listTopicNames() {

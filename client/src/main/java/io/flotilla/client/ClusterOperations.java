@@ -53,7 +53,7 @@ final class ClusterOperations {
       Broker broker, List<String> topics, int partitionCount) {
     var request = new CreateTopicsRequestData().setTimeoutMs((int) CREATE_TOPICS_WAIT.toMillis());
     for (String topic : topics) {
-      if (metadata.getPartitions(topic) == null) {
+      if (metadata.findCurrentPartitions(topic) == null) {
         request
             .topics()
             .add(
@@ -122,7 +122,7 @@ final class ClusterOperations {
       List<String> topics, MetadataCache.Response response, boolean awaitCreation) {
     List<Partition> result = new ArrayList<>();
     for (String topic : topics) {
-      List<Partition> partitions = metadata.getPartitions(topic);
+      List<Partition> partitions = metadata.findCurrentPartitions(topic);
       if (partitions == null) {
         Errors error = response.topicErrors().getOrDefault(topic, Errors.LEADER_NOT_AVAILABLE);
         if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !awaitCreation) {

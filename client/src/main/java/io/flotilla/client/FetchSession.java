@@ -20,7 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class FetchSession {
   /** The last version that identifies topics by name. */
-  private static final int FETCH_VERSION = 12;
+  static final int FETCH_VERSION = 12;
 
   /** Also the longest time that a newly assigned cursor waits for the request in flight. */
   private static final Duration MAX_WAIT = Duration.ofMillis(100);
@@ -50,6 +50,15 @@ final class FetchSession {
     this.eventLoop = eventLoop;
     this.connections = connections;
     this.leader = leader;
+  }
+
+  static FetchRequestData.FetchPartition createPosition(
+      Partition partition, Partition.Route route, long offset) {
+    return new FetchRequestData.FetchPartition()
+        .setPartition(partition.getIndex())
+        .setCurrentLeaderEpoch(route.leaderEpoch())
+        .setFetchOffset(offset)
+        .setPartitionMaxBytes(MAX_PARTITION_BYTES);
   }
 
   void addCursor(ReadCursor cursor) {
@@ -108,11 +117,8 @@ final class FetchSession {
               topic -> new FetchRequestData.FetchTopic().setTopic(topic))
           .partitions()
           .add(
-              new FetchRequestData.FetchPartition()
-                  .setPartition(cursor.partition.getIndex())
-                  .setCurrentLeaderEpoch(Objects.requireNonNull(cursor.route).leaderEpoch())
-                  .setFetchOffset(cursor.nextOffset)
-                  .setPartitionMaxBytes(MAX_PARTITION_BYTES));
+              createPosition(
+                  cursor.partition, Objects.requireNonNull(cursor.route), cursor.nextOffset));
     }
     if (sessionEpoch != 0) {
       for (Partition partition : forgottenPartitions) {

@@ -28,9 +28,15 @@ public final class FlotillaClient implements AutoCloseable {
   private final ClusterOperations operations;
   private final OffsetRequestBatcher startOffsetRequests;
   private final OffsetRequestBatcher endOffsetRequests;
+  private final ConnectionPool readConnections;
   private final Semaphore bufferBytes;
   private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
   private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
+
+  /** Creates a client with the default options. {@code bootstrapServers} is HOST:PORT[,...]. */
+  public FlotillaClient(String bootstrapServers) {
+    this(ClientOptions.createDefault(bootstrapServers));
+  }
 
   /** Connects on first use. Throws {@link IllegalArgumentException} for a malformed address. */
   public FlotillaClient(ClientOptions options) {
@@ -51,6 +57,7 @@ public final class FlotillaClient implements AutoCloseable {
     endOffsetRequests =
         new OffsetRequestBatcher(
             metadata, offsetConnections, OffsetRequestBatcher.LATEST_TIMESTAMP);
+    readConnections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     bufferBytes = new Semaphore(options.maxBufferedBytes());
   }
 
@@ -77,6 +84,7 @@ public final class FlotillaClient implements AutoCloseable {
     return fetchOffsets(partitions, endOffsetRequests);
   }
 
+  /** Returns the first offsets that retention has not deleted. */
   public CompletableFuture<long[]> fetchStartOffsets(List<Partition> partitions) {
     return fetchOffsets(partitions, startOffsetRequests);
   }
@@ -102,6 +110,16 @@ public final class FlotillaClient implements AutoCloseable {
             producers::remove);
     producers.add(producer);
     return producer;
+  }
+
+  /**
+   * Reads up to 1 MiB of records from {@code offset}, in one round trip. The read is linearizable:
+   * the page's end offset covers every append that any client had acknowledged before this call. It
+   * fails if {@code offset} is below the start offset or above the end offset.
+   */
+  public CompletableFuture<RecordPage> read(Partition partition, long offset) {
+    var range = new ReadRange(partition, offset, ReadRange.UNBOUNDED);
+    return runner.runOperation(new PageRead(metadata, readConnections, range)::runAttempt);
   }
 
   /** Reads {@code ranges}, at most one per partition, on a new thread with its own connections. */

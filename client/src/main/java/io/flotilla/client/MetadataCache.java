@@ -1,5 +1,7 @@
 package io.flotilla.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -42,12 +45,16 @@ final class MetadataCache {
   private final Map<Integer, Broker> brokersById = new ConcurrentHashMap<>();
   private final Map<String, List<Partition>> partitionsByTopic = new ConcurrentHashMap<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
+  private final Map<String, TopicVersion> topicVersions = new HashMap<>();
   private final Set<String> trackedTopics = new LinkedHashSet<>();
   private volatile List<Broker> listedBrokers = List.of();
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
   private int partitionCount;
+
+  /** A topic as the latest response showed it. A deletion and a creation change its ID. */
+  private record TopicVersion(Uuid topicId, int partitionCount) {}
 
   /** The node that answered a refresh, and the errors that it reported by topic. */
   record Response(Broker responder, Map<String, Errors> topicErrors) {}
@@ -64,6 +71,17 @@ final class MetadataCache {
 
   @Nullable List<Partition> getPartitions(String topic) {
     return partitionsByTopic.get(topic);
+  }
+
+  /**
+   * Returns null if the topic is not known to exist. {@link #getPartitions} also has those of
+   * deleted topics of that name, which requests in flight can refer to. Event loop only.
+   */
+  @Nullable List<Partition> findCurrentPartitions(String topic) {
+    TopicVersion version = topicVersions.get(topic);
+    return version == null
+        ? null
+        : requireNonNull(getPartitions(topic)).subList(0, version.partitionCount());
   }
 
   Broker registerBroker(int nodeId, String host, int port) {
@@ -187,6 +205,9 @@ final class MetadataCache {
         applyTopic(topic);
       } else {
         topicErrors.put(topic.name(), Errors.forCode(topic.errorCode()));
+        if (topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+          topicVersions.remove(topic.name());
+        }
       }
     }
     return topicErrors;
@@ -195,6 +216,16 @@ final class MetadataCache {
   private void applyTopic(MetadataResponseData.MetadataResponseTopic topic) {
     List<Partition> partitions =
         new ArrayList<>(partitionsByTopic.getOrDefault(topic.name(), List.of()));
+    TopicVersion previous = topicVersions.get(topic.name());
+    boolean sameTopic = previous != null && previous.topicId().equals(topic.topicId());
+    if (!sameTopic) {
+      partitions.forEach(Partition::clearRoute);
+    }
+    // A node that has not seen an extension yet reports fewer partitions.
+    int knownCount = sameTopic ? requireNonNull(previous).partitionCount() : 0;
+    topicVersions.put(
+        topic.name(),
+        new TopicVersion(topic.topicId(), Math.max(knownCount, topic.partitions().size())));
     while (partitions.size() < topic.partitions().size()) {
       partitions.add(new Partition(topic.name(), partitions.size(), partitionCount++));
     }

@@ -51,6 +51,11 @@ public final class Partition {
     }
   }
 
+  /** Forgets the leader epoch, which starts again in a new topic of the same name. */
+  synchronized void clearRoute() {
+    route = null;
+  }
+
   @Override
   public String toString() {
     return topic + ":" + index;

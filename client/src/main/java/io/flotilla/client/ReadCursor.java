@@ -1,6 +1,7 @@
 package io.flotilla.client;
 
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,16 @@ final class ReadCursor {
    * dropped, so a gap or a repetition in a response is visible to the listener.
    */
   void deliverRecords(MemoryRecords records, RecordListener listener) {
+    try {
+      deliverBatches(records, listener);
+    } catch (KafkaException exception) {
+      throw new ClientException(
+          "Invalid batch in %s at offset %d: %s"
+              .formatted(partition, nextOffset, exception.getMessage()));
+    }
+  }
+
+  private void deliverBatches(MemoryRecords records, RecordListener listener) {
     long fetchOffset = nextOffset;
     for (RecordBatch batch : records.batches()) {
       batch.ensureValid();

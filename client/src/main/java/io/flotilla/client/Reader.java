@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -152,13 +151,7 @@ public final class Reader implements AutoCloseable {
   }
 
   private void deliverRecords(ReadCursor cursor, MemoryRecords records) {
-    try {
-      cursor.deliverRecords(records, listener);
-    } catch (KafkaException exception) {
-      throw new ClientException(
-          "Invalid batch in %s at offset %d: %s"
-              .formatted(cursor.partition, cursor.nextOffset, exception.getMessage()));
-    }
+    cursor.deliverRecords(records, listener);
     lastProgressNanos = System.nanoTime();
     if (cursor.isFinished()) {
       unfinishedCursors.remove(cursor.partition);

@@ -79,7 +79,7 @@ public final class KafkaServer implements AutoCloseable {
             nodeThread, logService, topicService, consumerGroups, clusterViews, localNodeId);
     var handlers =
         new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
-    var acceptor = new ConnectionAcceptor(options.connectionLimits().maxConnectionCount());
+    var acceptor = new ConnectionAcceptor(options.connectionLimits());
     for (EventExecutor eventLoop : eventLoops) {
       acceptor.addGroup(
           new ConnectionGroup(

@@ -39,6 +39,7 @@ class BackpressureTest {
       new TestServers(
           new ConnectionLimits(
               MAX_CONNECTION_COUNT,
+              /* maxConnectionCountPerAddress= */ MAX_CONNECTION_COUNT,
               /* maxRequestBytes= */ 4 * MIB,
               MAX_PENDING_REQUEST_COUNT,
               MAX_PENDING_BYTES,

@@ -150,7 +150,11 @@ public final class Server implements AutoCloseable {
         node.getConsumerGroups(),
         node::getClusterView,
         options.nodeId(),
-        KafkaServerOptions.createDefault(maxHeapBytes, Runtime.getRuntime().availableProcessors()));
+        options
+            .clientLimits()
+            .applyTo(
+                KafkaServerOptions.createDefault(
+                    maxHeapBytes, Runtime.getRuntime().availableProcessors())));
   }
 
   private void shutDownNode(NodeThread nodeThread, Node node) {

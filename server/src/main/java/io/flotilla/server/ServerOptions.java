@@ -1,5 +1,6 @@
 package io.flotilla.server;
 
+import io.flotilla.kafka.ClientLimits;
 import io.flotilla.server.transport.HostAndPort;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -29,6 +30,7 @@ public record ServerOptions(
     List<String> joinAddresses,
     String host,
     String zone,
+    ClientLimits clientLimits,
     boolean insecure) {
   public static final String DEFAULT_LISTEN_HOST = "127.0.0.1";
   public static final int DEFAULT_KAFKA_PORT = 9092;
@@ -45,6 +47,7 @@ public record ServerOptions(
         "--state-directory %s must be outside --data-directory %s, so that it survives the loss of the data disk"
             .formatted(stateDirectory, dataDirectory));
     checkPorts(kafkaPort, peerPort, adminPort);
+    clientLimits.checkHeapSize(Runtime.getRuntime().maxMemory());
     checkHosts(listenHost, advertisedHost, insecure);
     checkArgument(!host.isBlank(), "--host must not be empty");
     for (String address : joinAddresses) {
@@ -126,6 +129,7 @@ public record ServerOptions(
     private List<String> joinAddresses = List.of();
     private @Nullable String host;
     private String zone = "";
+    private ClientLimits clientLimits = ClientLimits.DEFAULT;
     private boolean insecure;
 
     private Builder(int nodeId, Path dataDirectory) {
@@ -168,6 +172,11 @@ public record ServerOptions(
       return this;
     }
 
+    public Builder setClientLimits(ClientLimits clientLimits) {
+      this.clientLimits = clientLimits;
+      return this;
+    }
+
     public Builder setZone(String zone) {
       this.zone = zone;
       return this;
@@ -194,6 +203,7 @@ public record ServerOptions(
           joinAddresses,
           host == null ? effectiveAdvertisedHost : host,
           zone,
+          clientLimits,
           insecure);
     }
   }

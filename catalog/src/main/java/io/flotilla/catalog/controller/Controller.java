@@ -7,17 +7,16 @@ import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.catalog.state.TopicRules;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,16 +194,17 @@ public final class Controller {
       AdminRequest.AlterTopic request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     String name = request.name();
-    UUID topicId = SpecChecks.getTopic(context.state(), name).topicId();
-    String error = TopicRules.findRetentionError(request.retentionMs(), request.retentionBytes());
+    Topic topic = SpecChecks.getTopic(context.state(), name);
+    var limits = new TopicChange.SetRetention(request.retentionMs(), request.retentionBytes());
+    String error = context.state().getTopics().findActionError(topic, limits);
     if (error != null) {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }
-    var limits = new TopicChange.SetRetention(request.retentionMs(), request.retentionBytes());
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.ChangeTopics(List.of(new TopicChange(name, topicId, limits))),
+            new CatalogCommand.ChangeTopics(
+                List.of(new TopicChange(name, topic.topicId(), limits))),
             applied -> {
               if (applied) {
                 handleAdminRequest(new AdminRequest.DescribeTopic(name), callback);

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
@@ -56,6 +57,9 @@ public final class TopicTable {
 
   /** Returns why {@code action} is invalid for {@code topic}, or null. */
   public @Nullable String findActionError(Topic topic, TopicChange.Action action) {
+    if (topic.name().equals(OffsetsTopic.NAME)) {
+      return OffsetsTopic.READ_ONLY_MESSAGE;
+    }
     int currentCount = topic.partitionIds().length;
     return switch (action) {
       case TopicChange.Delete _ -> null;

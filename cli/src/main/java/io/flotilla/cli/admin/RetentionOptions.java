@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
 /** A topic's retention limits. A limit is null if its flag is absent. */
-final class RetentionOptions {
+public final class RetentionOptions {
   static final LimitFormat AGE =
       new LimitFormat(
           List.of("ms", "s", "m", "h", "d"),
@@ -89,7 +89,8 @@ final class RetentionOptions {
     }
   }
 
-  static final class SizeConverter implements ITypeConverter<Long> {
+  /** Parses a size with an optional unit. */
+  public static final class SizeConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
       return SIZE.parseLimit(text);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The settings of a node, from the command line and from a configuration file. */
@@ -61,6 +62,8 @@ final class ServerFlags {
       description = "Listen beyond loopback without encryption and authentication.")
   private boolean insecure;
 
+  @Mixin private final ClientLimitFlags clientLimits = new ClientLimitFlags();
+
   /** Applies the keys of a properties file, except the flags that {@code isOverridden} accepts. */
   void applyConfigFile(Path file, Predicate<String> isOverridden) throws IOException {
     ConfigFile.applySettings(file, this, isOverridden);
@@ -85,6 +88,7 @@ final class ServerFlags {
                   .toList())
           .setHost(host)
           .setZone(zone)
+          .setClientLimits(clientLimits.createLimits())
           .setInsecure(insecure)
           .build();
     } catch (IllegalArgumentException e) {

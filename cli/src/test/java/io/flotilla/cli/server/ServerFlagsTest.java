@@ -3,6 +3,7 @@ package io.flotilla.cli.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flotilla.kafka.ClientLimits;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -83,6 +84,21 @@ class ServerFlagsTest {
 
     assertThatThrownBy(() -> new ServerFlags().applyConfigFile(file, _ -> false))
         .hasMessageContaining("is not UTF-8");
+  }
+
+  @Test
+  void readsAndChecksClientLimits() throws IOException {
+    String required = "node-id=1\ndata-directory=/data\n";
+    assertThat(
+            parseOptions(
+                    required + "max-request-bytes=2M\nmax-connections=5", "--max-connections=7")
+                .clientLimits())
+        .isEqualTo(new ClientLimits(7L, null, 2L << 20, null, null));
+    assertThatThrownBy(() -> parseOptions(required + "max-decompressed-bytes=1K"))
+        .hasMessageContainingAll("--max-decompressed-bytes", "1024");
+    assertThatThrownBy(
+            () -> new ClientLimits(null, null, 32L << 20, null, null).checkHeapSize(128 << 20))
+        .hasMessageContainingAll("--max-request-bytes", "-Xmx");
   }
 
   @Test

@@ -29,7 +29,7 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
     /** The topic already had the requested partition count. */
     UNCHANGED,
     UNKNOWN_TOPIC,
-    /** The partition count or the retention limit is out of range. */
+    /** The partition count or the retention limit is out of range, or the topic is internal. */
     INVALID_VALUE,
     /** No answer in time. The change may still take effect. */
     UNAVAILABLE

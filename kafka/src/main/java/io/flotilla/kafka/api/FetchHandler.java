@@ -3,10 +3,12 @@ package io.flotilla.kafka.api;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -30,6 +32,7 @@ final class FetchHandler implements ApiHandler {
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final Semaphore sessionPartitionPermits;
+  private final FetchResultGate resultGate = new FetchResultGate();
 
   FetchHandler(Backend backend, TopicResolver topicResolver, Semaphore sessionPartitionPermits) {
     this.backend = backend;
@@ -159,9 +162,16 @@ final class FetchHandler implements ApiHandler {
     int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
 
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
-    request.<List<LogReader.PartitionData>>callNode(
-        callback -> session.pollReader(minBytes, maxBytes, maxWaitNanos, callback),
-        results -> sendResults(request, session, response, results));
+    Connection connection = request.getConnection();
+    Consumer<List<LogReader.PartitionData>> sender =
+        results -> request.runIfOpen(() -> sendResults(request, session, response, results));
+    connection.submitToNodeThread(
+        () ->
+            session.pollReader(
+                minBytes,
+                maxBytes,
+                maxWaitNanos,
+                results -> resultGate.passResults(connection, results, sender)));
   }
 
   private void sendResults(

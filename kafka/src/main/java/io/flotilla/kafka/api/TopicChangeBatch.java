@@ -83,7 +83,11 @@ final class TopicChangeBatch {
       case APPLIED -> Errors.NONE;
       case UNKNOWN_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       case UNCHANGED, INVALID_VALUE ->
-          action instanceof TopicChange.Extend ? Errors.INVALID_PARTITIONS : Errors.INVALID_CONFIG;
+          switch (action) {
+            case TopicChange.Delete _ -> Errors.INVALID_REQUEST;
+            case TopicChange.Extend _ -> Errors.INVALID_PARTITIONS;
+            case TopicChange.SetRetention _ -> Errors.INVALID_CONFIG;
+          };
       case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
     };
   }

@@ -3,10 +3,11 @@ package io.flotilla.kafka.network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Builds the pipeline of each accepted channel. */
@@ -15,12 +16,10 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
       ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {}
 
   private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
-  private final int maxConnectionCount;
-  private final Semaphore connectionPermits;
+  private final ConnectionCounter connections;
 
-  public ConnectionAcceptor(int maxConnectionCount) {
-    this.maxConnectionCount = maxConnectionCount;
-    this.connectionPermits = new Semaphore(maxConnectionCount);
+  public ConnectionAcceptor(ConnectionLimits limits) {
+    connections = new ConnectionCounter(limits);
   }
 
   /** Must be called for every event loop before the port is bound. */
@@ -32,16 +31,14 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     Target target = Objects.requireNonNull(targetsByEventLoop.get(channel.eventLoop()));
-    if (!connectionPermits.tryAcquire()) {
-      target
-          .group()
-          .logClosure(
-              channel.remoteAddress(),
-              "The server has reached maxConnectionCount=" + maxConnectionCount);
+    InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    String refusalReason = connections.tryAddConnection(address);
+    if (refusalReason != null) {
+      target.group().logClosure(channel.remoteAddress(), refusalReason);
       var _ = channel.close();
       return;
     }
-    var _ = channel.closeFuture().addListener(_ -> connectionPermits.release());
+    var _ = channel.closeFuture().addListener(_ -> connections.removeConnection(address));
     channel.pipeline().addLast(new Connection(channel, target.group(), target.processorFactory()));
   }
 }

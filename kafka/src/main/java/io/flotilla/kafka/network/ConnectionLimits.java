@@ -1,5 +1,7 @@
 package io.flotilla.kafka.network;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -14,6 +16,7 @@ import java.time.Duration;
  */
 public record ConnectionLimits(
     int maxConnectionCount,
+    int maxConnectionCountPerAddress,
     int maxRequestBytes,
     int maxPendingRequestCount,
     int maxPendingBytes,
@@ -22,12 +25,23 @@ public record ConnectionLimits(
   private static final int MIB = 1 << 20;
 
   public static ConnectionLimits createDefault(long maxHeapBytes) {
+    // Clients must not take the file descriptors that storage and peers need.
+    long descriptorCount =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    int connectionCount = (int) Math.min(65_536, descriptorCount * 3 / 4);
     return new ConnectionLimits(
-        /* maxConnectionCount= */ 65_536,
+        connectionCount,
+        computeAddressShare(connectionCount),
         /* maxRequestBytes= */ Math.clamp(maxHeapBytes / 32, 4 * MIB, 100 * MIB),
         /* maxPendingRequestCount= */ 1024,
         /* maxPendingBytes= */ 8 * MIB,
         /* budgetBytes= */ Math.clamp(maxHeapBytes / 16, 8 * MIB, 512 * MIB),
         /* stallTimeout= */ Duration.ofSeconds(2));
+  }
+
+  /** Returns the default limit per address, which leaves a quarter of the connections to others. */
+  public static int computeAddressShare(int maxConnectionCount) {
+    return maxConnectionCount - maxConnectionCount / 4;
   }
 }

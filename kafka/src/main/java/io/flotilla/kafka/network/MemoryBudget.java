@@ -24,6 +24,11 @@ public final class MemoryBudget {
     return usedBytes >= capacityBytes;
   }
 
+  /** Can be called on any thread. */
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public long getAvailableBytes() {
     return Math.max(0, capacityBytes - usedBytes);
   }
