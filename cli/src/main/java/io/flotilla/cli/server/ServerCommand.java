@@ -1,6 +1,7 @@
 package io.flotilla.cli.server;
 
 import io.flotilla.server.Server;
+import io.flotilla.server.ServerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -42,7 +43,9 @@ public final class ServerCommand implements Callable<Integer> {
       System.out.println("The settings are valid: " + flags.createOptions());
       return ExitCode.OK;
     }
-    Server server = Server.start(flags.createOptions());
+    ServerOptions options = flags.createOptions();
+    ClassPreloader.initializeClasses();
+    Server server = Server.start(options);
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));
     Thread.currentThread().join(); // Until a signal or a fatal error ends the process.
     return ExitCode.OK;

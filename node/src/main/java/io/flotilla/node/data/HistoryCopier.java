@@ -5,17 +5,21 @@ import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
-import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -23,14 +27,22 @@ import java.util.stream.Stream;
  * before its adoption, and history that was adopted while this replica was no voter.
  */
 final class HistoryCopier {
-  private record Copy(Set<SegmentInfo> segments, Download download) {}
+  /** Stands for the holder of a segment that only the replica's peers have. */
+  private static final int NO_HOLDER = -1;
 
-  /** The segments that one ownership needs, and the groups that should have them. */
-  private record Need(Set<SegmentInfo> segments, Set<Integer> holderGroupIds) {}
+  /** A segment that the node lacks, and the group that should have it. */
+  private record Need(SegmentInfo segment, int holderGroupId) {}
+
+  /**
+   * One download for all new needs with the same holder. It packs small segments into one request
+   * and one sync, and the node polls each download, so hundreds of them would delay its appends.
+   */
+  private record Copy(List<Need> needs, Download download) {}
 
   private final NodeContext context;
   private final Replica replica;
-  private final Map<PartitionEpoch, Copy> copies = new LinkedHashMap<>();
+  private final Map<Long, Copy> copiesById = new LinkedHashMap<>();
+  private long nextCopyId;
 
   private boolean suspended;
 
@@ -53,20 +65,24 @@ final class HistoryCopier {
   /** Starts and cancels downloads to match {@code state}. */
   void reconcileDownloads(GroupState state) {
     suspended = context.isDiskFull();
-    Map<PartitionEpoch, Need> needs = suspended ? Map.of() : findNeeds(state);
-    copies
-        .entrySet()
-        .removeIf(
-            entry -> {
-              Need need = needs.get(entry.getKey());
-              boolean outdated = need == null || !entry.getValue().segments.equals(need.segments);
-              if (outdated) {
-                entry.getValue().download.cancel();
-              }
-              return outdated;
-            });
-    needs.forEach(
-        (ownership, need) -> copies.computeIfAbsent(ownership, _ -> startCopy(ownership, need)));
+    if (suspended) {
+      cancelDownloads();
+      return;
+    }
+    Set<SegmentInfo> referencedSegments = new HashSet<>();
+    Set<Need> needs = findNeeds(state, copiesById.isEmpty() ? _ -> {} : referencedSegments::add);
+    for (Iterator<Copy> copies = copiesById.values().iterator(); copies.hasNext(); ) {
+      Copy copy = copies.next();
+      if (copy.needs.stream().map(Need::segment).allMatch(referencedSegments::contains)) {
+        copy.needs.forEach(needs::remove);
+      } else {
+        copy.download.cancel();
+        copies.remove();
+      }
+    }
+    needs.stream()
+        .collect(Collectors.groupingBy(Need::holderGroupId, TreeMap::new, Collectors.toList()))
+        .forEach(this::startCopy);
   }
 
   /** Suspends the downloads while the disk is full. */
@@ -77,57 +93,54 @@ final class HistoryCopier {
   }
 
   void cancelDownloads() {
-    copies.values().forEach(copy -> copy.download.cancel());
-    copies.clear();
+    copiesById.values().forEach(copy -> copy.download.cancel());
+    copiesById.clear();
   }
 
-  private Map<PartitionEpoch, Need> findNeeds(GroupState state) {
-    Map<PartitionEpoch, Need> needs = new LinkedHashMap<>();
+  /** {@code segmentVisitor} gets every closed segment that {@code state} refers to. */
+  private Set<Need> findNeeds(GroupState state, Consumer<SegmentInfo> segmentVisitor) {
+    SegmentStore store = context.getStore();
+    Set<Need> needs = new LinkedHashSet<>();
+    Consumer<SegmentInfo> localSegmentVisitor =
+        segment -> {
+          segmentVisitor.accept(segment);
+          if (store.getLength(segment.id()) < segment.sizeBytes()) {
+            needs.add(new Need(segment, NO_HOLDER));
+          }
+        };
     for (OwnedPartition partition : state.getPartitions()) {
-      if (getUncopiedBytes(partition, context.getStore()) > 0) {
-        Need need = getNeed(needs, partition.getOwnership());
-        for (HistoryRange range : partition.getRemoteHistory()) {
-          need.segments.addAll(range.segments());
-          need.holderGroupIds.add(range.holderGroupId());
+      for (HistoryRange range : partition.getRemoteHistory()) {
+        for (SegmentInfo segment : range.segments()) {
+          segmentVisitor.accept(segment);
+          if (store.getDurableLength(segment.id()) < segment.sizeBytes()) {
+            needs.add(new Need(segment, range.holderGroupId()));
+          }
         }
       }
-      addMissingSegments(needs, partition.getOwnership(), partition.getClosedSegments());
+      partition.getClosedSegments().forEach(localSegmentVisitor);
     }
-    state
-        .getLedger()
-        .getHeldCopies()
-        .forEach((copy, segments) -> addMissingSegments(needs, copy, segments));
+    state.getLedger().getHeldCopies().values().forEach(copy -> copy.forEach(localSegmentVisitor));
     return needs;
   }
 
-  private void addMissingSegments(
-      Map<PartitionEpoch, Need> needs, PartitionEpoch ownership, List<SegmentInfo> segments) {
-    for (SegmentInfo segment : segments) {
-      if (context.getStore().getLength(segment.id()) < segment.sizeBytes()) {
-        getNeed(needs, ownership).segments.add(segment);
-      }
-    }
-  }
-
-  private static Need getNeed(Map<PartitionEpoch, Need> needs, PartitionEpoch ownership) {
-    return needs.computeIfAbsent(
-        ownership, _ -> new Need(new LinkedHashSet<>(), new LinkedHashSet<>()));
-  }
-
-  private Copy startCopy(PartitionEpoch ownership, Need need) {
+  private void startCopy(int holderGroupId, List<Need> needs) {
+    boolean remote = holderGroupId != NO_HOLDER;
     Supplier<List<Integer>> sources =
         () ->
             Stream.concat(
-                    need.holderGroupIds.stream()
-                        .flatMap(id -> context.listSourceNodes(id).stream()),
+                    remote ? context.listSourceNodes(holderGroupId).stream() : Stream.empty(),
                     replica.listPeerNodes().stream())
                 .distinct()
                 .toList();
-    Priority priority = need.holderGroupIds.isEmpty() ? Priority.LEARNER : Priority.HISTORY;
-    return new Copy(
-        need.segments,
+    long copyId = nextCopyId++;
+    Download download =
         context
             .getTransfer()
-            .fetch(List.copyOf(need.segments), sources, priority, () -> copies.remove(ownership)));
+            .fetch(
+                needs.stream().map(Need::segment).toList(),
+                sources,
+                remote ? Priority.HISTORY : Priority.LEARNER,
+                () -> copiesById.remove(copyId));
+    copiesById.put(copyId, new Copy(needs, download));
   }
 }
