@@ -5,6 +5,7 @@ const { once } = require('node:events')
 const { setTimeout: sleep } = require('node:timers/promises')
 const { Kafka, Partitioners } = require('kafkajs')
 
+const PARTITION_COUNT = 4
 const RETRY_DELAY_MILLIS = 300
 const [mode, bootstrapServers, topic, consumerSettings = '{}'] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrapServers.split(',') })
@@ -21,6 +22,14 @@ async function retryUntilSuccess(action) {
   }
 }
 
+// A send() for several partitions can succeed without its refused records: the retry skips every
+// broker that has already answered, even if it is their new leader.
+async function sendPartition(producer, allMessages, partition) {
+  const messages = allMessages.filter(message => message.partition === partition)
+  const [result] = await retryUntilSuccess(() => producer.send({ topic, messages }))
+  console.log(`delivered to partition ${result.partition} (offset ${result.baseOffset})`)
+}
+
 async function produceRecords() {
   const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner })
   await retryUntilSuccess(() => producer.connect())
@@ -29,7 +38,7 @@ async function produceRecords() {
   const input = readline.createInterface({ input: process.stdin })
   input.on('line', line => {
     const [key, value] = line.split(':')
-    queuedMessages.push({ key, value })
+    queuedMessages.push({ key, value, partition: Number(key) % PARTITION_COUNT })
   })
   once(input, 'close').then(() => (inputOpen = false))
   while (inputOpen || queuedMessages.length > 0) {
@@ -37,11 +46,9 @@ async function produceRecords() {
       await sleep(2)
       continue
     }
-    // One send at a time: concurrent sends are reordered by retries.
     const messages = queuedMessages.splice(0)
-    for (const result of await retryUntilSuccess(() => producer.send({ topic, messages }))) {
-      console.log(`delivered to partition ${result.partition} (offset ${result.baseOffset})`)
-    }
+    const partitions = new Set(messages.map(message => message.partition))
+    await Promise.all([...partitions].map(partition => sendPartition(producer, messages, partition)))
   }
   await producer.disconnect()
 }
