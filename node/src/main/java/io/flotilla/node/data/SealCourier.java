@@ -27,6 +27,7 @@ final class SealCourier {
     final long firstSeenNanos;
     boolean inProgress;
     boolean activated;
+    long durationNanos;
 
     Delivery(long firstSeenNanos) {
       this.firstSeenNanos = firstSeenNanos;
@@ -98,9 +99,7 @@ final class SealCourier {
           for (Delivery delivery : sent) {
             delivery.inProgress = false;
             delivery.activated = result != null;
-            if (delivery.activated && replica.isLeading()) {
-              context.getMetrics().recordSeal(context.getNanoTime() - delivery.firstSeenNanos);
-            }
+            delivery.durationNanos = context.getNanoTime() - delivery.firstSeenNanos;
           }
           if (result != null) {
             context.getRoutes().mergeRoutes(result.routes());
@@ -117,6 +116,9 @@ final class SealCourier {
     List<PartitionEpoch> moves = deliveries.keySet().stream().filter(this::isDelivered).toList();
     if (!moves.isEmpty()) {
       confirming = true;
+      for (PartitionEpoch move : moves) {
+        context.getMetrics().recordSeal(requireNonNull(deliveries.get(move)).durationNanos);
+      }
       replica.propose(new GroupCommand.ConfirmActivation(moves).encode(), _ -> confirming = false);
     }
   }

@@ -6,7 +6,7 @@ const MARGIN = { top: 18, right: 10, bottom: 20, left: 52 };
 const MIN_WINDOW_MS = 30_000;
 const TICK_INTERVALS_MS = [5000, 10_000, 30_000, 60_000, 120_000, 300_000];
 const MIN_TICK_DISTANCE = 90;
-const LABEL_CHARACTER_WIDTH = 6.5;
+const LABEL_CHARACTER_WIDTH = 7;
 
 /** `points` are consecutive seconds, oldest first, except for those without appends. */
 export function drawLatencyChart(svg, points, operations, nowMs) {
@@ -57,7 +57,7 @@ function createGrid(axes) {
   return elements;
 }
 
-/** Newest first, so that of two labels that would overlap the older one is left out. */
+/** Newest first, so that of two labels that would overlap the older one is shortened or left out. */
 function createOperationBands(axes, operations) {
   let labelLimit = axes.right;
   return operations
@@ -70,11 +70,14 @@ function createOperationBands(axes, operations) {
       const band = createSvgElement("g", { class: "operation-band" },
         createSvgElement("title", {}, label),
         createSvgElement("rect", { x, y: axes.top, width: Math.max(2, endX - x), height: axes.bottom - axes.top }));
-      const labelWidth = label.length * LABEL_CHARACTER_WIDTH;
-      const labelX = Math.min(x, axes.right - labelWidth);
-      if (labelX + labelWidth <= labelLimit) {
-        band.append(createSvgElement("text", { x: labelX, y: axes.top - 5 }, label));
-        labelLimit = labelX;
+      for (const text of [label, label.split(" ", 2).join(" ")]) {
+        const textWidth = text.length * LABEL_CHARACTER_WIDTH;
+        const textX = Math.min(x, axes.right - textWidth);
+        if (textX + textWidth <= labelLimit) {
+          band.append(createSvgElement("text", { x: textX, y: axes.top - 5 }, text));
+          labelLimit = textX;
+          break;
+        }
       }
       return band;
     });
@@ -84,17 +87,17 @@ function createOperationBands(axes, operations) {
 function createLine(axes, points, quantile) {
   const segments = points.map((point, index) => {
     const command = points[index - 1]?.time_ms === point.time_ms - 1000 ? "L" : "M";
-    return `${command}${axes.getX(point.time_ms).toFixed(1)},${axes.getY(point[`${quantile}_ms`]).toFixed(1)}h0`;
+    return `${command}${axes.getX(point.time_ms + 500).toFixed(1)},${axes.getY(point[`${quantile}_ms`]).toFixed(1)}h0`;
   });
   return createSvgElement("path", { class: quantile, d: segments.join("") });
 }
 
 function createTooltip(axes, point) {
-  const x = axes.getX(point.time_ms - 500);
+  const x = axes.getX(point.time_ms);
   const text = `${formatTime(point.time_ms)}: ${formatCount(point.append_count)} appends, ` +
     `p50 ${formatDuration(point.p50_ms)}, p99 ${formatDuration(point.p99_ms)}`;
   return createSvgElement("rect",
-    { class: "tooltip", x, y: axes.top, width: axes.getX(point.time_ms + 500) - x, height: axes.bottom - axes.top },
+    { class: "tooltip", x, y: axes.top, width: axes.getX(point.time_ms + 1000) - x, height: axes.bottom - axes.top },
     createSvgElement("title", {}, text));
 }
 

@@ -121,8 +121,8 @@ function renderMoves() {
   }
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   setChildren("moves", [
-    createNote(`Taking writes in the new group while the history is copied: ${formatCount(moveCount)}.` +
-      (moves.length < moveCount ? ` The ${moves.length} with the most left:` : "")),
+    createNote(`Copying history: ${formatCount(moveCount)}` +
+      (moves.length < moveCount ? `. These ${moves.length} have the most left.` : "")),
     createElement("table", {},
       createRow("th", ["Partition", "Groups", "History", "Left"]),
       ...moves.map((move) => createRow("td", [
