@@ -9,6 +9,7 @@ const HISTORY_MS = 600_000;
 /** An append counts in the second of its proposal, so recent seconds still change. */
 const REFRESHED_HISTORY_MS = 10_000;
 const OPERATION_COUNT = 4;
+const COMPACT_NODE_COUNT = 40;
 const CATALOG_ID = 0;
 const FINISHED_STATES = ["succeeded", "failed", "cancelled"];
 
@@ -193,6 +194,7 @@ function renderPlacement() {
     return;
   }
   placementKey = key;
+  document.getElementById("placement").classList.toggle("compact", listActiveNodes().length >= COMPACT_NODE_COUNT);
   const createHost = ([host, nodes]) =>
     createElement("div", { class: "host" },
       createElement("h4", { title: host }, host), ...nodes.map((node) => createNode(node, groups)));
