@@ -15,7 +15,7 @@ const FINISHED_STATES = ["succeeded", "failed", "cancelled"];
 
 const model = {
   status: null,
-  operations: [],
+  operations: null,
   activity: { now_ms: Date.now(), answering_node_count: 0, latency: [], groups: [], moves: [] },
   errorsByResource: new Map(),
   selectedGroupId: null,
@@ -60,11 +60,12 @@ function renderHeader() {
   }
   const nodes = listActiveNodes();
   const point = activity.latency.findLast(({ time_ms }) => time_ms > activity.now_ms - 4000);
+  const allLeadersAnswered = status.groups.every((group) => findGroupActivity(group.id));
   const figures = [
     ["nodes running", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`],
     ["groups", formatCount(status.groups.length)],
     ["partitions", formatCount(sumField(status.groups, "partition_count"))],
-    ["stored", formatBytes(sumField(activity.groups, "stored_bytes"))],
+    ["stored", allLeadersAnswered ? formatBytes(sumField(activity.groups, "stored_bytes")) : "unknown"],
     ["appends/s", formatCount(point?.append_count ?? 0)],
     ["append p99", point ? formatDuration(point.p99_ms) : "none"],
   ];
@@ -106,6 +107,10 @@ function createOperation(operation) {
 }
 
 function renderOperations() {
+  if (model.operations === null) {
+    setChildren("operations", [createNote("Waiting for the catalog.")]);
+    return;
+  }
   const isFinished = (operation) => FINISHED_STATES.includes(operation.state);
   const unfinished = model.operations.filter((operation) => !isFinished(operation));
   const finished = model.operations.filter(isFinished).reverse();
@@ -214,7 +219,8 @@ function renderPage() {
   }
   renderOperations();
   renderMoves();
-  drawLatencyChart(document.getElementById("latency"), model.activity.latency, model.operations, model.activity.now_ms);
+  const { latency, now_ms: nowMs } = model.activity;
+  drawLatencyChart(document.getElementById("latency"), latency, model.operations ?? [], nowMs);
 }
 
 /** Each resource has its own loop, because operations time out while the catalog has no quorum. */
