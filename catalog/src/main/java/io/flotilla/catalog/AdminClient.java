@@ -1,5 +1,7 @@
 package io.flotilla.catalog;
 
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.ProblemCollector;
@@ -78,7 +80,11 @@ public final class AdminClient implements TopicService {
       fetchView(request, status -> status, callback);
     } else if (request instanceof AdminRequest.ListProblems) {
       fetchView(request, this::listStaleProblems, callback);
-    } else if (request instanceof AdminRequest.ScrubNode scrub) {
+    } else if (request instanceof AdminRequest.RecoverGroup recover && !recover.acceptDataLoss() && !recover.dryRun()) {
+callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.INVALID_REQUEST, "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
+} else if (request instanceof AdminRequest.RecoverGroup recover && recover.group() == CATALOG_GROUP_ID) {
+new CatalogRecoveryClient(cluster, messenger).recoverCatalog(recover.dryRun(), callback);
+} else if (request instanceof AdminRequest.ScrubNode scrub) {
       scrubNode(scrub, callback);
     } else if (request instanceof AdminRequest.ChangeAccess) {
       changeAccess(request, callback);

@@ -3,10 +3,13 @@ package io.flotilla.cli;
 import io.flotilla.bench.BenchCommand;
 import io.flotilla.bench.DurationConverter;
 import io.flotilla.bench.VerifyCommand;
+import io.flotilla.cli.admin.ConfigCommand;
+import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
 import io.flotilla.cli.admin.MoveCommand;
 import io.flotilla.cli.admin.NodeCommand;
 import io.flotilla.cli.admin.OperationCommand;
+import io.flotilla.cli.admin.PartitionCommand;
 import io.flotilla.cli.admin.RebalanceCommand;
 import io.flotilla.cli.admin.ResizeCommand;
 import io.flotilla.cli.admin.StatusCommand;
@@ -55,7 +58,7 @@ public final class Main {
           RebalanceCommand.class,
           MoveCommand.class,
           NodeCommand.class,
-          OperationCommand.class,
+          OperationCommand.class, PartitionCommand.class, GroupCommand.class, ConfigCommand.class,
           BenchCommand.class,
           CompletionCommand.class,
           VerifyCommand.class);

@@ -35,6 +35,7 @@ import io.flotilla.node.replica.RebuildMonitor;
 import io.flotilla.node.replica.RecoveredStorage;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
+import io.flotilla.node.replica.ReplicaRecovery;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentStore;
@@ -182,6 +183,7 @@ public final class Node {
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     new RebuildMonitor(context, host, getTopicService()).start();
+ReplicaRecovery.serveEndpoints(context, host, cluster);
     cluster.start(
         new Cluster.Listener() {
           @Override

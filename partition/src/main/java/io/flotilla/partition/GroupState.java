@@ -40,12 +40,13 @@ public final class GroupState {
       long lastWallClockMillis,
       long nextProducerNumber,
       List<OwnedPartition.State> partitions,
-      MoveLedger.State ledger) {}
+      MoveLedger.State ledger, RecoveryLedger.State recovery) {}
 
   private final int groupId;
   private final SegmentStore store;
   private final Int2ObjectMap<OwnedPartition> partitions = new Int2ObjectLinkedOpenHashMap<>();
   private final MoveLedger ledger;
+private final RecoveryLedger recovery;
   private long clockMillis;
   private long lastWallClockMillis;
   private long nextProducerNumber;
@@ -59,12 +60,13 @@ public final class GroupState {
     this.store = store;
     Snapshot state =
         snapshot.length == 0
-            ? new Snapshot(0, 0, 0, List.of(), MoveLedger.State.EMPTY)
+            ? new Snapshot(0, 0, 0, List.of(), MoveLedger.State.EMPTY, RecoveryLedger.State.EMPTY)
             : SNAPSHOT_CODEC.decode(snapshot);
     clockMillis = state.clockMillis;
     lastWallClockMillis = state.lastWallClockMillis;
     nextProducerNumber = state.nextProducerNumber;
     ledger = new MoveLedger(state.ledger);
+recovery = new RecoveryLedger(state.recovery);
     for (OwnedPartition.State partition : state.partitions) {
       partitions.put(partition.ownership().partitionId(), new OwnedPartition(partition));
     }
@@ -88,7 +90,9 @@ public final class GroupState {
     return ledger;
   }
 
-  /** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
+  public RecoveryLedger getRecovery() { return recovery; }
+
+/** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
   public long getLatestProducerIdBlock() {
     return (nextProducerNumber - PRODUCER_ID_BLOCK_SIZE) * PRODUCER_ID_STRIDE + groupId;
   }
@@ -137,8 +141,7 @@ public final class GroupState {
         }
       }
       case GroupCommand.Seal seal ->
-          seal.moves()
-              .forEach(move -> sealPartition(move, seal.destinationGroupId(), term, listener));
+          seal.moves().stream().filter(prepared -> recovery.permitsSeal(prepared.move())).forEach(move -> sealPartition(move, seal.destinationGroupId(), term, listener));
       case GroupCommand.CancelMoves cancel ->
           cancel.moves().stream()
               .filter(move -> partitions.containsKey(move.partitionId()))
@@ -152,7 +155,10 @@ public final class GroupState {
           adopt.ownerships().forEach(this::adoptHistory);
         }
       }
-      case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
+      case GroupCommand.Suspend _ -> recovery.suspendGroup(ledger);
+case GroupCommand.Reconcile reconcile -> recovery.applyStep(reconcile, createRecoveryTarget(term, listener));
+case GroupCommand.ResumePartitions resume -> recovery.resumePartitions(resume.partitionIds(), createRecoveryTarget(term, listener));
+case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
       case GroupCommand.ReleaseRange release -> release.copies().forEach(ledger.heldCopies::remove);
       case GroupCommand.ConfirmRelease confirm ->
           confirm.releases().forEach(ledger.undeliveredReleases::remove);
@@ -164,6 +170,7 @@ public final class GroupState {
     List<Supplier<OwnedPartition.State>> states =
         partitions.values().stream().map(OwnedPartition::captureState).toList();
     MoveLedger.State ledgerState = ledger.captureState();
+RecoveryLedger.State recoveryState = recovery.captureState();
     long clock = clockMillis;
     long wallClock = lastWallClockMillis;
     long producerNumber = nextProducerNumber;
@@ -174,8 +181,11 @@ public final class GroupState {
                 wallClock,
                 producerNumber,
                 states.stream().map(Supplier::get).toList(),
-                ledgerState));
-  }
+                ledgerState, recoveryState)); }
+
+private RecoveryLedger.Target createRecoveryTarget(long term, GroupListener listener) {
+return new RecoveryLedger.Target(partitions, ledger, store, term, clockMillis, listener);
+}
 
   private void applyAppends(byte[] payload, long term, GroupListener listener) {
     ByteBuffer source = ByteBuffer.wrap(payload).position(1);
@@ -192,7 +202,7 @@ public final class GroupState {
       source.get(batchCopy, 0, sizeBytes);
       if (partition == null) {
         listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);
-      } else {
+      } else if (recovery.isReadOnly(partition.getPartitionId())) { listener.handleAppend(batchIndex, LogError.UNAVAILABLE, -1, partition); } else {
         partition.appendBatch(batchCopy, context, batchIndex);
       }
     }
@@ -238,7 +248,7 @@ public final class GroupState {
   }
 
   private void activatePartition(Handoff handoff, long term, GroupListener listener) {
-    if (!ledger.isOpen(handoff.move())) {
+    if (!ledger.isOpen(handoff.move()) || recovery.interceptActivation(handoff, createRecoveryTarget(term, listener))) {
       return;
     }
     ProducerBase base = ledger.bases.get(handoff.move().partitionId());

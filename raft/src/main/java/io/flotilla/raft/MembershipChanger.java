@@ -49,7 +49,7 @@ final class MembershipChanger {
     return result;
   }
 
-  MembershipResult replaceVoter(long expectedIndex, Member voter, Member learner) {
+  MembershipResult replaceVoter(long expectedIndex, @Nullable Member voter, Member learner) {
     Configuration current = context.getConfiguration();
     MembershipResult result = checkPreconditions(expectedIndex);
     if (result == MembershipResult.ACCEPTED) {
@@ -57,7 +57,7 @@ final class MembershipChanger {
     }
     if (result == MembershipResult.ACCEPTED) {
       appendConfiguration(
-          addMember(removeMember(current.voters(), voter), learner),
+          addMember(voter == null ? current.voters() : removeMember(current.voters(), voter), learner),
           current.voters(),
           removeMember(current.learners(), learner));
     }
@@ -107,14 +107,14 @@ final class MembershipChanger {
         : MembershipResult.VETOED;
   }
 
-  private MembershipResult checkReplacement(Configuration current, Member voter, Member learner) {
-    if (!current.isVoter(voter)) {
+  private MembershipResult checkReplacement(Configuration current, @Nullable Member voter, Member learner) {
+    if (voter != null && !current.isVoter(voter)) {
       return MembershipResult.NOT_A_VOTER;
     }
     if (!current.isLearner(learner)) {
       return MembershipResult.NOT_A_LEARNER;
     }
-    if (voter.equals(context.self())) {
+    if (context.self().equals(voter)) {
       return mayResignFor(learner)
           ? MembershipResult.LEADER_WOULD_BE_DEMOTED
           : MembershipResult.CHANGE_IN_PROGRESS;
@@ -128,8 +128,7 @@ final class MembershipChanger {
     // Replacing a failed voter needs only a quorum, or two failures in five could never be
     // repaired.
     boolean votersAvailable =
-        isKeepingUp(voter)
-            ? current.voters().stream().allMatch(this::isKeepingUp)
+        voter != null && isKeepingUp(voter) ? current.voters().stream().allMatch(this::isKeepingUp)
             : current.hasQuorum(this::isKeepingUp);
     return votersAvailable ? MembershipResult.ACCEPTED : MembershipResult.VOTER_UNAVAILABLE;
   }

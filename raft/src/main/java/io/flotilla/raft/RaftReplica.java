@@ -117,10 +117,10 @@ public final class RaftReplica {
 
   /**
    * Appends the joint configuration that promotes {@code learner} and demotes {@code voter} to a
-   * learner. This leader or a later one appends the final configuration.
+   * learner. This leader or a later one appends the final configuration. With a null {@code voter}, the group gains a voter.
    */
   public MembershipResult replaceVoter(
-      long expectedConfigurationIndex, Member voter, Member learner) {
+      long expectedConfigurationIndex, @Nullable Member voter, Member learner) {
     return changeMembership(
         changer -> changer.replaceVoter(expectedConfigurationIndex, voter, learner));
   }

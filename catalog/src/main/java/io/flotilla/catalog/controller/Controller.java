@@ -57,11 +57,11 @@ public final class Controller {
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
-            membership::reconcile,
+            membership::reconcile, new RecoveryReconciler(context)::reconcile,
             new ReplacementScheduler(context)::reconcile,
-            starter::reconcile,
-            new PartitionReconciler(context)::reconcile,
-            new OperationFinisher(context)::reconcile,
+            suspendDuringRecovery(starter::reconcile),
+            suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
+            suspendDuringRecovery(new OperationFinisher(context)::reconcile),
             new SlowDiskDetector(context)::reconcile,
             new LeaderEvacuator(context)::reconcile,
             new LeaderBalancer(context)::reconcile);
@@ -69,7 +69,7 @@ public final class Controller {
     var operationReporter = new OperationReporter(context, starter, membership);
     maintenanceRequests =
         new MaintenanceRequests(
-            context, new ProblemReporter(context, statusReporter, operationReporter));
+            context, new RecoveryRequests(context, environment.messenger()), new ProblemReporter(context, statusReporter, operationReporter));
     operationRequests = new OperationRequests(context, starter, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
   }
@@ -87,7 +87,11 @@ public final class Controller {
     }
   }
 
-  private void schedulePass(long delayNanos) {
+  private Runnable suspendDuringRecovery(Runnable reconciler) {
+return () -> { if (!context.state().getRecovery().isRunning()) { reconciler.run(); } };
+}
+
+private void schedulePass(long delayNanos) {
     if (passTimer != null) {
       passTimer.cancel();
     }
@@ -113,7 +117,7 @@ public final class Controller {
       context.steps().propose(new CatalogCommand.RegisterNode(report.node()));
     }
     for (NodeReport.Replica replica : report.replicas()) {
-      if (context.getFleet().isRemoved(replica.groupId(), replica.replicaId())) {
+      if (context.isRemoved(replica.groupId(), replica.replicaId())) {
         context
             .steps()
             .callNode(

@@ -21,9 +21,10 @@ final class MaintenanceRequests {
   private static final int MAX_PARTITION_LIMIT = 10_000;
 
   private final ControllerContext context;
-  private final ProblemReporter problems;
+  private final RecoveryRequests recovery;
+private final ProblemReporter problems;
 
-  MaintenanceRequests(ControllerContext context, ProblemReporter problems) {
+  MaintenanceRequests(ControllerContext context, RecoveryRequests recovery, ProblemReporter problems) { this.recovery = recovery;
     this.context = context;
     this.problems = problems;
   }
@@ -41,7 +42,10 @@ final class MaintenanceRequests {
       }
       case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
-      case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
+      case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
+case AdminRequest.GetRecovery _ -> callback.handleResponse(recovery.describeRecovery());
+case AdminRequest.ResumePartitions resume -> recovery.resumePartitions(resume, callback);
+case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }
   }

@@ -107,14 +107,10 @@ final class Steps {
   <Q> void callNode(int nodeId, Endpoint<Q, GroupResponse> endpoint, Q request) {
     runStep(
         request,
-        onComplete ->
-            environment
-                .messenger()
-                .call(
-                    nodeId,
-                    endpoint,
-                    request,
-                    environment.tuning().callTimeoutNanos(),
-                    _ -> onComplete.run()));
-  }
+        onComplete -> sendToNode(nodeId, endpoint, request, _ -> onComplete.run())); }
+
+/** Calls a node without a key. */
+<Q> void sendToNode(int nodeId, Endpoint<Q, GroupResponse> endpoint, Q request, Messenger.Callback<GroupResponse> callback) {
+environment.messenger().call(nodeId, endpoint, request, environment.tuning().callTimeoutNanos(), callback);
+}
 }

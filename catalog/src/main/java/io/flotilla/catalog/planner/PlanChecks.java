@@ -63,7 +63,7 @@ final class PlanChecks {
       long freeBytes = measurements.getFreeDiskBytes(nodeId);
       if (measurements.isUp(nodeId) && entry.getValue() > USABLE_FREE_FRACTION * freeBytes) {
         throw new RefusalException(
-            "The operation would overfill the disk of node %d: incoming_bytes=%d free_bytes=%d; add nodes or disk space"
+            "The operation would overfill the disk of node %d: incoming_bytes=%d free_bytes=%d; add nodes or disk space, keep more groups, or shorten the retention"
                 .formatted(nodeId, entry.getValue(), freeBytes));
       }
     }

@@ -124,7 +124,13 @@ public final class ReplicaPlacer {
         .orElse(null);
   }
 
-  private List<NodeInfo> listEligible(List<String> occupiedHosts) {
+  /** Returns the best node for a further voter of {@code group}, or null if none is eligible. */
+public @Nullable NodeInfo findAddition(Fleet fleet, CatalogGroup group) {
+// No node has a negative ID, so every member stays.
+return findSuccessor(fleet, group, new Member(Long.MAX_VALUE, -1, 0), List.of());
+}
+
+private List<NodeInfo> listEligible(List<String> occupiedHosts) {
     return candidates.stream().filter(node -> !occupiedHosts.contains(node.host())).toList();
   }
 

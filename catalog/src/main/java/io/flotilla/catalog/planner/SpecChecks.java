@@ -59,7 +59,7 @@ public final class SpecChecks {
     }
   }
 
-  static void checkDataGroup(CatalogState state, int groupId) throws RefusalException {
+  public static void checkDataGroup(CatalogState state, int groupId) throws RefusalException {
     if (groupId == CATALOG_GROUP_ID || state.getFleet().findGroup(groupId) == null) {
       throw new RefusalException(
           AdminResponse.FailureKind.NOT_FOUND,

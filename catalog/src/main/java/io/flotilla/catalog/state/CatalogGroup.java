@@ -45,12 +45,15 @@ public record CatalogGroup(
   public List<Member> listFutureVoters() {
     List<Member> voters = new ArrayList<>(configuration.voters());
     for (Replacement replacement : replacements) {
-      voters.set(voters.indexOf(replacement.outgoing()), replacement.incoming());
+      if (replacement.isAddition()) { voters.add(replacement.incoming()); } else { voters.set(voters.indexOf(replacement.outgoing()), replacement.incoming()); }
     }
     return voters;
   }
 
-  public @Nullable Replacement findReplacement(long outgoingReplicaId) {
+  /** Returns whether a recovery has left the group with too few voters, counting the incoming ones. */
+public boolean needsAddition() { return listFutureVoters().size() < initialVoters.size(); }
+
+public @Nullable Replacement findReplacement(long outgoingReplicaId) {
     for (Replacement replacement : replacements) {
       if (replacement.outgoing().replicaId() == outgoingReplicaId) {
         return replacement;
@@ -72,7 +75,7 @@ public record CatalogGroup(
   CatalogGroup withConfiguration(Configuration recorded) {
     return new CatalogGroup(groupId, initialVoters, recorded, replacements)
         .withoutReplacements(
-            r -> !recorded.isVoter(r.outgoing()) || recorded.isVoter(r.incoming()));
+            r -> (!r.isAddition() && !recorded.isVoter(r.outgoing())) || recorded.isVoter(r.incoming()));
   }
 
   CatalogGroup withReplacement(Replacement added) {

@@ -18,7 +18,7 @@ public final class CatalogState {
       PartitionTable.Snapshot partitions,
       OperationTable.Snapshot operations,
       TopicTable.Snapshot topics,
-      MaintenanceTable.Snapshot maintenance,
+      MaintenanceTable.Snapshot maintenance, RecoveryTable.Snapshot recovery,
       AccessPolicy accessPolicy,
       long appliedIndex,
       long topologyVersion,
@@ -31,6 +31,7 @@ public final class CatalogState {
   private final OperationTable operations;
   private final TopicTable topics;
   private final MaintenanceTable maintenance;
+private final RecoveryTable recovery;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
   private AccessPolicy accessPolicy;
@@ -43,6 +44,7 @@ public final class CatalogState {
     partitions = new PartitionTable(snapshot.partitions());
     operations = new OperationTable(snapshot.operations());
     maintenance = new MaintenanceTable(snapshot.maintenance());
+recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
@@ -59,7 +61,7 @@ public final class CatalogState {
             PartitionTable.Snapshot.EMPTY,
             OperationTable.Snapshot.EMPTY,
             TopicTable.Snapshot.EMPTY,
-            MaintenanceTable.Snapshot.EMPTY,
+            MaintenanceTable.Snapshot.EMPTY, RecoveryTable.Snapshot.EMPTY,
             AccessPolicy.EMPTY,
             0,
             0,
@@ -78,7 +80,7 @@ public final class CatalogState {
             partitions.captureSnapshot(),
             operations.captureSnapshot(),
             topics.captureSnapshot(),
-            maintenance.captureSnapshot(),
+            maintenance.captureSnapshot(), recovery.captureSnapshot(),
             accessPolicy,
             appliedIndex,
             topologyVersion,
@@ -106,7 +108,9 @@ public final class CatalogState {
     return topics;
   }
 
-  public MaintenanceTable getMaintenance() {
+  public RecoveryTable getRecovery() { return recovery; }
+
+public MaintenanceTable getMaintenance() {
     return maintenance;
   }
 
@@ -191,7 +195,7 @@ public final class CatalogState {
       case CatalogCommand.ChangeAccess c ->
           accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
       case CatalogCommand.ConfirmPartitions c ->
-          partitions.confirmPartitions(c.groupId(), c.partitionIds());
+          recovery.confirmPartitions(c);
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
       case CatalogCommand.EndMoves c -> partitions.endMoves(c);
       case CatalogCommand.ForgetMoves c -> partitions.forgetMoves(c.moves());
@@ -201,6 +205,11 @@ public final class CatalogState {
       case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, fleet);
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
+case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
+case CatalogCommand.RecoverCatalog c -> { CatalogRecovery.recoverCatalog(this, c); if (c.topology().version() > topologyVersion) { accessPolicy = c.topology().accessPolicy(); } topicsVersion = index; }
+case CatalogCommand.FinishRecovery c -> recovery.finishRecovery(c);
+case CatalogCommand.ResumePartitions c -> recovery.resumePartitions(c);
+case CatalogCommand.BeginAddition c -> fleetCommands.beginAddition(c);
       case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
     }
@@ -215,7 +224,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.ChangeAccess
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup
-        || command instanceof CatalogCommand.DeleteGroup
+        || command instanceof CatalogCommand.DeleteGroup || command instanceof CatalogCommand.BeginRecovery || command instanceof CatalogCommand.RecoverCatalog
         || command instanceof CatalogCommand.CreateTopics
         || command instanceof CatalogCommand.ChangeTopics
         || command instanceof CatalogCommand.StartOperation

@@ -8,7 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The topics, and the commands that change them. */
@@ -120,7 +123,20 @@ public final class TopicTable {
     }
   }
 
-  void confirmDeletion(int[] partitionIds) {
+  /** Takes the topics of a later state. New partitions go to {@code groupId} until their owners are known. */
+void replaceTopics(List<Topic> laterTopics, int groupId) {
+  Set<UUID> keptIds = laterTopics.stream().map(Topic::topicId).collect(Collectors.toSet());
+  for (Topic topic : listTopics()) {
+    if (!keptIds.contains(topic.topicId())) {
+      partitions.beginDeletion(topic.partitionIds());
+    }
+  }
+  topics.clear();
+  laterTopics.forEach(this::putTopic);
+  laterTopics.stream().flatMapToInt(topic -> Arrays.stream(topic.partitionIds())).sorted().forEach(id -> partitions.restorePartition(id, groupId));
+}
+
+void confirmDeletion(int[] partitionIds) {
     partitions.confirmDeletion(partitionIds);
     deletingTopics
         .values()

@@ -20,6 +20,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -70,7 +72,20 @@ public final class AdminConnection {
     return retryRequest(request, responseType, timeout, true, progress);
   }
 
-  private <T extends AdminResponse> T retryRequest(
+  /** Repeats {@code request}, and shows what {@code findPendingWork} returns, until that is null. */
+<T extends AdminResponse> T executeUntilSettled(AdminRequest request, Class<T> responseType, Function<T, @Nullable String> findPendingWork) throws InterruptedException {
+T response = execute(request, responseType);
+try (var progress = new Progress()) {
+  for (String work = findPendingWork.apply(response); work != null; work = findPendingWork.apply(response)) {
+    progress.showStatus("Waiting: " + work);
+    Thread.sleep(RETRY_DELAY);
+    response = executeUntilTimeout(request, responseType, REQUEST_TIMEOUT, progress);
+  }
+}
+return response;
+}
+
+private <T extends AdminResponse> T retryRequest(
       AdminRequest request,
       Class<T> responseType,
       Duration timeout,

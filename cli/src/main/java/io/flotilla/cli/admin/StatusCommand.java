@@ -1,14 +1,18 @@
 package io.flotilla.cli.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.CatalogStatus;
 import io.flotilla.catalog.admin.AdminResponse.GroupStatus;
 import io.flotilla.catalog.admin.AdminResponse.NodeStatus;
 import io.flotilla.catalog.admin.AdminResponse.Status;
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -23,15 +27,34 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Exit with status 1 unless the cluster is healthy.")
   private boolean check;
 
-  @Override
-  public Integer call() throws InterruptedException {
+@Option(names = "--problems", description = "List each problem with its cause, the affected partitions and the next command.")
+private boolean problemsRequested;
+
+  private boolean printStatus() throws InterruptedException {
     Status status = admin.createConnection().execute(new AdminRequest.GetStatus(), Status.class);
     output.printResult(
         status,
         formatSummary(status) + "\n\n" + formatNodes(status) + "\n\n" + formatGroups(status));
-    if (check && !status.healthy()) {
+    return status.healthy(); }
+
+private boolean printProblems() throws InterruptedException {
+var list = admin.createConnection().execute(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class);
+output.printResult(list, list.problems().isEmpty() ? "No problems." : list.problems().stream().map(StatusCommand::formatProblem).collect(Collectors.joining("\n\n")));
+return list.healthy();
+}
+
+private static String formatProblem(AdminResponse.Problem problem) {
+List<String> examples = problem.partitions().stream().limit(5).toList();
+return "%s: %s\n  Partitions: %d%s\n  Next: %s".formatted(Formats.formatValue(problem.kind()), problem.cause(), problem.partitionCount(),
+  examples.isEmpty() ? "" : " (%s%s)".formatted(String.join(" ", examples), examples.size() < problem.partitionCount() ? " ..." : ""), problem.nextCommand());
+}
+
+@Override
+public Integer call() throws InterruptedException {
+boolean healthy = problemsRequested ? printProblems() : printStatus();
+if (check && !healthy) {
       throw new CommandException(
-          "the cluster is not healthy: a group has no leader, or a voter is down or behind");
+          "the cluster is not healthy: a group has no leader, or a voter is down or behind; 'flotilla status --problems' has the details");
     }
     return ExitCode.OK;
   }

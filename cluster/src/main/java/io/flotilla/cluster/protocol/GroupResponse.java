@@ -17,7 +17,10 @@ public sealed interface GroupResponse {
   /** A result in the encoding that the endpoint defines. */
   record Encoded(byte[] bytes) implements GroupResponse {}
 
-  /** The state of each requested move, in request order. */
+  /** The state directly after a step of a recovery. */
+record Reconciled(Recovery.Inventory inventory) implements GroupResponse {}
+
+/** The state of each requested move, in request order. */
   record Moves(List<MoveState> states) implements GroupResponse {}
 
   /**

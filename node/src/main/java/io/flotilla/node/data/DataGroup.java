@@ -53,7 +53,9 @@ public final class DataGroup implements HostedGroup, GroupListener {
     courier = new SealCourier(context, replica, this::getState, this::answerMoveRequests);
   }
 
-  public Replica getReplica() {
+  NodeContext getContext() { return context; }
+
+public Replica getReplica() {
     return replica;
   }
 
@@ -197,7 +199,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
-  public void handleRemoteLeader(long term, int leaderNodeId) {
+  public void handleRemoteLeader(long term, int leaderNodeId) { if (state.getRecovery().isSuspended()) { return; }
     context
         .getRoutes()
         .mergeRoutes(
@@ -242,7 +244,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   private void announceOwnershipChanges() {
     List<Route> routes = new ArrayList<>();
     for (int partitionId : changedPartitionIds.toIntArray()) {
-      if (state.findPartition(partitionId) == null) {
+      if (state.findPartition(partitionId) == null || state.getRecovery().isSuspended()) {
         router.clearServingGroup(partitionId, this);
       } else {
         routes.add(getRoute(partitionId));

@@ -81,7 +81,9 @@ public final class DataRequestHandler {
               new GroupCommand.DiscardPrepared(convertMoves(discard.moves())),
               GroupResponse.Accepted::new,
               responder);
-      case GroupRequest.DescribePartitions _ ->
+      case GroupRequest.Reconcile reconcile -> commitCommand(group, RecoveryTranslation.createCommand(reconcile, group.getContext().getRoutes()), () -> RecoveryTranslation.createInventory(group), responder);
+case GroupRequest.ResumePartitions resume -> commitCommand(group, new GroupCommand.ResumePartitions(resume.partitionIds()), GroupResponse.Accepted::new, responder);
+case GroupRequest.DescribePartitions _ ->
           group
               .getReplica()
               .confirmRead(
@@ -93,7 +95,7 @@ public final class DataRequestHandler {
     }
   }
 
-  private static List<PartitionEpoch> convertMoves(List<GroupRequest.Move> moves) {
+  static List<PartitionEpoch> convertMoves(List<GroupRequest.Move> moves) {
     return moves.stream()
         .map(move -> new PartitionEpoch(move.partitionId(), move.epoch()))
         .toList();

@@ -3,6 +3,7 @@ package io.flotilla.node.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
@@ -165,7 +166,10 @@ final class CatchUp {
     }
     Capture capture = CAPTURE_CODEC.decode(blob);
     host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
-    long missingBytes = 0;
+    if (Recovery.getGeneration(capture.lastEntry.index()) > 0 && replica.getAppliedIndex() == 0) {
+new LeftoverSegments(context.getStore(), host, replica).deleteLongerCopies(capture.segments);
+}
+long missingBytes = 0;
     for (SegmentExtent segment : capture.segments) {
       missingBytes += Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()));
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +138,29 @@ final class Checkpointer {
         });
   }
 
-  void releaseRetainedSegments(List<Integer> groupIds) {
+  /** Writes no manifest of either replica until {@link #publishSubstitution}. */
+void beginSubstitution(@Nullable Replica old, Replica replica) {
+  Stream.concat(Stream.ofNullable(old), Stream.of(replica)).forEach(held -> requireNonNull(trackedReplicas.get(held)).deleted = true);
+  // The registry must not demand the old manifest once the new one has replaced it.
+  registry = registry.removeCreation(replica.getGroupId());
+  writeRegistry(null, () -> {});
+}
+
+/** Replaces the manifest of {@code old}, whose segments and WAL stay until then. */
+void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
+  if (registry.isDeleted(replica.getGroupId(), replica.getMember().replicaId())) {
+    trackedReplicas.remove(old);
+    return;
+  }
+  requireNonNull(trackedReplicas.get(replica)).deleted = false;
+  checkpointUrgently(replica, () -> {
+    trackedReplicas.remove(old);
+    registry = registry.addDeletion(replica.getGroupId(), replica.getMember().replicaId() - 1);
+    publishCreation(replica, callback);
+  });
+}
+
+void releaseRetainedSegments(List<Integer> groupIds) {
     registry = registry.removeRetainedSegments(groupIds);
     writeRegistry(null, this::requestSweep);
   }

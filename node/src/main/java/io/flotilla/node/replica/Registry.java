@@ -34,7 +34,13 @@ record Registry(
         raiseReplicaId(createdReplicaIds, groupId, replicaId), deletedReplicaIds, retainedSegments);
   }
 
-  Registry addDeletion(int groupId, long replicaId) {
+  Registry removeCreation(int groupId) {
+Map<Integer, Long> created = new TreeMap<>(createdReplicaIds);
+created.remove(groupId);
+return new Registry(created, deletedReplicaIds, retainedSegments);
+}
+
+Registry addDeletion(int groupId, long replicaId) {
     return new Registry(
         createdReplicaIds, raiseReplicaId(deletedReplicaIds, groupId, replicaId), retainedSegments);
   }

@@ -266,7 +266,7 @@ public final class Replica implements ReplicatedLog {
   }
 
   MembershipResult replaceVoter(
-      long configurationIndex, Member voter, Member learner, boolean historyComplete) {
+      long configurationIndex, @Nullable Member voter, Member learner, boolean historyComplete) {
     learnerWithCompleteHistory = historyComplete ? learner : null;
     MembershipResult result = raft.replaceVoter(configurationIndex, voter, learner);
     learnerWithCompleteHistory = null;

@@ -67,7 +67,14 @@ final class ScenarioClient {
     return offsets.get(batch);
   }
 
-  /** Creates the following batches under a new producer ID. */
+  /** Forgets the batches from {@code offset} on, which a recovery has lost. */
+void forgetBatchesFrom(long offset) {
+batches.removeIf(batch -> getOffset(batch) >= offset);
+endOffset = offset;
+changeProducerId();
+}
+
+/** Creates the following batches under a new producer ID. */
   void changeProducerId() {
     producerId++;
     nextSequence = 0;

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -33,7 +32,7 @@ public final class Wal {
   }
 
   private record Commit(
-      long durableSequence, int payloadBytes, UsedFile file, boolean hasBacklog) {}
+      long durableSequence, int payloadBytes, UsedFile file, boolean hasBacklog, long latencyNanos) {}
 
   private final WalOptions options;
   private final Scheduler scheduler;
@@ -57,8 +56,7 @@ public final class Wal {
   private long lastCommitNanos;
   private long averageLatencyNanos;
 
-  /** Written on the WAL thread, so that it excludes the delays of a busy node thread. */
-  private final AtomicLong maxLatencyNanos = new AtomicLong();
+  private long maxLatencyNanos;
 
   private Wal(NodeRuntime runtime, WalOptions options, WalOpener.OpenLog log) {
     this.options = options;
@@ -230,7 +228,7 @@ public final class Wal {
    * batches that have ended since the previous call, or 0 if there is none.
    */
   public long takeMaxSyncLatencyNanos() {
-    return maxLatencyNanos.getAndSet(0);
+    long latencyNanos = maxLatencyNanos; maxLatencyNanos = 0; return latencyNanos;
   }
 
   private void submitCommit() {
@@ -251,13 +249,14 @@ public final class Wal {
     UsedFile file = writer.writeBatch(currentIdentity, batch.records(), batch.payloadBytes());
     long sequence = writer.getDurableSequence();
     marker.writeMapped(currentIdentity, sequence);
-    maxLatencyNanos.accumulateAndGet(scheduler.getNanoTime() - submitNanos, Math::max);
-    return Optional.of(new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog()));
+    // Measured here, so that it excludes the delays of a busy node thread.
+long latencyNanos = scheduler.getNanoTime() - submitNanos;
+    return Optional.of(new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog(), latencyNanos));
   }
 
   private void completeCommit(Commit commit) {
     durableSequence = commit.durableSequence();
-    pendingBytes -= commit.payloadBytes();
+    pendingBytes -= commit.payloadBytes(); maxLatencyNanos = Math.max(maxLatencyNanos, commit.latencyNanos());
     if (commit.hasBacklog()) {
       submitCommit();
     }

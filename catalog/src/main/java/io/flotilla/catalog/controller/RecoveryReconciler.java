@@ -1,0 +1,109 @@
+package io.flotilla.catalog.controller;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.catalog.planner.OwnershipPlanner;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.catalog.state.RecoveryTable;
+import io.flotilla.catalog.state.Replacement;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.raft.Configuration;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Carries out a recovery: restarts the groups, reconciles ownership, and adds the missing voters. */
+final class RecoveryReconciler {
+  private final ControllerContext context;
+  private final RecoveryTable recovery;
+  private final Steps steps;
+
+  RecoveryReconciler(ControllerContext context) {
+    this.context = context;
+    this.recovery = context.state().getRecovery();
+    this.steps = context.steps();
+  }
+
+  void reconcile() {
+    if (!context.hasNodeStates()) {
+      return;
+    }
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      if (context.hasRecordedLeader(group)) {
+        addVoter(group);
+      } else if (recovery.includesGroup(group.groupId()) && group.groupId() != CATALOG_GROUP_ID) {
+        restartGroup(group);
+      }
+    }
+    if (recovery.isRunning() && context.getFleet().listDataGroups().stream().allMatch(context::hasRecordedLeader)) {
+      steps.runStep(List.of("reconcile-ownership"), onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
+    }
+  }
+
+  /** One at a time, so that the second copy exists as early as possible. */
+  private void addVoter(CatalogGroup group) {
+    if (group.needsAddition() && group.replacements().stream().noneMatch(Replacement::isAddition)) {
+      NodeInfo target = context.createPlacer().findAddition(context.getFleet(), group);
+      if (target != null) {
+        steps.propose(List.of("replace", group.groupId()), new CatalogCommand.BeginAddition(group.groupId(), target.nodeId()));
+      }
+    }
+  }
+
+  private void restartGroup(CatalogGroup group) {
+    Configuration configuration = group.configuration();
+    if (configuration.index() == Recovery.getNextGenerationIndex(configuration.index() - 1)) {
+      steps.runStep(List.of("recover", group.groupId()), onComplete -> steps.sendToNode(configuration.voters().getFirst().nodeId(), Recovery.RECOVER,
+          new Recovery.RecoverReplica(group.groupId(), configuration, new byte[0], listAffectedPartitions(context.getPartitions(), group.groupId()).toIntArray()),
+          _ -> onComplete.run()));
+    }
+  }
+
+  /** Returns the partitions that the group owns, or that are moving to it. */
+  static IntSet listAffectedPartitions(PartitionTable partitions, int groupId) {
+    IntSet partitionIds = IntOpenHashSet.toSet(partitions.streamPartitionIds().filter(id -> partitions.getOwner(id) == groupId));
+    partitions.listOpenMoves().stream().filter(move -> move.destinationGroupId() == groupId).forEach(move -> partitionIds.add(move.partitionId()));
+    return partitionIds;
+  }
+
+  /** Sends each group its step, and continues for as long as all answer. */
+  private void runRound(int fenceEpoch, Map<Integer, Recovery.Step> plannedSteps, Runnable onComplete) {
+    List<CatalogGroup> groups = context.getFleet().listDataGroups();
+    SortedMap<Integer, Recovery.Inventory> inventories = new TreeMap<>();
+    IntSet pendingIds = IntOpenHashSet.toSet(groups.stream().mapToInt(CatalogGroup::groupId));
+    for (CatalogGroup group : groups) {
+      int groupId = group.groupId();
+      steps.sendToLeader(new GroupRequest.Reconcile(groupId, fenceEpoch, plannedSteps.getOrDefault(groupId, new Recovery.Step.Fence())), response -> {
+        if (response instanceof GroupResponse.Reconciled(Recovery.Inventory inventory) && inventory.appliedIndex() >= group.configuration().index()) {
+          inventories.put(groupId, inventory);
+        }
+        if (pendingIds.remove(groupId) && pendingIds.isEmpty()) {
+          finishRound(fenceEpoch, inventories, onComplete);
+        }
+      });
+    }
+  }
+
+  private void finishRound(int fenceEpoch, SortedMap<Integer, Recovery.Inventory> inventories, Runnable onComplete) {
+    if (steps.isStopped() || !recovery.isRunning() || fenceEpoch != recovery.getFenceEpoch()
+        || !context.getFleet().listDataGroups().stream().allMatch(group -> inventories.containsKey(group.groupId()))) {
+      onComplete.run();
+      return;
+    }
+    var planner = new OwnershipPlanner(context.state(), inventories);
+    Map<Integer, Recovery.Step> plannedSteps = planner.planSteps();
+    if (plannedSteps.isEmpty()) {
+      steps.commitCommand(planner.createOutcome(), _ -> onComplete.run());
+    } else {
+      context.scheduler().schedule(context.tuning().reconcileIntervalNanos() / 2, () -> runRound(fenceEpoch, plannedSteps, onComplete));
+    }
+  }
+}

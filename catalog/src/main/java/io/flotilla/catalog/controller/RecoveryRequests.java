@@ -1,0 +1,137 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.PartitionNames;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.catalog.state.RecoveryTable;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/** Serves the requests that recover a data group and resume its partitions. */
+final class RecoveryRequests {
+  private final ControllerContext context;
+  private final Messenger messenger;
+  private final RecoveryTable recovery;
+
+  RecoveryRequests(ControllerContext context, Messenger messenger) {
+    this.context = context;
+    this.messenger = messenger;
+    this.recovery = context.state().getRecovery();
+  }
+
+  void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+    SpecChecks.checkDataGroup(context.state(), request.group());
+    ReplicaSurvey.surveyNodes(messenger, context.getFleet().listNodes().stream().map(CatalogNode::info).toList(), request.group(), survey -> {
+      try {
+        beginRecovery(request, survey, callback);
+      } catch (RefusalException e) {
+        callback.handleResponse(e.toFailure());
+      }
+    });
+  }
+
+  AdminResponse describeRecovery() {
+    return new AdminResponse.RecoveryStatus(recovery.isRunning(), listAwaitedGroupIds(), listNames(recovery::isReadOnly));
+  }
+
+  /** Returns the leaderless groups that the running recovery needs and has not restarted. */
+  List<Integer> listAwaitedGroupIds() {
+    return context.getFleet().listDataGroups().stream()
+        .filter(group -> recovery.isRunning() && context.hasNodeStates() && context.nodes().findLeader(group.groupId()) == null
+            && !group.configuration().hasQuorum(voter -> context.isUp(voter.nodeId()) && !context.getFleet().hasLostDirectory(voter)))
+        .map(CatalogGroup::groupId).toList();
+  }
+
+  void resumePartitions(AdminRequest.ResumePartitions request, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+    if (request.all() != request.partitions().isEmpty()) {
+      throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, "Give either partitions or all: all=%b partition_count=%d".formatted(request.all(), request.partitions().size()));
+    }
+    if (recovery.isRunning()) {
+      throw new RefusalException(AdminResponse.FailureKind.REFUSED, "A recovery is still running; 'flotilla status --problems' shows what it waits for");
+    }
+    IntSet namedIds = new IntOpenHashSet();
+    for (String name : request.partitions()) {
+      namedIds.add(SpecChecks.resolvePartition(context.state(), name));
+    }
+    PartitionTable partitions = context.getPartitions();
+    resumeInGroups(partitions.streamPartitionIds().filter(id -> recovery.isReadOnly(id) && (request.all() || namedIds.contains(id))).boxed()
+        .collect(Collectors.groupingBy(partitions::getOwner, TreeMap::new, Collectors.toList())), callback);
+  }
+
+  private void resumeInGroups(TreeMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
+    Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
+    if (next == null) {
+      callback.handleResponse(describeRecovery());
+      return;
+    }
+    context.steps().sendToLeader(new GroupRequest.ResumePartitions(next.getKey(), next.getValue()), response -> {
+      if (!(response instanceof GroupResponse.Accepted)) {
+        callback.handleResponse(new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE,
+            "Group %d did not answer; 'flotilla status --problems' shows why".formatted(next.getKey())));
+        return;
+      }
+      context.steps().commitCommand(new CatalogCommand.ResumePartitions(next.getValue()), applied -> {
+        if (applied) {
+          resumeInGroups(idsByOwner, callback);
+        } else {
+          callback.handleResponse(null);
+        }
+      });
+    });
+  }
+
+  private void beginRecovery(AdminRequest.RecoverGroup request, ReplicaSurvey survey, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+    int groupId = request.group();
+    SpecChecks.checkDataGroup(context.state(), groupId);
+    if (!context.hasNodeStates()) {
+      callback.handleResponse(null);
+      return;
+    }
+    Configuration recorded = context.getFleet().getGroup(groupId).configuration();
+    Member firstVoter = recorded.voters().getFirst();
+    boolean repeated = recovery.includesGroup(groupId) && recorded.voters().size() == 1
+        && context.isUp(firstVoter.nodeId()) && !context.getFleet().hasLostDirectory(firstVoter);
+    Recovery.ReplicaPosition survivor = repeated ? null : survey.findSurvivor();
+    if (!repeated && context.nodes().findLeader(groupId) != null) {
+// Members that are merely slow miss the survey.
+throw new RefusalException(AdminResponse.FailureKind.UNAVAILABLE, "Group %d still reports a leader; check 'flotilla status', and try again".formatted(groupId));
+}
+int nodeId;
+    if (repeated) {
+      nodeId = firstVoter.nodeId();
+    } else {
+      nodeId = survivor == null ? context.createPlacer().placeGroup(1).getFirst() : survivor.member().nodeId();
+    }
+    var plan = new AdminResponse.RecoveryPlan(groupId, nodeId, repeated || survivor != null, survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
+        listNames(RecoveryReconciler.listAffectedPartitions(context.getPartitions(), groupId)::contains));
+    if (request.dryRun() || repeated) {
+      callback.handleResponse(plan);
+      return;
+    }
+    long lastIndex = Math.max(recorded.index(), survivor == null ? 0 : survivor.lastEntry().index());
+    context.steps().commitCommand(new CatalogCommand.BeginRecovery(groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
+        applied -> callback.handleResponse(applied ? plan : null));
+  }
+
+  private List<String> listNames(IntPredicate matchesId) {
+    return List.copyOf(PartitionNames.findNames(context.state().listTopics(), matchesId).values());
+  }
+}

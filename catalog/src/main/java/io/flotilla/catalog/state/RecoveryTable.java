@@ -1,0 +1,77 @@
+package io.flotilla.catalog.state;
+
+import io.flotilla.raft.Configuration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * The running recovery and the read-only partitions, and the commands that change them. A recovery
+ * that begins during another one joins it under a higher fence epoch.
+ */
+public final class RecoveryTable {
+  /** Exceeds the moves of one partition that a lost part of the catalog's log can have begun. */
+  private static final int EPOCH_MARGIN = 10_000;
+
+  record Snapshot(int fenceEpoch, List<Integer> groupIds, List<Integer> readOnlyIds) {
+    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
+  }
+
+  private final Fleet fleet;
+  private final PartitionTable partitions;
+  private final NavigableSet<Integer> groupIds;
+  private final NavigableSet<Integer> readOnlyIds;
+  private int fenceEpoch;
+
+  RecoveryTable(Snapshot snapshot, Fleet fleet, PartitionTable partitions) {
+    this.fleet = fleet;
+    this.partitions = partitions;
+    fenceEpoch = snapshot.fenceEpoch();
+    groupIds = new TreeSet<>(snapshot.groupIds());
+    readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
+  }
+
+  Snapshot captureSnapshot() { return new Snapshot(fenceEpoch, List.copyOf(groupIds), List.copyOf(readOnlyIds)); }
+
+  /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
+  public boolean isRunning() { return !groupIds.isEmpty(); }
+
+  /** Returns whether the running recovery has restarted the group, which can be the catalog. */
+  public boolean includesGroup(int groupId) { return groupIds.contains(groupId); }
+
+  /** Returns the epoch of the latest recovery. It exceeds that of every move that began before it. */
+  public int getFenceEpoch() { return fenceEpoch; }
+
+  public boolean isReadOnly(int partitionId) { return readOnlyIds.contains(partitionId) && !partitions.isDeleted(partitionId); }
+
+  void beginRecovery(CatalogCommand.BeginRecovery command) {
+    CatalogGroup group = fleet.findGroup(command.groupId());
+    if (group != null && group.configuration().index() < command.firstIndex()) {
+      beginGeneration(group, new Configuration(command.firstIndex(), List.of(fleet.createMember(command.nodeId())), List.of(), List.of()));
+    }
+  }
+
+  /** {@code configuration} has one voter. */
+  void beginGeneration(CatalogGroup group, Configuration configuration) {
+    fleet.putGroup(new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
+    groupIds.add(group.groupId());
+    fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
+  }
+
+  void finishRecovery(CatalogCommand.FinishRecovery command) {
+    if (isRunning() && command.fenceEpoch() == fenceEpoch) {
+      groupIds.clear();
+      partitions.replaceOwners(command.owners(), fenceEpoch);
+      readOnlyIds.clear();
+      readOnlyIds.addAll(command.readOnlyIds());
+    }
+  }
+
+  void confirmPartitions(CatalogCommand.ConfirmPartitions command) {
+    partitions.confirmPartitions(command.groupId(), command.partitionIds());
+    partitions.raiseEpochs(Arrays.stream(command.partitionIds()), fenceEpoch);
+  }
+
+  void resumePartitions(CatalogCommand.ResumePartitions command) { command.partitionIds().forEach(readOnlyIds::remove); }
+}

@@ -1,0 +1,89 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.EntryId;
+import io.flotilla.raft.Member;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol that restarts a group which has lost its majority for good. Each recovery begins a
+ * new generation of the group, whose log indexes and terms exceed all that the lost members can
+ * reach. See journal/group-recovery.md.
+ */
+public final class Recovery {
+  /** Served by every node. */
+  public static final Endpoint<InspectReplica, Inspection> INSPECT = Endpoint.create("inspect-replica", Lane.CONTROL, InspectReplica.class, Inspection.class);
+
+  /** Served by every node. Answers Accepted once the new replica is durable, or Refused. */
+  public static final Endpoint<RecoverReplica, GroupResponse> RECOVER = Endpoint.create("recover-replica", Lane.BULK, RecoverReplica.class, GroupResponse.class);
+
+  private static final int INDEX_BITS = 40;
+  private static final int TERM_BITS = 20;
+
+  private Recovery() {}
+
+  /** Returns how often a group with an entry at {@code logIndex} has been recovered. */
+  public static long getGeneration(long logIndex) { return Math.max(0, logIndex) >> INDEX_BITS; }
+
+  /** Returns the first index of the generation after that of {@code logIndex}. */
+  public static long getNextGenerationIndex(long logIndex) { return (getGeneration(logIndex) + 1) << INDEX_BITS; }
+
+  /** Returns the lowest term of the generation of {@code logIndex}. */
+  public static long getFirstTerm(long logIndex) { return getGeneration(logIndex) << TERM_BITS; }
+
+  public record InspectReplica(int groupId) {}
+
+  /** {@code replica} is null if the node has no state of the group. */
+  public record Inspection(long topologyVersion, @Nullable ReplicaPosition replica) {}
+
+  /** {@code active} means that the replica takes part in elections. */
+  public record ReplicaPosition(Member member, EntryId lastEntry, Configuration configuration, boolean active) {}
+
+  /**
+   * Makes the node's replica, with all entries of its log applied, the only voter of {@code configuration}.
+   * Without a replica, the group starts empty.
+   *
+   * @param catalogCommand for the catalog: the command to apply before the first election
+   * @param partitionIds for a data group: the partitions that it can own
+   */
+  public record RecoverReplica(int groupId, Configuration configuration, byte[] catalogCommand, int[] partitionIds) {}
+
+  /**
+   * What a data group owns and holds.
+   *
+   * @param appliedIndex tells a leader of an earlier generation from the present one
+   * @param delivering whether it has seals that their destinations may not have
+   * @param closedEpoch no move up to this epoch can activate in it
+   * @param suspended whether it is recovered and serves nothing yet
+   */
+  public record Inventory(long appliedIndex, boolean delivering, int closedEpoch, boolean suspended, List<Ownership> ownerships, List<Copy> heldCopies) {}
+
+  /** An owned partition. {@code lostBelowOffset} is null unless it is read-only. */
+  public record Ownership(int partitionId, int epoch, long endOffset, List<Copy> remoteHistory, @Nullable Long lostBelowOffset) {}
+
+  /** The segments that a group has sealed at the end of its ownership in {@code epoch}. */
+  public record Copy(int partitionId, int holderGroupId, int epoch, List<SegmentInfo> segments) {}
+
+  /** One step of the reconciliation of ownership, for one data group. */
+  public sealed interface Step {
+    /** Only refuses further seals, which every step does. */
+    record Fence() implements Step {}
+
+    /** Refuses further activations too. */
+    record CloseMoves() implements Step {}
+
+    /** Turns outdated ownerships into held copies. The open segments of {@code continuedIds} are kept. */
+    record Relinquish(List<Integer> partitionIds, List<Integer> continuedIds) implements Step {}
+
+    /** Takes partitions that no group owns, each with its history. */
+    record Restore(Map<Integer, List<Copy>> histories) implements Step {}
+
+    /** Drops {@code orphans}, makes the keys of {@code lostBelowOffsets} read-only and ends a suspension. */
+    record Finish(List<GroupRequest.Move> orphans, Map<Integer, Long> lostBelowOffsets) implements Step {}
+  }
+}

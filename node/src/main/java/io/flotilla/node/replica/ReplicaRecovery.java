@@ -1,0 +1,121 @@
+package io.flotilla.node.replica;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.EntryId;
+import io.flotilla.raft.HardState;
+import io.flotilla.raft.Lifecycle;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.Payload;
+import io.flotilla.raft.RaftState;
+import io.flotilla.raft.RaftStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in {@link Recovery}: it reports its replicas, and continues one in a new generation. */
+public final class ReplicaRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+
+  private final NodeContext context;
+  private final ReplicaHost host;
+  private final Cluster cluster;
+
+  private ReplicaRecovery(NodeContext context, ReplicaHost host, Cluster cluster) {
+    this.context = context;
+    this.host = host;
+    this.cluster = cluster;
+  }
+
+  /** {@code host} has started. */
+  public static void serveEndpoints(NodeContext context, ReplicaHost host, Cluster cluster) {
+    ReplicaRecovery recovery = new ReplicaRecovery(context, host, cluster);
+    Messenger messenger = context.getMessenger();
+    messenger.serve(Recovery.INSPECT, (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
+    messenger.serve(Recovery.RECOVER, (_, request, responder) -> recovery.recoverReplica(request, responder));
+    cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
+    context.getScheduler().execute(recovery::fenceCatalogReplica);
+  }
+
+  private Recovery.Inspection inspectReplica(int groupId) {
+    Replica replica = host.findReplica(groupId);
+    Recovery.ReplicaPosition position = null;
+    if (replica != null && replica.getAppliedIndex() > 0) {
+      RaftStatus status = replica.getStatus();
+      List<Entry> entries = replica.getRaft().listUnappliedEntries();
+      position = new Recovery.ReplicaPosition(replica.getMember(),
+          entries.isEmpty() ? replica.getAppliedEntry() : new EntryId(entries.getLast().term(), entries.getLast().index()),
+          status.configuration(), status.lifecycle() == Lifecycle.ACTIVE);
+    }
+    return new Recovery.Inspection(cluster.getTopology().version(), position);
+  }
+
+  private void recoverReplica(Recovery.RecoverReplica request, Consumer<GroupResponse> responder) {
+    Member member = request.configuration().voters().getFirst();
+    long index = request.configuration().index();
+    Replica old = host.findReplica(request.groupId());
+    if (old != null && old.getMember().equals(member) && !old.isFrozen()) {
+      responder.accept(new GroupResponse.Accepted());
+    } else if (member.directoryId() != context.getNodeInfo().directoryId()
+        || host.getCheckpointer().getRegistry().isDeleted(request.groupId(), member.replicaId())
+        || (old != null && (old.isFrozen() || old.getRaft().getLastIndex() >= index))) {
+      responder.accept(new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
+    } else {
+      LOGGER.warn("Recovering a group: groupId={} configuration={}", request.groupId(), request.configuration());
+      Replica recovered = substituteReplica(request, old);
+      var leftovers = new LeftoverSegments(context.getStore(), host, recovered);
+      leftovers.truncateOpenSegments(() -> host.publishSubstitution(old, recovered, () -> {
+        leftovers.deleteUnnamedSegments(request.partitionIds());
+        responder.accept(new GroupResponse.Accepted());
+      }));
+    }
+  }
+
+  /** Entries that are not known to be committed are applied too, because they can be acknowledged. */
+  private Replica substituteReplica(Recovery.RecoverReplica request, @Nullable Replica old) {
+    long index = request.configuration().index();
+    long term = Math.max(Recovery.getFirstTerm(index), old == null ? 0 : old.getRaft().getTerm() + 1);
+    byte[] snapshot = new byte[0];
+    if (old != null) {
+      old.close();
+      for (Entry entry : old.getRaft().listUnappliedEntries()) {
+        if (entry.payload() instanceof Payload.Command command) {
+          old.getGroup().applyCommand(entry.index(), entry.term(), command.data());
+        }
+      }
+      snapshot = old.getGroup().captureSnapshot().get();
+      // The commands can have started downloads.
+      old.getGroup().close();
+    }
+    var state = new RaftState(new HardState(term, HardState.NO_VOTE), index, term, request.configuration(), List.of());
+    Replica recovered = host.beginSubstitution(old, new Manifest(request.groupId(), request.configuration().voters().getFirst(), state,
+        host.getLog().getWal().getNextSequence(), Map.of(), snapshot));
+    recovered.getGroup().applyCommand(index, term,
+        request.groupId() == CATALOG_GROUP_ID ? request.catalogCommand() : new GroupCommand.Suspend().encode());
+    return recovered;
+  }
+
+  /**
+   * Lost members of the catalog that return could elect a leader among themselves, and would report
+   * only to it. The topology reaches them without a controller. A node that is the catalog's only
+   * voter keeps its replica: its recovery was interrupted, and can be repeated.
+   */
+  private void fenceCatalogReplica() {
+    Replica replica = host.findReplica(CATALOG_GROUP_ID);
+    if (replica != null && replica.getAppliedIndex() > 0
+        && Recovery.getGeneration(replica.getAppliedIndex()) < Recovery.getGeneration(cluster.getTopology().version())
+        && !context.listSourceNodes(CATALOG_GROUP_ID).equals(List.of(context.getNodeId()))) {
+      host.deleteReplica(CATALOG_GROUP_ID, replica.getMember().replicaId(), () -> {});
+    }
+  }
+}

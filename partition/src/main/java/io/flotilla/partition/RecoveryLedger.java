@@ -1,0 +1,168 @@
+package io.flotilla.partition;
+
+import io.flotilla.storage.segment.SegmentStore;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a data group remembers of recoveries, its own and those of others, and how it applies them. */
+public final class RecoveryLedger {
+  /** Exceeds the elections that the lost members of a group can have held unnoticed. */
+  private static final int LEADER_EPOCH_MARGIN = 1 << 16;
+
+  record State(int fenceEpoch, int closedEpoch, int resumedEpoch, boolean suspended, Map<Integer, Long> lostBelowOffsets) {
+    static final State EMPTY = new State(0, 0, 0, false, Map.of());
+  }
+
+  /** The parts of the group's state that a recovery changes, and the entry that is being applied. */
+  record Target(Int2ObjectMap<OwnedPartition> partitions, MoveLedger ledger, SegmentStore store, long term, long clockMillis, GroupListener listener) {}
+
+  /** No move up to this epoch is sealed. */
+  private int fenceEpoch;
+
+  /** No move up to this epoch is activated. */
+  private int closedEpoch;
+
+  /** The recovery with this fence epoch has ended, so its delayed steps are ignored. */
+  private int resumedEpoch;
+
+  private boolean suspended;
+
+  /** The read-only partitions, each with the offset below which its remote history has a gap, or 0. */
+  private final Int2LongMap lostBelowOffsets;
+
+  RecoveryLedger(State state) {
+    fenceEpoch = state.fenceEpoch;
+    closedEpoch = state.closedEpoch;
+    resumedEpoch = state.resumedEpoch;
+    suspended = state.suspended;
+    lostBelowOffsets = new Int2LongLinkedOpenHashMap(state.lostBelowOffsets);
+  }
+
+  /** Returns whether the group's ownerships can be outdated, so that it must not serve them. */
+  public boolean isSuspended() { return suspended; }
+
+  public int getClosedEpoch() { return closedEpoch; }
+
+  public boolean isReadOnly(int partitionId) { return !lostBelowOffsets.isEmpty() && lostBelowOffsets.containsKey(partitionId); }
+
+  /** Returns null unless the partition is read-only. */
+  public @Nullable Long findLostBelowOffset(int partitionId) { return isReadOnly(partitionId) ? lostBelowOffsets.get(partitionId) : null; }
+
+  boolean permitsSeal(PartitionEpoch move) { return !suspended && move.epoch() > fenceEpoch; }
+
+  State captureState() { return new State(fenceEpoch, closedEpoch, resumedEpoch, suspended, new LinkedHashMap<>(lostBelowOffsets)); }
+
+  /** A seal in the surviving log may never have committed, so it is not delivered. */
+  void suspendGroup(MoveLedger ledger) {
+    suspended = true;
+    ledger.undeliveredHandoffs.clear();
+  }
+
+  /**
+   * Applies {@code handoff} unless the ordinary rules do, and returns whether it has. A suspended
+   * group can have lost the move's Prepare, and the seal of its own earlier ownership.
+   */
+  boolean interceptActivation(Handoff handoff, Target target) {
+    PartitionEpoch move = handoff.move();
+    if (suspended && move.epoch() > closedEpoch) {
+      OwnedPartition outdated = target.partitions.get(move.partitionId());
+      if (outdated != null) {
+        relinquishPartition(outdated, handoff.history().stream().flatMap(range -> range.segments().stream())
+            .anyMatch(segment -> segment.endOffset() == outdated.getEndOffset()), target);
+      }
+      activatePartition(handoff, target);
+    }
+    return suspended || move.epoch() <= closedEpoch;
+  }
+
+  void applyStep(GroupCommand.Reconcile command, Target target) {
+    if (command.fenceEpoch() < fenceEpoch || command.fenceEpoch() == resumedEpoch) {
+      return;
+    }
+    fenceEpoch = command.fenceEpoch();
+    switch (command.step()) {
+      case RecoveryStep.Fence _ -> {}
+      case RecoveryStep.CloseMoves _ -> {
+        closedEpoch = fenceEpoch;
+        target.ledger.bases.values().removeIf(base -> base.move().epoch() <= closedEpoch);
+      }
+      case RecoveryStep.Relinquish relinquish -> {
+        for (int partitionId : relinquish.partitionIds()) {
+          OwnedPartition partition = target.partitions.get(partitionId);
+          if (partition != null && partition.getOwnership().epoch() < fenceEpoch) {
+            relinquishPartition(partition, relinquish.continuedIds().contains(partitionId), target);
+          }
+        }
+      }
+      case RecoveryStep.Restore restore -> restore.partitions().forEach(restored -> restorePartition(restored, target));
+      case RecoveryStep.Finish finish -> finishRecovery(finish, target);
+    }
+  }
+
+  void resumePartitions(List<Integer> partitionIds, Target target) {
+    resumedEpoch = suspended || closedEpoch < fenceEpoch ? resumedEpoch : fenceEpoch;
+    for (int partitionId : partitionIds) {
+      long lostBelowOffset = lostBelowOffsets.remove(partitionId);
+      OwnedPartition partition = target.partitions.get(partitionId);
+      // Offsets are dense, so a gap that no voter could fill takes the history before it along.
+      if (partition != null && lostBelowOffset > 0 && !partition.getRemoteHistory().isEmpty()) {
+        target.ledger.undeliveredReleases.addAll(
+            partition.expireSegments(new GroupCommand.Expiry(partition.getOwnership(), lostBelowOffset, false), target.store));
+      }
+    }
+  }
+
+  private void finishRecovery(RecoveryStep.Finish finish, Target target) {
+    finish.orphans().forEach(target.ledger.heldCopies::remove);
+    lostBelowOffsets.putAll(finish.lostBelowOffsets());
+    if (suspended) {
+      suspended = false;
+      for (int partitionId : target.partitions.keySet()) {
+        lostBelowOffsets.putIfAbsent(partitionId, 0L);
+        target.listener.handleOwnershipChange(partitionId);
+      }
+    }
+  }
+
+  private void relinquishPartition(OwnedPartition partition, boolean continued, Target target) {
+    // A footer after fewer batches than the lost seal's would give one segment ID two contents.
+    if (continued) {
+      partition.expireSegments(new GroupCommand.Expiry(partition.getOwnership(), 0, true), target.store);
+    }
+    target.partitions.remove(partition.getPartitionId());
+    lostBelowOffsets.remove(partition.getPartitionId());
+    if (!partition.getClosedSegments().isEmpty()) {
+      target.ledger.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
+    }
+    target.listener.handleOwnershipChange(partition.getPartitionId());
+  }
+
+  private void restorePartition(RecoveryStep.RestoredPartition restored, Target target) {
+    if (target.partitions.containsKey(restored.partitionId())) {
+      return;
+    }
+    List<HistoryRange> history = restored.history();
+    long startOffset = history.isEmpty() ? 0 : history.getFirst().segments().getFirst().id().baseOffset();
+    long endOffset = history.isEmpty() ? 0 : history.getLast().segments().getLast().endOffset();
+    lostBelowOffsets.put(restored.partitionId(), 0L);
+    activatePartition(new Handoff(new PartitionEpoch(restored.partitionId(), fenceEpoch), /* destinationGroupId= */ 0, startOffset, endOffset,
+        restored.leaderEpoch(), target.clockMillis, endOffset, ProducerRows.EMPTY, history), target);
+  }
+
+  private static void activatePartition(Handoff handoff, Target target) {
+    PartitionEpoch move = handoff.move();
+    ProducerBase base = target.ledger.findBase(move.partitionId());
+    if (base == null || !base.move().equals(move) || base.baseOffset() != handoff.baseOffset()) {
+      base = new ProducerBase(move, handoff.baseOffset(), ProducerRows.EMPTY);
+    }
+    // Activation in an earlier term raises the leader epoch by the difference.
+    target.partitions.put(move.partitionId(), OwnedPartition.activate(handoff, base, target.term - LEADER_EPOCH_MARGIN, target.clockMillis));
+    target.ledger.consumeEpoch(move);
+    target.listener.handleOwnershipChange(move.partitionId());
+  }
+}

@@ -1,0 +1,272 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Groups that lose their majority for good, also in the middle of moves. */
+class RecoveryScenarioTest extends ScenarioBase {
+  @Test
+  void keepsAppendsOfCurrentSurvivorAndRegainsVoters() {
+    assertThat(requestRecovery(SOURCE, false, AdminResponse.Failure.class).message()).contains("form a quorum");
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    crashNodes(voters.subList(1, 3));
+    AdminResponse.RecoveryPlan plan = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
+    assertThat(plan.node()).isEqualTo(voters.getFirst().getNodeId());
+    assertThat(plan.lostNodes()).hasSize(2);
+    cluster.runFor(ofSeconds(2));
+    assertThat(cluster.findLeader(SOURCE)).isNull();
+
+    assertThat(recoverGroups(SOURCE)).hasSize(1).isEqualTo(plan.partitions());
+    client.assertCompleteLog(client::findLeader);
+    ProducedBatch batch = client.createBatch();
+    assertThat(client.tryAppend(client.findLeader(), batch).error()).isEqualTo(LogError.UNAVAILABLE);
+    cluster.restartAfterPowerLoss(List.of(voters.getFirst()));
+    waitForVoters(SOURCE);
+    long moveId = submitMove(DESTINATION);
+    cluster.runFor(ofSeconds(2));
+    assertThat(cluster.getOperation(moveId).blockedReason()).contains("read-only");
+    assertThat(client.tryAppend(client.findLeader(), batch).error()).isEqualTo(LogError.UNAVAILABLE);
+    resumePartitions();
+    client.appendBatch(batch);
+    cluster.waitForSuccess(moveId);
+
+    ScenarioClient later = cluster.createTopic("later", 1).getFirst();
+    later.appendBatches(1);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(1, List.of())));
+    later.assertCompleteLog(later::findLeader);
+  }
+
+  @Test
+  void fencesReturningMajorityAndReplacesItsLostAppends() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    long survivingOffset = client.getEndOffset();
+    loseMajorityAfter(voters, () -> client.appendBatches(30));
+    recoverGroups(SOURCE);
+    client.forgetBatchesFrom(survivingOffset);
+    resumePartitions();
+    client.appendBatches(3);
+    waitForVoters(SOURCE);
+
+    List<SimulatedNode> successors = cluster.listVoters(SOURCE);
+    voters.subList(0, 2).forEach(cluster::startNode);
+    cluster.waitUntil(() -> voters.subList(0, 2).stream().allMatch(node -> ScenarioCluster.findReplica(node, SOURCE) == null));
+    client.appendBatches(3);
+    cluster.waitForSuccess(cluster.submitReplacement(successors.getLast(), voters.getFirst()));
+    assertLocalCopyIsComplete(voters.getFirst(), SOURCE);
+  }
+
+  @Test
+  void rebuildsOnLostNodesThatReturnAtOnce() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    long survivingOffset = client.getEndOffset();
+    List<Integer> otherIds = cluster.listNodes().stream().filter(node -> !voters.contains(node)).map(SimulatedNode::getNodeId).toList();
+    loseMajorityAfter(voters, () -> client.appendBatches(30));
+    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+    voters.subList(0, 2).forEach(cluster::startNode);
+    recoverGroups();
+    client.forgetBatchesFrom(survivingOffset);
+    resumePartitions();
+    waitForVoters(SOURCE);
+    for (SimulatedNode lost : voters.subList(0, 2)) {
+      if (!cluster.listVoters(SOURCE).contains(lost)) {
+        cluster.waitForSuccess(cluster.submitReplacement(cluster.listVoters(SOURCE).stream().filter(node -> otherIds.contains(node.getNodeId())).findFirst().orElseThrow(), lost));
+      }
+      client.appendBatches(5);
+      assertLocalCopyIsComplete(lost, SOURCE);
+    }
+  }
+
+  @Test
+  void discardsCopiesOfUnfinishedCatchUp() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode survivor = voters.getLast();
+    cluster.runFor(ofSeconds(1));
+    long survivingOffset = client.getEndOffset();
+    long storedBytes = survivor.findNode().getSegmentStore().getTotalBytes();
+    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 2048L), AdminResponse.SettingList.class);
+    cluster.isolateNode(survivor);
+    appendBeyondLogTail();
+    cluster.runFor(ofSeconds(30));
+    cluster.getNetwork().heal();
+    cluster.waitUntil(() -> survivor.findNode().getSegmentStore().getTotalBytes() > storedBytes);
+    crashNodes(voters.subList(0, 2));
+    recoverGroups(SOURCE);
+    client.forgetBatchesFrom(survivingOffset);
+    resumePartitions();
+    client.appendBatches(50);
+    cluster.restartAfterPowerLoss(List.of(survivor));
+  }
+
+  @Test
+  void startsEmptyWithoutSurvivor() {
+    crashNodes(cluster.listVoters(SOURCE));
+    assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).hasReplica()).isFalse();
+    assertThat(recoverGroups(SOURCE)).hasSize(1);
+    client.forgetBatchesFrom(0);
+    resumePartitions();
+  }
+
+  @Test
+  void givesUpPartitionWhoseSealWasLost() {
+    loseMajorityAfter(cluster.listVoters(SOURCE), () -> {
+      movePartition(DESTINATION);
+      client.appendBatches(5);
+    });
+    assertThat(recoverGroups(SOURCE)).isEmpty();
+    assertThat(getState(SOURCE).isDrained()).isTrue();
+    client.appendBatches(1);
+    movePartition(SOURCE);
+  }
+
+  @Test
+  void deliversSealToDestinationThatLostItsPrepare() {
+    List<Long> operationIds = new ArrayList<>();
+    loseMajorityAfter(cluster.listVoters(DESTINATION), () -> operationIds.add(sealMove()));
+    frames.stopDropping();
+    assertThat(recoverGroups(DESTINATION)).hasSize(2);
+    resumePartitions();
+    client.changeProducerId();
+    cluster.waitForSuccess(operationIds.getFirst());
+  }
+
+  @Test
+  void restoresPartitionWhoseActivationWasLost() {
+    List<Long> operationIds = new ArrayList<>();
+    long sealedOffset = client.getEndOffset();
+    loseMajorityAfter(cluster.listVoters(DESTINATION), () -> {
+      operationIds.add(activateMove(DESTINATION));
+      client.appendBatches(5);
+      cluster.runFor(ofSeconds(1));
+    });
+    assertThat(recoverGroups(DESTINATION)).hasSize(2);
+    client.forgetBatchesFrom(sealedOffset);
+    resumePartitions();
+    cluster.waitForSuccess(operationIds.getFirst());
+    assertThat(getState(SOURCE).isDrained()).isTrue();
+  }
+
+  @Test
+  void completesMoveThatRecoveredSourceHadSealed() {
+    long operationId = sealMove();
+    cluster.runFor(ofMillis(200));
+    crashNodes(cluster.listVoters(SOURCE).subList(0, 2));
+    assertThat(recoverGroups(SOURCE)).hasSize(1);
+    frames.stopDropping();
+    resumePartitions();
+    client.changeProducerId();
+    cluster.waitForSuccess(operationId);
+  }
+
+  @Test
+  void dropsHistoryThatOnlyTheLostSourceHeld() {
+    List<Long> operationIds = new ArrayList<>();
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    List<SimulatedNode> receivers = cluster.listVoters(DESTINATION);
+    loseMajorityAfter(voters, () -> {
+      client.appendBatches(5);
+      frames.dropFrames(frame -> frame.lane() == Lane.BULK && voters.stream().anyMatch(frame::isAddressedTo));
+      operationIds.add(activateMove(DESTINATION));
+    });
+    frames.stopDropping();
+    assertThat(recoverGroups(SOURCE)).hasSize(1);
+    resumePartitions();
+    cluster.waitForSuccess(operationIds.getFirst());
+    assertThat(receivers).contains(client.findLeader());
+    assertThat(findPartition(DESTINATION).getStartOffset()).isEqualTo(client.getEndOffset());
+    client = cluster.createTopic("later", 1).getFirst();
+  }
+
+  @Test
+  void recoversOutdatedCatalogWithItsGroupAndFencesOldMembers() {
+    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
+    List<ScenarioClient> laterClients = new ArrayList<>();
+    cluster.runFor(ofSeconds(1));
+    SimulatedNode survivor = voters.getLast();
+    loseMajorityAfter(voters, () -> {
+      movePartition(DESTINATION);
+      cluster.executeAdminRequest(new AdminRequest.CreateTopics("later", List.of("later"), 3), AdminResponse.TopicList.class);
+      cluster.runFor(ofSeconds(1));
+      for (int partitionId : voters.getFirst().findNode().getClusterView().getTopics().get("later").partitionIds()) {
+        laterClients.add(new ScenarioClient(cluster, partitionId));
+      }
+      selectClients(laterClients, SOURCE).getFirst().appendBatches(3);
+    });
+    assertThat(requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class).node()).isEqualTo(survivor.getNodeId());
+    cluster.runFor(ofSeconds(4));
+    assertThat(getRecovery().awaitedGroups()).containsExactly(1);
+    client.appendBatches(1);
+    assertThat(recoverGroups(1)).hasSize(2);
+    resumePartitions();
+    waitForVoters(CATALOG);
+
+    voters.subList(0, 2).forEach(cluster::startNode);
+    cluster.waitUntil(() -> voters.subList(0, 2).stream().allMatch(node -> node.listReplicas().isEmpty()));
+    movePartition(SOURCE);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(1, List.of())));
+    for (ScenarioClient later : laterClients) {
+      later.appendBatches(1);
+      later.assertCompleteLog(later::findLeader);
+    }
+  }
+
+  /** Runs {@code lostSteps} without the last of {@code voters}, which then is the only survivor. */
+  private void loseMajorityAfter(List<SimulatedNode> voters, Runnable lostSteps) {
+    cluster.runFor(ofMillis(500));
+    voters.getLast().getMachine().crashProcess();
+    lostSteps.run();
+    crashNodes(voters.subList(0, 2));
+    cluster.startNode(voters.getLast());
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private void crashNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(node -> node.getMachine().crashProcess());
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private <R extends AdminResponse> R requestRecovery(int groupId, boolean dryRun, Class<R> expectedType) {
+    return cluster.executeAdminRequest(new AdminRequest.RecoverGroup(groupId, true, dryRun), expectedType);
+  }
+
+  /** Waits for the reconciliation, and returns the read-only partitions. */
+  private List<String> recoverGroups(int... groupIds) {
+    for (int groupId : groupIds) {
+      requestRecovery(groupId, false, AdminResponse.RecoveryPlan.class);
+    }
+    for (int attempt = 0; attempt < 100 && getRecovery().running(); attempt++) {
+      cluster.runFor(ofMillis(200));
+    }
+    assertThat(getRecovery().running()).isFalse();
+    cluster.runFor(ofMillis(500));
+    return getRecovery().readOnlyPartitions();
+  }
+
+  private AdminResponse.RecoveryStatus getRecovery() {
+    return cluster.executeAdminRequest(new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
+  }
+
+  private void resumePartitions() {
+    assertThat(cluster.executeAdminRequest(new AdminRequest.ResumePartitions(List.of(), true), AdminResponse.RecoveryStatus.class).readOnlyPartitions()).isEmpty();
+  }
+
+  private void waitForVoters(int groupId) {
+    cluster.waitUntil(() -> {
+      SimulatedNode leader = cluster.findLeader(groupId);
+      return leader != null && ScenarioCluster.findReplica(leader, groupId).getAppliedConfiguration().voters().size() == 3;
+    });
+    cluster.runFor(ofSeconds(1));
+  }
+}
