@@ -80,11 +80,17 @@ public final class AdminClient implements TopicService {
       fetchView(request, status -> status, callback);
     } else if (request instanceof AdminRequest.ListProblems) {
       fetchView(request, this::listStaleProblems, callback);
-    } else if (request instanceof AdminRequest.RecoverGroup recover && !recover.acceptDataLoss() && !recover.dryRun()) {
-callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.INVALID_REQUEST, "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
-} else if (request instanceof AdminRequest.RecoverGroup recover && recover.group() == CATALOG_GROUP_ID) {
-new CatalogRecoveryClient(cluster, messenger).recoverCatalog(recover.dryRun(), callback);
-} else if (request instanceof AdminRequest.ScrubNode scrub) {
+    } else if (request instanceof AdminRequest.RecoverGroup recover
+        && !recover.acceptDataLoss()
+        && !recover.dryRun()) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.INVALID_REQUEST,
+              "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
+    } else if (request instanceof AdminRequest.RecoverGroup recover
+        && recover.group() == CATALOG_GROUP_ID) {
+      new CatalogRecoveryClient(cluster, messenger).recoverCatalog(recover.dryRun(), callback);
+    } else if (request instanceof AdminRequest.ScrubNode scrub) {
       scrubNode(scrub, callback);
     } else if (request instanceof AdminRequest.ChangeAccess) {
       changeAccess(request, callback);

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /** Recovers the catalog from the node that got the request, because no controller runs. */
 final class CatalogRecoveryClient {
   private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(2);
-private static final long RECOVER_TIMEOUT_NANOS = SECONDS.toNanos(15);
+  private static final long RECOVER_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
   private final Cluster cluster;
   private final Messenger messenger;
@@ -32,46 +32,90 @@ private static final long RECOVER_TIMEOUT_NANOS = SECONDS.toNanos(15);
     this.messenger = messenger;
   }
 
-  /** Members that are merely slow can miss a survey, so a leader gets the chance to answer first. */
-void recoverCatalog(boolean dryRun, Consumer<AdminResponse> callback) {
-CatalogEndpoints.TOPOLOGY_VERSION.callLeader(cluster.getGroupClient(), new Endpoint.Empty(), LEADER_TIMEOUT_NANOS, version -> {
-  if (version == null) { surveyReplicas(dryRun, callback); } else {
-    callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, "There is no need to recover the catalog: it has a quorum. Replace a lost member with 'flotilla node replace'"));
+  /**
+   * Members that are merely slow can miss a survey, so a leader gets the chance to answer first.
+   */
+  void recoverCatalog(boolean dryRun, Consumer<AdminResponse> callback) {
+    CatalogEndpoints.TOPOLOGY_VERSION.callLeader(
+        cluster.getGroupClient(),
+        new Endpoint.Empty(),
+        LEADER_TIMEOUT_NANOS,
+        version -> {
+          if (version == null) {
+            surveyReplicas(dryRun, callback);
+          } else {
+            callback.accept(
+                new AdminResponse.Failure(
+                    AdminResponse.FailureKind.REFUSED,
+                    "There is no need to recover the catalog: it has a quorum. Replace a lost member with 'flotilla node replace'"));
+          }
+        });
   }
-});
-}
 
-private void surveyReplicas(boolean dryRun, Consumer<AdminResponse> callback) {
-    ReplicaSurvey.surveyNodes(messenger, cluster.getTopology().nodes(), CATALOG_GROUP_ID, survey -> {
-      try {
-        restartSurvivor(survey, dryRun, callback);
-      } catch (RefusalException e) {
-        callback.accept(e.toFailure());
-      }
-    });
+  private void surveyReplicas(boolean dryRun, Consumer<AdminResponse> callback) {
+    ReplicaSurvey.surveyNodes(
+        messenger,
+        cluster.getTopology().nodes(),
+        CATALOG_GROUP_ID,
+        survey -> {
+          try {
+            restartSurvivor(survey, dryRun, callback);
+          } catch (RefusalException e) {
+            callback.accept(e.toFailure());
+          }
+        });
   }
 
-  private void restartSurvivor(ReplicaSurvey survey, boolean dryRun, Consumer<AdminResponse> callback) throws RefusalException {
+  private void restartSurvivor(
+      ReplicaSurvey survey, boolean dryRun, Consumer<AdminResponse> callback)
+      throws RefusalException {
     Topology topology = cluster.getTopology();
     Recovery.ReplicaPosition survivor = survey.findSurvivor();
     // The command that founds the cluster follows the initial configuration and a no-op.
     if (survivor == null || survivor.lastEntry().index() <= 2) {
-      throw new RefusalException(AdminResponse.FailureKind.REFUSED, "No running node has a copy of the catalog; start one of its members, from a backup if necessary");
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "No running node has a copy of the catalog; start one of its members, from a backup if necessary");
     }
     if (survey.getTopologyVersion() > topology.version()) {
-      throw new RefusalException(AdminResponse.FailureKind.UNAVAILABLE, "Another node has a newer topology than this one; try again");
+      throw new RefusalException(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "Another node has a newer topology than this one; try again");
     }
     Member old = survivor.member();
-    var plan = new AdminResponse.RecoveryPlan(CATALOG_GROUP_ID, old.nodeId(), true, survey.listLostNodeIds(CatalogState.listNodeIds(survivor.configuration().listVoters())), List.of());
+    var plan =
+        new AdminResponse.RecoveryPlan(
+            CATALOG_GROUP_ID,
+            old.nodeId(),
+            true,
+            survey.listLostNodeIds(CatalogState.listNodeIds(survivor.configuration().listVoters())),
+            List.of());
     if (dryRun) {
       callback.accept(plan);
       return;
     }
-    long index = Recovery.getNextGenerationIndex(Math.max(topology.version(), survivor.lastEntry().index()));
-    var configuration = new Configuration(index, List.of(new Member(index, old.nodeId(), old.directoryId())), List.of(), List.of());
-    byte[] command = CatalogCommand.CODEC.encode(new CatalogCommand.RecoverCatalog(configuration, topology));
-    messenger.call(old.nodeId(), Recovery.RECOVER, new Recovery.RecoverReplica(CATALOG_GROUP_ID, configuration, command, new int[0]), RECOVER_TIMEOUT_NANOS,
-        response -> callback.accept(response instanceof GroupResponse.Accepted ? plan
-            : new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, "Node %d has not restarted the catalog; try again".formatted(old.nodeId()))));
+    long index =
+        Recovery.getNextGenerationIndex(Math.max(topology.version(), survivor.lastEntry().index()));
+    var configuration =
+        new Configuration(
+            index,
+            List.of(new Member(index, old.nodeId(), old.directoryId())),
+            List.of(),
+            List.of());
+    byte[] command =
+        CatalogCommand.CODEC.encode(new CatalogCommand.RecoverCatalog(configuration, topology));
+    messenger.call(
+        old.nodeId(),
+        Recovery.RECOVER,
+        new Recovery.RecoverReplica(CATALOG_GROUP_ID, configuration, command, new int[0]),
+        RECOVER_TIMEOUT_NANOS,
+        response ->
+            callback.accept(
+                response instanceof GroupResponse.Accepted
+                    ? plan
+                    : new AdminResponse.Failure(
+                        AdminResponse.FailureKind.UNAVAILABLE,
+                        "Node %d has not restarted the catalog; try again"
+                            .formatted(old.nodeId()))));
   }
 }

@@ -158,7 +158,8 @@ public final class CatalogService implements StateMachine {
               plan.partitionMoves().size(),
               plan.replicaMoves().size(),
               plan.getBytesTotal());
-      case CatalogCommand.Found _, CatalogCommand.FinishRecovery _,
+      case CatalogCommand.Found _,
+          CatalogCommand.FinishRecovery _,
           CatalogCommand.CreateTopics _,
           CatalogCommand.ConfirmPartitions _,
           CatalogCommand.ConfirmDeletion _,

@@ -114,7 +114,8 @@ final class FakeGroup {
 
   GroupResponse handleRequest(GroupRequest request) {
     return switch (request) {
- case GroupRequest.Reconcile _, GroupRequest.ResumePartitions _ -> throw new AssertionError("Unexpected recovery: " + request);
+      case GroupRequest.Reconcile _, GroupRequest.ResumePartitions _ ->
+          throw new AssertionError("Unexpected recovery: " + request);
       case GroupRequest.AddLearner add ->
           changeConfiguration(
               add.configurationIndex(), (_, learners) -> learners.add(add.learner()));

@@ -58,7 +58,10 @@ public final class Main {
           RebalanceCommand.class,
           MoveCommand.class,
           NodeCommand.class,
-          OperationCommand.class, PartitionCommand.class, GroupCommand.class, ConfigCommand.class,
+          OperationCommand.class,
+          PartitionCommand.class,
+          GroupCommand.class,
+          ConfigCommand.class,
           BenchCommand.class,
           CompletionCommand.class,
           VerifyCommand.class);

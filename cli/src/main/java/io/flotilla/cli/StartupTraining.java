@@ -39,7 +39,10 @@ public final class StartupTraining {
               "append training:0" + bootstrap,
               "move training:0 training:1 --to-group 2 --wait --json" + admin,
               "read training:0" + bootstrap,
-              "topic describe training --json" + admin, "status --problems" + admin, "partition top" + admin, "config get" + admin,
+              "topic describe training --json" + admin,
+              "status --problems" + admin,
+              "partition top" + admin,
+              "config get" + admin,
               "status" + admin)
           .forEach(command -> Main.executeCommand(command.split(" ")));
     }

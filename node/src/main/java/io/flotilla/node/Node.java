@@ -183,7 +183,7 @@ public final class Node {
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     new RebuildMonitor(context, host, getTopicService()).start();
-ReplicaRecovery.serveEndpoints(context, host, cluster);
+    ReplicaRecovery.serveEndpoints(context, host, cluster);
     cluster.start(
         new Cluster.Listener() {
           @Override

@@ -61,16 +61,21 @@ public sealed interface GroupCommand {
   /** In the owner: advances start offsets as retention allows. */
   record ExpireSegments(List<Expiry> expiries) implements GroupCommand {}
 
-  /** The first command of a recovered group: it serves nothing until {@link RecoveryStep.Finish}. */
-record Suspend() implements GroupCommand {}
+  /**
+   * The first command of a recovered group: it serves nothing until {@link RecoveryStep.Finish}.
+   */
+  record Suspend() implements GroupCommand {}
 
-/** A step of the recovery that {@code fenceEpoch} names. No move up to that epoch is sealed afterwards. */
-record Reconcile(int fenceEpoch, RecoveryStep step) implements GroupCommand {}
+  /**
+   * A step of the recovery that {@code fenceEpoch} names. No move up to that epoch is sealed
+   * afterwards.
+   */
+  record Reconcile(int fenceEpoch, RecoveryStep step) implements GroupCommand {}
 
-/** Makes read-only partitions writable, and gives up the history that they have lost. */
-record ResumePartitions(List<Integer> partitionIds) implements GroupCommand {}
+  /** Makes read-only partitions writable, and gives up the history that they have lost. */
+  record ResumePartitions(List<Integer> partitionIds) implements GroupCommand {}
 
-/** Drops the segments that end at or below {@code startOffset}, and can close the open one. */
+  /** Drops the segments that end at or below {@code startOffset}, and can close the open one. */
   record Expiry(PartitionEpoch ownership, long startOffset, boolean closeActiveSegment) {}
 
   /** A move whose destination has committed a base taken at {@code baseOffset}. */

@@ -40,13 +40,14 @@ public final class GroupState {
       long lastWallClockMillis,
       long nextProducerNumber,
       List<OwnedPartition.State> partitions,
-      MoveLedger.State ledger, RecoveryLedger.State recovery) {}
+      MoveLedger.State ledger,
+      RecoveryLedger.State recovery) {}
 
   private final int groupId;
   private final SegmentStore store;
   private final Int2ObjectMap<OwnedPartition> partitions = new Int2ObjectLinkedOpenHashMap<>();
   private final MoveLedger ledger;
-private final RecoveryLedger recovery;
+  private final RecoveryLedger recovery;
   private long clockMillis;
   private long lastWallClockMillis;
   private long nextProducerNumber;
@@ -66,7 +67,7 @@ private final RecoveryLedger recovery;
     lastWallClockMillis = state.lastWallClockMillis;
     nextProducerNumber = state.nextProducerNumber;
     ledger = new MoveLedger(state.ledger);
-recovery = new RecoveryLedger(state.recovery);
+    recovery = new RecoveryLedger(state.recovery);
     for (OwnedPartition.State partition : state.partitions) {
       partitions.put(partition.ownership().partitionId(), new OwnedPartition(partition));
     }
@@ -90,9 +91,11 @@ recovery = new RecoveryLedger(state.recovery);
     return ledger;
   }
 
-  public RecoveryLedger getRecovery() { return recovery; }
+  public RecoveryLedger getRecovery() {
+    return recovery;
+  }
 
-/** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
+  /** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
   public long getLatestProducerIdBlock() {
     return (nextProducerNumber - PRODUCER_ID_BLOCK_SIZE) * PRODUCER_ID_STRIDE + groupId;
   }
@@ -141,7 +144,9 @@ recovery = new RecoveryLedger(state.recovery);
         }
       }
       case GroupCommand.Seal seal ->
-          seal.moves().stream().filter(prepared -> recovery.permitsSeal(prepared.move())).forEach(move -> sealPartition(move, seal.destinationGroupId(), term, listener));
+          seal.moves().stream()
+              .filter(prepared -> recovery.permitsSeal(prepared.move()))
+              .forEach(move -> sealPartition(move, seal.destinationGroupId(), term, listener));
       case GroupCommand.CancelMoves cancel ->
           cancel.moves().stream()
               .filter(move -> partitions.containsKey(move.partitionId()))
@@ -156,9 +161,11 @@ recovery = new RecoveryLedger(state.recovery);
         }
       }
       case GroupCommand.Suspend _ -> recovery.suspendGroup(ledger);
-case GroupCommand.Reconcile reconcile -> recovery.applyStep(reconcile, createRecoveryTarget(term, listener));
-case GroupCommand.ResumePartitions resume -> recovery.resumePartitions(resume.partitionIds(), createRecoveryTarget(term, listener));
-case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
+      case GroupCommand.Reconcile reconcile ->
+          recovery.applyStep(reconcile, createRecoveryTarget(term, listener));
+      case GroupCommand.ResumePartitions resume ->
+          recovery.resumePartitions(resume.partitionIds(), createRecoveryTarget(term, listener));
+      case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
       case GroupCommand.ReleaseRange release -> release.copies().forEach(ledger.heldCopies::remove);
       case GroupCommand.ConfirmRelease confirm ->
           confirm.releases().forEach(ledger.undeliveredReleases::remove);
@@ -170,7 +177,7 @@ case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expir
     List<Supplier<OwnedPartition.State>> states =
         partitions.values().stream().map(OwnedPartition::captureState).toList();
     MoveLedger.State ledgerState = ledger.captureState();
-RecoveryLedger.State recoveryState = recovery.captureState();
+    RecoveryLedger.State recoveryState = recovery.captureState();
     long clock = clockMillis;
     long wallClock = lastWallClockMillis;
     long producerNumber = nextProducerNumber;
@@ -181,11 +188,13 @@ RecoveryLedger.State recoveryState = recovery.captureState();
                 wallClock,
                 producerNumber,
                 states.stream().map(Supplier::get).toList(),
-                ledgerState, recoveryState)); }
+                ledgerState,
+                recoveryState));
+  }
 
-private RecoveryLedger.Target createRecoveryTarget(long term, GroupListener listener) {
-return new RecoveryLedger.Target(partitions, ledger, store, term, clockMillis, listener);
-}
+  private RecoveryLedger.Target createRecoveryTarget(long term, GroupListener listener) {
+    return new RecoveryLedger.Target(partitions, ledger, store, term, clockMillis, listener);
+  }
 
   private void applyAppends(byte[] payload, long term, GroupListener listener) {
     ByteBuffer source = ByteBuffer.wrap(payload).position(1);
@@ -202,7 +211,9 @@ return new RecoveryLedger.Target(partitions, ledger, store, term, clockMillis, l
       source.get(batchCopy, 0, sizeBytes);
       if (partition == null) {
         listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);
-      } else if (recovery.isReadOnly(partition.getPartitionId())) { listener.handleAppend(batchIndex, LogError.UNAVAILABLE, -1, partition); } else {
+      } else if (recovery.isReadOnly(partition.getPartitionId())) {
+        listener.handleAppend(batchIndex, LogError.UNAVAILABLE, -1, partition);
+      } else {
         partition.appendBatch(batchCopy, context, batchIndex);
       }
     }
@@ -248,7 +259,8 @@ return new RecoveryLedger.Target(partitions, ledger, store, term, clockMillis, l
   }
 
   private void activatePartition(Handoff handoff, long term, GroupListener listener) {
-    if (!ledger.isOpen(handoff.move()) || recovery.interceptActivation(handoff, createRecoveryTarget(term, listener))) {
+    if (!ledger.isOpen(handoff.move())
+        || recovery.interceptActivation(handoff, createRecoveryTarget(term, listener))) {
       return;
     }
     ProducerBase base = ledger.bases.get(handoff.move().partitionId());

@@ -9,17 +9,32 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a data group remembers of recoveries, its own and those of others, and how it applies them. */
+/**
+ * What a data group remembers of recoveries, its own and those of others, and how it applies them.
+ */
 public final class RecoveryLedger {
   /** Exceeds the elections that the lost members of a group can have held unnoticed. */
   private static final int LEADER_EPOCH_MARGIN = 1 << 16;
 
-  record State(int fenceEpoch, int closedEpoch, int resumedEpoch, boolean suspended, Map<Integer, Long> lostBelowOffsets) {
+  record State(
+      int fenceEpoch,
+      int closedEpoch,
+      int resumedEpoch,
+      boolean suspended,
+      Map<Integer, Long> lostBelowOffsets) {
     static final State EMPTY = new State(0, 0, 0, false, Map.of());
   }
 
-  /** The parts of the group's state that a recovery changes, and the entry that is being applied. */
-  record Target(Int2ObjectMap<OwnedPartition> partitions, MoveLedger ledger, SegmentStore store, long term, long clockMillis, GroupListener listener) {}
+  /**
+   * The parts of the group's state that a recovery changes, and the entry that is being applied.
+   */
+  record Target(
+      Int2ObjectMap<OwnedPartition> partitions,
+      MoveLedger ledger,
+      SegmentStore store,
+      long term,
+      long clockMillis,
+      GroupListener listener) {}
 
   /** No move up to this epoch is sealed. */
   private int fenceEpoch;
@@ -32,7 +47,9 @@ public final class RecoveryLedger {
 
   private boolean suspended;
 
-  /** The read-only partitions, each with the offset below which its remote history has a gap, or 0. */
+  /**
+   * The read-only partitions, each with the offset below which its remote history has a gap, or 0.
+   */
   private final Int2LongMap lostBelowOffsets;
 
   RecoveryLedger(State state) {
@@ -44,18 +61,31 @@ public final class RecoveryLedger {
   }
 
   /** Returns whether the group's ownerships can be outdated, so that it must not serve them. */
-  public boolean isSuspended() { return suspended; }
+  public boolean isSuspended() {
+    return suspended;
+  }
 
-  public int getClosedEpoch() { return closedEpoch; }
+  public int getClosedEpoch() {
+    return closedEpoch;
+  }
 
-  public boolean isReadOnly(int partitionId) { return !lostBelowOffsets.isEmpty() && lostBelowOffsets.containsKey(partitionId); }
+  public boolean isReadOnly(int partitionId) {
+    return !lostBelowOffsets.isEmpty() && lostBelowOffsets.containsKey(partitionId);
+  }
 
   /** Returns null unless the partition is read-only. */
-  public @Nullable Long findLostBelowOffset(int partitionId) { return isReadOnly(partitionId) ? lostBelowOffsets.get(partitionId) : null; }
+  public @Nullable Long findLostBelowOffset(int partitionId) {
+    return isReadOnly(partitionId) ? lostBelowOffsets.get(partitionId) : null;
+  }
 
-  boolean permitsSeal(PartitionEpoch move) { return !suspended && move.epoch() > fenceEpoch; }
+  boolean permitsSeal(PartitionEpoch move) {
+    return !suspended && move.epoch() > fenceEpoch;
+  }
 
-  State captureState() { return new State(fenceEpoch, closedEpoch, resumedEpoch, suspended, new LinkedHashMap<>(lostBelowOffsets)); }
+  State captureState() {
+    return new State(
+        fenceEpoch, closedEpoch, resumedEpoch, suspended, new LinkedHashMap<>(lostBelowOffsets));
+  }
 
   /** A seal in the surviving log may never have committed, so it is not delivered. */
   void suspendGroup(MoveLedger ledger) {
@@ -72,8 +102,12 @@ public final class RecoveryLedger {
     if (suspended && move.epoch() > closedEpoch) {
       OwnedPartition outdated = target.partitions.get(move.partitionId());
       if (outdated != null) {
-        relinquishPartition(outdated, handoff.history().stream().flatMap(range -> range.segments().stream())
-            .anyMatch(segment -> segment.endOffset() == outdated.getEndOffset()), target);
+        relinquishPartition(
+            outdated,
+            handoff.history().stream()
+                .flatMap(range -> range.segments().stream())
+                .anyMatch(segment -> segment.endOffset() == outdated.getEndOffset()),
+            target);
       }
       activatePartition(handoff, target);
     }
@@ -99,7 +133,8 @@ public final class RecoveryLedger {
           }
         }
       }
-      case RecoveryStep.Restore restore -> restore.partitions().forEach(restored -> restorePartition(restored, target));
+      case RecoveryStep.Restore restore ->
+          restore.partitions().forEach(restored -> restorePartition(restored, target));
       case RecoveryStep.Finish finish -> finishRecovery(finish, target);
     }
   }
@@ -112,7 +147,9 @@ public final class RecoveryLedger {
       // Offsets are dense, so a gap that no voter could fill takes the history before it along.
       if (partition != null && lostBelowOffset > 0 && !partition.getRemoteHistory().isEmpty()) {
         target.ledger.undeliveredReleases.addAll(
-            partition.expireSegments(new GroupCommand.Expiry(partition.getOwnership(), lostBelowOffset, false), target.store));
+            partition.expireSegments(
+                new GroupCommand.Expiry(partition.getOwnership(), lostBelowOffset, false),
+                target.store));
       }
     }
   }
@@ -132,7 +169,8 @@ public final class RecoveryLedger {
   private void relinquishPartition(OwnedPartition partition, boolean continued, Target target) {
     // A footer after fewer batches than the lost seal's would give one segment ID two contents.
     if (continued) {
-      partition.expireSegments(new GroupCommand.Expiry(partition.getOwnership(), 0, true), target.store);
+      partition.expireSegments(
+          new GroupCommand.Expiry(partition.getOwnership(), 0, true), target.store);
     }
     target.partitions.remove(partition.getPartitionId());
     lostBelowOffsets.remove(partition.getPartitionId());
@@ -147,11 +185,22 @@ public final class RecoveryLedger {
       return;
     }
     List<HistoryRange> history = restored.history();
-    long startOffset = history.isEmpty() ? 0 : history.getFirst().segments().getFirst().id().baseOffset();
+    long startOffset =
+        history.isEmpty() ? 0 : history.getFirst().segments().getFirst().id().baseOffset();
     long endOffset = history.isEmpty() ? 0 : history.getLast().segments().getLast().endOffset();
     lostBelowOffsets.put(restored.partitionId(), 0L);
-    activatePartition(new Handoff(new PartitionEpoch(restored.partitionId(), fenceEpoch), /* destinationGroupId= */ 0, startOffset, endOffset,
-        restored.leaderEpoch(), target.clockMillis, endOffset, ProducerRows.EMPTY, history), target);
+    activatePartition(
+        new Handoff(
+            new PartitionEpoch(restored.partitionId(), fenceEpoch),
+            /* destinationGroupId= */ 0,
+            startOffset,
+            endOffset,
+            restored.leaderEpoch(),
+            target.clockMillis,
+            endOffset,
+            ProducerRows.EMPTY,
+            history),
+        target);
   }
 
   private static void activatePartition(Handoff handoff, Target target) {
@@ -161,7 +210,10 @@ public final class RecoveryLedger {
       base = new ProducerBase(move, handoff.baseOffset(), ProducerRows.EMPTY);
     }
     // Activation in an earlier term raises the leader epoch by the difference.
-    target.partitions.put(move.partitionId(), OwnedPartition.activate(handoff, base, target.term - LEADER_EPOCH_MARGIN, target.clockMillis));
+    target.partitions.put(
+        move.partitionId(),
+        OwnedPartition.activate(
+            handoff, base, target.term - LEADER_EPOCH_MARGIN, target.clockMillis));
     target.ledger.consumeEpoch(move);
     target.listener.handleOwnershipChange(move.partitionId());
   }

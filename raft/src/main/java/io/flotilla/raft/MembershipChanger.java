@@ -57,7 +57,8 @@ final class MembershipChanger {
     }
     if (result == MembershipResult.ACCEPTED) {
       appendConfiguration(
-          addMember(voter == null ? current.voters() : removeMember(current.voters(), voter), learner),
+          addMember(
+              voter == null ? current.voters() : removeMember(current.voters(), voter), learner),
           current.voters(),
           removeMember(current.learners(), learner));
     }
@@ -107,7 +108,8 @@ final class MembershipChanger {
         : MembershipResult.VETOED;
   }
 
-  private MembershipResult checkReplacement(Configuration current, @Nullable Member voter, Member learner) {
+  private MembershipResult checkReplacement(
+      Configuration current, @Nullable Member voter, Member learner) {
     if (voter != null && !current.isVoter(voter)) {
       return MembershipResult.NOT_A_VOTER;
     }
@@ -128,7 +130,7 @@ final class MembershipChanger {
     // Replacing a failed voter needs only a quorum, or two failures in five could never be
     // repaired.
     boolean votersAvailable =
-        voter != null && isKeepingUp(voter) ? current.voters().stream().allMatch(this::isKeepingUp)
+        (voter != null && isKeepingUp(voter)) ? current.voters().stream().allMatch(this::isKeepingUp)
             : current.hasQuorum(this::isKeepingUp);
     return votersAvailable ? MembershipResult.ACCEPTED : MembershipResult.VOTER_UNAVAILABLE;
   }

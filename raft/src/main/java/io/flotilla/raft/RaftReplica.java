@@ -117,7 +117,8 @@ public final class RaftReplica {
 
   /**
    * Appends the joint configuration that promotes {@code learner} and demotes {@code voter} to a
-   * learner. This leader or a later one appends the final configuration. With a null {@code voter}, the group gains a voter.
+   * learner. This leader or a later one appends the final configuration. With a null {@code voter},
+   * the group gains a voter.
    */
   public MembershipResult replaceVoter(
       long expectedConfigurationIndex, @Nullable Member voter, Member learner) {

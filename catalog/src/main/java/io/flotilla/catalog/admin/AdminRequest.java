@@ -102,18 +102,22 @@ public sealed interface AdminRequest {
   record ListBusiestPartitions(int limit) implements MaintenanceRequest {}
 
   /**
- * Restarts a group that has lost its majority for good. Group 0 is the catalog. Answered with
- * {@link AdminResponse.RecoveryPlan} once the recovery has begun.
- */
-record RecoverGroup(int group, boolean acceptDataLoss, boolean dryRun) implements MaintenanceRequest {}
+   * Restarts a group that has lost its majority for good. Group 0 is the catalog. Answered with
+   * {@link AdminResponse.RecoveryPlan} once the recovery has begun.
+   */
+  record RecoverGroup(int group, boolean acceptDataLoss, boolean dryRun)
+      implements MaintenanceRequest {}
 
-/** Answered with {@link AdminResponse.RecoveryStatus}. */
-record GetRecovery() implements MaintenanceRequest {}
+  /** Answered with {@link AdminResponse.RecoveryStatus}. */
+  record GetRecovery() implements MaintenanceRequest {}
 
-/** Makes {@code partitions}, or {@code all}, writable after a recovery. Answered with {@link AdminResponse.RecoveryStatus}. */
-record ResumePartitions(List<String> partitions, boolean all) implements MaintenanceRequest {}
+  /**
+   * Makes {@code partitions}, or {@code all}, writable after a recovery. Answered with {@link
+   * AdminResponse.RecoveryStatus}.
+   */
+  record ResumePartitions(List<String> partitions, boolean all) implements MaintenanceRequest {}
 
-/** Answered with {@link AdminResponse.SettingList}. */
+  /** Answered with {@link AdminResponse.SettingList}. */
   record ListSettings() implements MaintenanceRequest {}
 
   /** A null {@code value} restores the default. Answered with {@link AdminResponse.SettingList}. */

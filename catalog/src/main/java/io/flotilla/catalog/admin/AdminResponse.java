@@ -162,22 +162,27 @@ public sealed interface AdminResponse {
       long sizeBytes) {}
 
   /**
- * How a group is recovered.
- *
- * @param node the node on which the group continues, with its replica if {@code hasReplica}, and otherwise empty
- * @param partitions the partitions that the group owns or is receiving
- */
-record RecoveryPlan(int group, int node, boolean hasReplica, List<Integer> lostNodes, List<String> partitions) implements AdminResponse {}
+   * How a group is recovered.
+   *
+   * @param node the node on which the group continues, with its replica if {@code hasReplica}, and
+   *     otherwise empty
+   * @param partitions the partitions that the group owns or is receiving
+   */
+  record RecoveryPlan(
+      int group, int node, boolean hasReplica, List<Integer> lostNodes, List<String> partitions)
+      implements AdminResponse {}
 
-/**
- * The state of recoveries.
- *
- * @param awaitedGroups the groups without a quorum, which a running recovery waits for
- * @param readOnlyPartitions the partitions that may have lost appends and are not resumed
- */
-record RecoveryStatus(boolean running, List<Integer> awaitedGroups, List<String> readOnlyPartitions) implements AdminResponse {}
+  /**
+   * The state of recoveries.
+   *
+   * @param awaitedGroups the groups without a quorum, which a running recovery waits for
+   * @param readOnlyPartitions the partitions that may have lost appends and are not resumed
+   */
+  record RecoveryStatus(
+      boolean running, List<Integer> awaitedGroups, List<String> readOnlyPartitions)
+      implements AdminResponse {}
 
-/** All cluster settings. */
+  /** All cluster settings. */
   record SettingList(List<Setting> settings) implements AdminResponse {}
 
   /** One cluster setting. A value of -1 means unlimited. */

@@ -57,7 +57,8 @@ public final class Controller {
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
-            membership::reconcile, new RecoveryReconciler(context)::reconcile,
+            membership::reconcile,
+            new RecoveryReconciler(context)::reconcile,
             new ReplacementScheduler(context)::reconcile,
             suspendDuringRecovery(starter::reconcile),
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
@@ -69,7 +70,9 @@ public final class Controller {
     var operationReporter = new OperationReporter(context, starter, membership);
     maintenanceRequests =
         new MaintenanceRequests(
-            context, new RecoveryRequests(context, environment.messenger()), new ProblemReporter(context, statusReporter, operationReporter));
+            context,
+            new RecoveryRequests(context, environment.messenger()),
+            new ProblemReporter(context, statusReporter, operationReporter));
     operationRequests = new OperationRequests(context, starter, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
   }
@@ -88,10 +91,14 @@ public final class Controller {
   }
 
   private Runnable suspendDuringRecovery(Runnable reconciler) {
-return () -> { if (!context.state().getRecovery().isRunning()) { reconciler.run(); } };
-}
+    return () -> {
+      if (!context.state().getRecovery().isRunning()) {
+        reconciler.run();
+      }
+    };
+  }
 
-private void schedulePass(long delayNanos) {
+  private void schedulePass(long delayNanos) {
     if (passTimer != null) {
       passTimer.cancel();
     }

@@ -58,22 +58,26 @@ record ControllerContext(
     return nodes.isSilentFor(nodeId, tuning.blockingTimeoutNanos());
   }
 
-  /** Returns whether the group has a leader, and that leader's configuration is the recorded one. */
-boolean hasRecordedLeader(CatalogGroup group) {
-NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
-return leader != null && leader.leadership().configuration().index() == group.configuration().index();
-}
+  /**
+   * Returns whether the group has a leader, and that leader's configuration is the recorded one.
+   */
+  boolean hasRecordedLeader(CatalogGroup group) {
+    NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+    return leader != null
+        && leader.leadership().configuration().index() == group.configuration().index();
+  }
 
-/**
- * Returns whether a replica is to be deleted. During a recovery the recorded members can be
- * outdated or can have no state yet, so the group's leader must confirm them.
- */
-boolean isRemoved(int groupId, long replicaId) {
-CatalogGroup group = getFleet().findGroup(groupId);
-return getFleet().isRemoved(groupId, replicaId) && (!state.getRecovery().isRunning() || (group != null && hasRecordedLeader(group)));
-}
+  /**
+   * Returns whether a replica is to be deleted. During a recovery the recorded members can be
+   * outdated or can have no state yet, so the group's leader must confirm them.
+   */
+  boolean isRemoved(int groupId, long replicaId) {
+    CatalogGroup group = getFleet().findGroup(groupId);
+    return getFleet().isRemoved(groupId, replicaId)
+        && (!state.getRecovery().isRunning() || (group != null && hasRecordedLeader(group)));
+  }
 
-ReplicaPlacer createPlacer() {
+  ReplicaPlacer createPlacer() {
     return ReplicaPlacer.create(state, nodes::isServing, List.of());
   }
 

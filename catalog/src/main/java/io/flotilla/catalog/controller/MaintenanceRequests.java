@@ -22,9 +22,11 @@ final class MaintenanceRequests {
 
   private final ControllerContext context;
   private final RecoveryRequests recovery;
-private final ProblemReporter problems;
+  private final ProblemReporter problems;
 
-  MaintenanceRequests(ControllerContext context, RecoveryRequests recovery, ProblemReporter problems) { this.recovery = recovery;
+  MaintenanceRequests(
+      ControllerContext context, RecoveryRequests recovery, ProblemReporter problems) {
+    this.recovery = recovery;
     this.context = context;
     this.problems = problems;
   }
@@ -43,9 +45,9 @@ private final ProblemReporter problems;
       case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
       case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
-case AdminRequest.GetRecovery _ -> callback.handleResponse(recovery.describeRecovery());
-case AdminRequest.ResumePartitions resume -> recovery.resumePartitions(resume, callback);
-case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
+      case AdminRequest.GetRecovery _ -> callback.handleResponse(recovery.describeRecovery());
+      case AdminRequest.ResumePartitions resume -> recovery.resumePartitions(resume, callback);
+      case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }
   }

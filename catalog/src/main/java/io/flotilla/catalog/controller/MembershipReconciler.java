@@ -139,7 +139,8 @@ final class MembershipReconciler {
     Member outgoing = replacement.outgoing();
     if (!group.configuration().isLearner(incoming)) {
       steps.callLeader(new GroupRequest.AddLearner(groupId, index, incoming));
-    } else if (!replacement.isAddition() && incoming.nodeId() == outgoing.nodeId()
+    } else if (!replacement.isAddition()
+        && incoming.nodeId() == outgoing.nodeId()
         && nodes.findReplica(groupId, outgoing) != null) {
       deleteRegressedReplica(group, leader, replacement);
     } else if (nodes.findReplica(groupId, incoming) == null) {

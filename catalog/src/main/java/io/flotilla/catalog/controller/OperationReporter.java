@@ -100,10 +100,15 @@ final class OperationReporter {
       return "Paused; continue with 'flotilla operation resume %d'"
           .formatted(operation.operationId());
     }
-    if (context.state().getRecovery().isRunning() || operation.getPlanOrEmpty().partitionMoves().stream().anyMatch(move -> context.state().getRecovery().isReadOnly(move.partitionId()) && !context.getPartitions().hasArrived(move))) {
-return "Waiting for a recovery, or for read-only partitions to be resumed; see 'flotilla status --problems'";
-}
-Plan plan = operation.plan();
+    if (context.state().getRecovery().isRunning()
+        || operation.getPlanOrEmpty().partitionMoves().stream()
+            .anyMatch(
+                move ->
+                    context.state().getRecovery().isReadOnly(move.partitionId())
+                        && !context.getPartitions().hasArrived(move))) {
+      return "Waiting for a recovery, or for read-only partitions to be resumed; see 'flotilla status --problems'";
+    }
+    Plan plan = operation.plan();
     if (plan == null) {
       return starter.findBlockedReason(operation);
     }

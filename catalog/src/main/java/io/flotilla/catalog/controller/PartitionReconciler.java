@@ -86,7 +86,8 @@ final class PartitionReconciler {
                     context
                         .getPartitions()
                         .canBeginMove(move.partitionId(), move.destinationGroupId()))
-            .mapToInt(Plan.PartitionMove::partitionId).filter(partitionId -> !context.state().getRecovery().isReadOnly(partitionId))
+            .mapToInt(Plan.PartitionMove::partitionId)
+            .filter(partitionId -> !context.state().getRecovery().isReadOnly(partitionId))
             .toArray();
     if (partitionIds.length > 0) {
       steps.propose(

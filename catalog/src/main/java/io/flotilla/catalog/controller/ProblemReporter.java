@@ -30,7 +30,7 @@ final class ProblemReporter {
         new ProblemCollector(
             status.createStatus(), context.state().listTopics(), context.getPartitions()::getOwner);
     addRecoveryProblems(problems);
-addFullDisks(problems);
+    addFullDisks(problems);
     context.getFleet().listGroups().forEach(group -> addVoterProblems(problems, group));
     context
         .getOperations()
@@ -40,19 +40,25 @@ addFullDisks(problems);
   }
 
   private void addRecoveryProblems(ProblemCollector problems) {
-RecoveryTable recovery = context.state().getRecovery();
-PartitionTable partitions = context.getPartitions();
-if (recovery.isRunning()) {
-  problems.addProblem(AdminResponse.ProblemKind.RECOVERY_PENDING, "A recovery is reconciling ownership, which needs a leader in every group",
-    partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)), "flotilla status --problems");
-}
-if (partitions.streamPartitionIds().anyMatch(recovery::isReadOnly)) {
-  problems.addProblem(AdminResponse.ProblemKind.READ_ONLY, "A recovery has left partitions read-only, because they may have lost appends",
-    recovery::isReadOnly, "flotilla partition resume --all");
-}
-}
+    RecoveryTable recovery = context.state().getRecovery();
+    PartitionTable partitions = context.getPartitions();
+    if (recovery.isRunning()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.RECOVERY_PENDING,
+          "A recovery is reconciling ownership, which needs a leader in every group",
+          partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
+          "flotilla status --problems");
+    }
+    if (partitions.streamPartitionIds().anyMatch(recovery::isReadOnly)) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.READ_ONLY,
+          "A recovery has left partitions read-only, because they may have lost appends",
+          recovery::isReadOnly,
+          "flotilla partition resume --all");
+    }
+  }
 
-private void addFullDisks(ProblemCollector problems) {
+  private void addFullDisks(ProblemCollector problems) {
     for (CatalogNode node : context.getFleet().listNodes()) {
       int nodeId = node.getNodeId();
       if (!node.retired() && context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0)) {
@@ -74,12 +80,21 @@ private void addFullDisks(ProblemCollector problems) {
     String name = Names.formatGroup(group.groupId());
     IntPredicate partitions = problems.selectPartitionsOfGroup(group.groupId());
     int voterCount = group.configuration().voters().size();
-if (voterCount < group.initialVoters().size()) {
-  problems.addProblem(AdminResponse.ProblemKind.MISSING_VOTER,
-    "After its recovery, %s has %d of %d voters. %s".formatted(name, voterCount, group.initialVoters().size(),
-       group.replacements().isEmpty() ? "Start a node on another host" : "The next one is copying"), partitions, "flotilla status");
-}
-for (Member voter : leader.leadership().configuration().listVoters()) {
+    if (voterCount < group.initialVoters().size()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.MISSING_VOTER,
+          "After its recovery, %s has %d of %d voters. %s"
+              .formatted(
+                  name,
+                  voterCount,
+                  group.initialVoters().size(),
+                  group.replacements().isEmpty()
+                      ? "Start a node on another host"
+                      : "The next one is copying"),
+          partitions,
+          "flotilla status");
+    }
+    for (Member voter : leader.leadership().configuration().listVoters()) {
       boolean lost = context.getFleet().hasLostDirectory(voter) || leader.isRegressed(voter);
       if (context.isUp(voter.nodeId()) && (lost || !leader.isCurrent(voter))) {
         problems.addProblem(

@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Carries out a recovery: restarts the groups, reconciles ownership, and adds the missing voters. */
+/**
+ * Carries out a recovery: restarts the groups, reconciles ownership, and adds the missing voters.
+ */
 final class RecoveryReconciler {
   private final ControllerContext context;
   private final RecoveryTable recovery;
@@ -43,8 +45,11 @@ final class RecoveryReconciler {
         restartGroup(group);
       }
     }
-    if (recovery.isRunning() && context.getFleet().listDataGroups().stream().allMatch(context::hasRecordedLeader)) {
-      steps.runStep(List.of("reconcile-ownership"), onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
+    if (recovery.isRunning()
+        && context.getFleet().listDataGroups().stream().allMatch(context::hasRecordedLeader)) {
+      steps.runStep(
+          List.of("reconcile-ownership"),
+          onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
     }
   }
 
@@ -53,7 +58,9 @@ final class RecoveryReconciler {
     if (group.needsAddition() && group.replacements().stream().noneMatch(Replacement::isAddition)) {
       NodeInfo target = context.createPlacer().findAddition(context.getFleet(), group);
       if (target != null) {
-        steps.propose(List.of("replace", group.groupId()), new CatalogCommand.BeginAddition(group.groupId(), target.nodeId()));
+        steps.propose(
+            List.of("replace", group.groupId()),
+            new CatalogCommand.BeginAddition(group.groupId(), target.nodeId()));
       }
     }
   }
@@ -61,40 +68,63 @@ final class RecoveryReconciler {
   private void restartGroup(CatalogGroup group) {
     Configuration configuration = group.configuration();
     if (configuration.index() == Recovery.getNextGenerationIndex(configuration.index() - 1)) {
-      steps.runStep(List.of("recover", group.groupId()), onComplete -> steps.sendToNode(configuration.voters().getFirst().nodeId(), Recovery.RECOVER,
-          new Recovery.RecoverReplica(group.groupId(), configuration, new byte[0], listAffectedPartitions(context.getPartitions(), group.groupId()).toIntArray()),
-          _ -> onComplete.run()));
+      steps.runStep(
+          List.of("recover", group.groupId()),
+          onComplete ->
+              steps.sendToNode(
+                  configuration.voters().getFirst().nodeId(),
+                  Recovery.RECOVER,
+                  new Recovery.RecoverReplica(
+                      group.groupId(),
+                      configuration,
+                      new byte[0],
+                      listAffectedPartitions(context.getPartitions(), group.groupId())
+                          .toIntArray()),
+                  _ -> onComplete.run()));
     }
   }
 
   /** Returns the partitions that the group owns, or that are moving to it. */
   static IntSet listAffectedPartitions(PartitionTable partitions, int groupId) {
-    IntSet partitionIds = IntOpenHashSet.toSet(partitions.streamPartitionIds().filter(id -> partitions.getOwner(id) == groupId));
-    partitions.listOpenMoves().stream().filter(move -> move.destinationGroupId() == groupId).forEach(move -> partitionIds.add(move.partitionId()));
+    IntSet partitionIds =
+        IntOpenHashSet.toSet(
+            partitions.streamPartitionIds().filter(id -> partitions.getOwner(id) == groupId));
+    partitions.listOpenMoves().stream()
+        .filter(move -> move.destinationGroupId() == groupId)
+        .forEach(move -> partitionIds.add(move.partitionId()));
     return partitionIds;
   }
 
   /** Sends each group its step, and continues for as long as all answer. */
-  private void runRound(int fenceEpoch, Map<Integer, Recovery.Step> plannedSteps, Runnable onComplete) {
+  private void runRound(
+      int fenceEpoch, Map<Integer, Recovery.Step> plannedSteps, Runnable onComplete) {
     List<CatalogGroup> groups = context.getFleet().listDataGroups();
     SortedMap<Integer, Recovery.Inventory> inventories = new TreeMap<>();
     IntSet pendingIds = IntOpenHashSet.toSet(groups.stream().mapToInt(CatalogGroup::groupId));
     for (CatalogGroup group : groups) {
       int groupId = group.groupId();
-      steps.sendToLeader(new GroupRequest.Reconcile(groupId, fenceEpoch, plannedSteps.getOrDefault(groupId, new Recovery.Step.Fence())), response -> {
-        if (response instanceof GroupResponse.Reconciled(Recovery.Inventory inventory) && inventory.appliedIndex() >= group.configuration().index()) {
-          inventories.put(groupId, inventory);
-        }
-        if (pendingIds.remove(groupId) && pendingIds.isEmpty()) {
-          finishRound(fenceEpoch, inventories, onComplete);
-        }
-      });
+      steps.sendToLeader(
+          new GroupRequest.Reconcile(
+              groupId, fenceEpoch, plannedSteps.getOrDefault(groupId, new Recovery.Step.Fence())),
+          response -> {
+            if (response instanceof GroupResponse.Reconciled(Recovery.Inventory inventory)
+                && inventory.appliedIndex() >= group.configuration().index()) {
+              inventories.put(groupId, inventory);
+            }
+            if (pendingIds.remove(groupId) && pendingIds.isEmpty()) {
+              finishRound(fenceEpoch, inventories, onComplete);
+            }
+          });
     }
   }
 
-  private void finishRound(int fenceEpoch, SortedMap<Integer, Recovery.Inventory> inventories, Runnable onComplete) {
-    if (steps.isStopped() || !recovery.isRunning() || fenceEpoch != recovery.getFenceEpoch()
-        || !context.getFleet().listDataGroups().stream().allMatch(group -> inventories.containsKey(group.groupId()))) {
+  private void finishRound(
+      int fenceEpoch, SortedMap<Integer, Recovery.Inventory> inventories, Runnable onComplete) {
+    if (steps.isStopped()
+        || !recovery.isRunning()
+        || fenceEpoch != recovery.getFenceEpoch()
+        || !context.getFleet().listDataGroups().stream()
+            .allMatch(group -> inventories.containsKey(group.groupId()))) {
       onComplete.run();
       return;
     }
@@ -103,7 +133,11 @@ final class RecoveryReconciler {
     if (plannedSteps.isEmpty()) {
       steps.commitCommand(planner.createOutcome(), _ -> onComplete.run());
     } else {
-      context.scheduler().schedule(context.tuning().reconcileIntervalNanos() / 2, () -> runRound(fenceEpoch, plannedSteps, onComplete));
+      context
+          .scheduler()
+          .schedule(
+              context.tuning().reconcileIntervalNanos() / 2,
+              () -> runRound(fenceEpoch, plannedSteps, onComplete));
     }
   }
 }

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -37,68 +38,112 @@ final class RecoveryRequests {
     this.recovery = context.state().getRecovery();
   }
 
-  void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+  void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
     SpecChecks.checkDataGroup(context.state(), request.group());
-    ReplicaSurvey.surveyNodes(messenger, context.getFleet().listNodes().stream().map(CatalogNode::info).toList(), request.group(), survey -> {
-      try {
-        beginRecovery(request, survey, callback);
-      } catch (RefusalException e) {
-        callback.handleResponse(e.toFailure());
-      }
-    });
+    ReplicaSurvey.surveyNodes(
+        messenger,
+        context.getFleet().listNodes().stream().map(CatalogNode::info).toList(),
+        request.group(),
+        survey -> {
+          try {
+            beginRecovery(request, survey, callback);
+          } catch (RefusalException e) {
+            callback.handleResponse(e.toFailure());
+          }
+        });
   }
 
   AdminResponse describeRecovery() {
-    return new AdminResponse.RecoveryStatus(recovery.isRunning(), listAwaitedGroupIds(), listNames(recovery::isReadOnly));
+    return new AdminResponse.RecoveryStatus(
+        recovery.isRunning(), listAwaitedGroupIds(), listNames(recovery::isReadOnly));
   }
 
   /** Returns the leaderless groups that the running recovery needs and has not restarted. */
   List<Integer> listAwaitedGroupIds() {
     return context.getFleet().listDataGroups().stream()
-        .filter(group -> recovery.isRunning() && context.hasNodeStates() && context.nodes().findLeader(group.groupId()) == null
-            && !group.configuration().hasQuorum(voter -> context.isUp(voter.nodeId()) && !context.getFleet().hasLostDirectory(voter)))
-        .map(CatalogGroup::groupId).toList();
+        .filter(
+            group ->
+                recovery.isRunning()
+                    && context.hasNodeStates()
+                    && context.nodes().findLeader(group.groupId()) == null
+                    && !group
+                        .configuration()
+                        .hasQuorum(
+                            voter ->
+                                context.isUp(voter.nodeId())
+                                    && !context.getFleet().hasLostDirectory(voter)))
+        .map(CatalogGroup::groupId)
+        .toList();
   }
 
-  void resumePartitions(AdminRequest.ResumePartitions request, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+  void resumePartitions(
+      AdminRequest.ResumePartitions request, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
     if (request.all() != request.partitions().isEmpty()) {
-      throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, "Give either partitions or all: all=%b partition_count=%d".formatted(request.all(), request.partitions().size()));
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST,
+          "Give either partitions or all: all=%b partition_count=%d"
+              .formatted(request.all(), request.partitions().size()));
     }
     if (recovery.isRunning()) {
-      throw new RefusalException(AdminResponse.FailureKind.REFUSED, "A recovery is still running; 'flotilla status --problems' shows what it waits for");
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "A recovery is still running; 'flotilla status --problems' shows what it waits for");
     }
     IntSet namedIds = new IntOpenHashSet();
     for (String name : request.partitions()) {
       namedIds.add(SpecChecks.resolvePartition(context.state(), name));
     }
     PartitionTable partitions = context.getPartitions();
-    resumeInGroups(partitions.streamPartitionIds().filter(id -> recovery.isReadOnly(id) && (request.all() || namedIds.contains(id))).boxed()
-        .collect(Collectors.groupingBy(partitions::getOwner, TreeMap::new, Collectors.toList())), callback);
+    resumeInGroups(
+        partitions
+            .streamPartitionIds()
+            .filter(id -> recovery.isReadOnly(id) && (request.all() || namedIds.contains(id)))
+            .boxed()
+            .collect(
+                Collectors.groupingBy(partitions::getOwner, TreeMap::new, Collectors.toList())),
+        callback);
   }
 
-  private void resumeInGroups(TreeMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
+  private void resumeInGroups(SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
     Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
     if (next == null) {
       callback.handleResponse(describeRecovery());
       return;
     }
-    context.steps().sendToLeader(new GroupRequest.ResumePartitions(next.getKey(), next.getValue()), response -> {
-      if (!(response instanceof GroupResponse.Accepted)) {
-        callback.handleResponse(new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE,
-            "Group %d did not answer; 'flotilla status --problems' shows why".formatted(next.getKey())));
-        return;
-      }
-      context.steps().commitCommand(new CatalogCommand.ResumePartitions(next.getValue()), applied -> {
-        if (applied) {
-          resumeInGroups(idsByOwner, callback);
-        } else {
-          callback.handleResponse(null);
-        }
-      });
-    });
+    context
+        .steps()
+        .sendToLeader(
+            new GroupRequest.ResumePartitions(next.getKey(), next.getValue()),
+            response -> {
+              if (!(response instanceof GroupResponse.Accepted)) {
+                callback.handleResponse(
+                    new AdminResponse.Failure(
+                        AdminResponse.FailureKind.UNAVAILABLE,
+                        "Group %d did not answer; 'flotilla status --problems' shows why"
+                            .formatted(next.getKey())));
+                return;
+              }
+              context
+                  .steps()
+                  .commitCommand(
+                      new CatalogCommand.ResumePartitions(next.getValue()),
+                      applied -> {
+                        if (applied) {
+                          resumeInGroups(idsByOwner, callback);
+                        } else {
+                          callback.handleResponse(null);
+                        }
+                      });
+            });
   }
 
-  private void beginRecovery(AdminRequest.RecoverGroup request, ReplicaSurvey survey, Messenger.Callback<AdminResponse> callback) throws RefusalException {
+  private void beginRecovery(
+      AdminRequest.RecoverGroup request,
+      ReplicaSurvey survey,
+      Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
     int groupId = request.group();
     SpecChecks.checkDataGroup(context.state(), groupId);
     if (!context.hasNodeStates()) {
@@ -107,28 +152,49 @@ final class RecoveryRequests {
     }
     Configuration recorded = context.getFleet().getGroup(groupId).configuration();
     Member firstVoter = recorded.voters().getFirst();
-    boolean repeated = recovery.includesGroup(groupId) && recorded.voters().size() == 1
-        && context.isUp(firstVoter.nodeId()) && !context.getFleet().hasLostDirectory(firstVoter);
+    boolean repeated =
+        recovery.includesGroup(groupId)
+            && recorded.voters().size() == 1
+            && context.isUp(firstVoter.nodeId())
+            && !context.getFleet().hasLostDirectory(firstVoter);
     Recovery.ReplicaPosition survivor = repeated ? null : survey.findSurvivor();
     if (!repeated && context.nodes().findLeader(groupId) != null) {
-// Members that are merely slow miss the survey.
-throw new RefusalException(AdminResponse.FailureKind.UNAVAILABLE, "Group %d still reports a leader; check 'flotilla status', and try again".formatted(groupId));
-}
-int nodeId;
+      // Members that are merely slow miss the survey.
+      throw new RefusalException(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "Group %d still reports a leader; check 'flotilla status', and try again"
+              .formatted(groupId));
+    }
+    int nodeId;
     if (repeated) {
       nodeId = firstVoter.nodeId();
     } else {
-      nodeId = survivor == null ? context.createPlacer().placeGroup(1).getFirst() : survivor.member().nodeId();
+      nodeId =
+          survivor == null
+              ? context.createPlacer().placeGroup(1).getFirst()
+              : survivor.member().nodeId();
     }
-    var plan = new AdminResponse.RecoveryPlan(groupId, nodeId, repeated || survivor != null, survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
-        listNames(RecoveryReconciler.listAffectedPartitions(context.getPartitions(), groupId)::contains));
+    var plan =
+        new AdminResponse.RecoveryPlan(
+            groupId,
+            nodeId,
+            repeated || survivor != null,
+            survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
+            listNames(
+                RecoveryReconciler.listAffectedPartitions(context.getPartitions(), groupId)
+                    ::contains));
     if (request.dryRun() || repeated) {
       callback.handleResponse(plan);
       return;
     }
-    long lastIndex = Math.max(recorded.index(), survivor == null ? 0 : survivor.lastEntry().index());
-    context.steps().commitCommand(new CatalogCommand.BeginRecovery(groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
-        applied -> callback.handleResponse(applied ? plan : null));
+    long lastIndex =
+        Math.max(recorded.index(), survivor == null ? 0 : survivor.lastEntry().index());
+    context
+        .steps()
+        .commitCommand(
+            new CatalogCommand.BeginRecovery(
+                groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
+            applied -> callback.handleResponse(applied ? plan : null));
   }
 
   private List<String> listNames(IntPredicate matchesId) {

@@ -32,23 +32,32 @@ public final class ReplicaSurvey {
   }
 
   /** {@code nodes} is not empty. */
-  public static void surveyNodes(Messenger messenger, List<NodeInfo> nodes, int groupId, Consumer<ReplicaSurvey> callback) {
+  public static void surveyNodes(
+      Messenger messenger, List<NodeInfo> nodes, int groupId, Consumer<ReplicaSurvey> callback) {
     var survey = new ReplicaSurvey(groupId, nodes.size());
     for (NodeInfo node : nodes) {
-      messenger.call(node.nodeId(), Recovery.INSPECT, new Recovery.InspectReplica(groupId), TIMEOUT_NANOS, inspection -> {
-        if (inspection != null) {
-          survey.topologyVersion = Math.max(survey.topologyVersion, inspection.topologyVersion());
-          Stream.ofNullable(inspection.replica()).forEach(survey.replicas::add);
-        }
-        if (--survey.pendingCount == 0) {
-          callback.accept(survey);
-        }
-      });
+      messenger.call(
+          node.nodeId(),
+          Recovery.INSPECT,
+          new Recovery.InspectReplica(groupId),
+          TIMEOUT_NANOS,
+          inspection -> {
+            if (inspection != null) {
+              survey.topologyVersion =
+                  Math.max(survey.topologyVersion, inspection.topologyVersion());
+              Stream.ofNullable(inspection.replica()).forEach(survey.replicas::add);
+            }
+            if (--survey.pendingCount == 0) {
+              callback.accept(survey);
+            }
+          });
     }
   }
 
   /** Returns the highest topology version of the nodes. */
-  public long getTopologyVersion() { return topologyVersion; }
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
 
   /**
    * Returns the replica with the most up-to-date log, or null if none is left.
@@ -56,19 +65,33 @@ public final class ReplicaSurvey {
    * @throws RefusalException if the group can continue without a recovery
    */
   public Recovery.@Nullable ReplicaPosition findSurvivor() throws RefusalException {
-    Recovery.ReplicaPosition best = replicas.stream()
-        .max(Comparator.comparing(Recovery.ReplicaPosition::lastEntry).thenComparingInt(replica -> -replica.member().nodeId())).orElse(null);
-    List<Member> activeMembers = replicas.stream().filter(Recovery.ReplicaPosition::active).map(Recovery.ReplicaPosition::member).toList();
+    Recovery.ReplicaPosition best =
+        replicas.stream()
+            .max(
+                Comparator.comparing(Recovery.ReplicaPosition::lastEntry)
+                    .thenComparingInt(replica -> -replica.member().nodeId()))
+            .orElse(null);
+    List<Member> activeMembers =
+        replicas.stream()
+            .filter(Recovery.ReplicaPosition::active)
+            .map(Recovery.ReplicaPosition::member)
+            .toList();
     if (best != null && best.configuration().hasQuorum(activeMembers::contains)) {
-      throw new RefusalException(AdminResponse.FailureKind.REFUSED,
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
           "There is no need to recover %s: its members on nodes %s form a quorum. Replace a lost member with 'flotilla node replace'"
-              .formatted(Names.formatGroup(groupId), Names.formatList(CatalogState.listNodeIds(activeMembers))));
+              .formatted(
+                  Names.formatGroup(groupId),
+                  Names.formatList(CatalogState.listNodeIds(activeMembers))));
     }
     return best;
   }
 
   /** Returns the nodes of those {@code voterNodeIds} that have no replica or did not answer. */
   public List<Integer> listLostNodeIds(List<Integer> voterNodeIds) {
-    return voterNodeIds.stream().filter(nodeId -> replicas.stream().noneMatch(replica -> replica.member().nodeId() == nodeId)).toList();
+    return voterNodeIds.stream()
+        .filter(
+            nodeId -> replicas.stream().noneMatch(replica -> replica.member().nodeId() == nodeId))
+        .toList();
   }
 }

@@ -105,12 +105,17 @@ final class Steps {
 
   /** The effect shows in the node's next report, so the response is not needed. */
   <Q> void callNode(int nodeId, Endpoint<Q, GroupResponse> endpoint, Q request) {
-    runStep(
-        request,
-        onComplete -> sendToNode(nodeId, endpoint, request, _ -> onComplete.run())); }
+    runStep(request, onComplete -> sendToNode(nodeId, endpoint, request, _ -> onComplete.run()));
+  }
 
-/** Calls a node without a key. */
-<Q> void sendToNode(int nodeId, Endpoint<Q, GroupResponse> endpoint, Q request, Messenger.Callback<GroupResponse> callback) {
-environment.messenger().call(nodeId, endpoint, request, environment.tuning().callTimeoutNanos(), callback);
-}
+  /** Calls a node without a key. */
+  <Q> void sendToNode(
+      int nodeId,
+      Endpoint<Q, GroupResponse> endpoint,
+      Q request,
+      Messenger.Callback<GroupResponse> callback) {
+    environment
+        .messenger()
+        .call(nodeId, endpoint, request, environment.tuning().callTimeoutNanos(), callback);
+  }
 }

@@ -38,20 +38,32 @@ public final class OwnershipPlanner {
   public OwnershipPlanner(CatalogState state, SortedMap<Integer, Recovery.Inventory> inventories) {
     this.state = state;
     this.inventories = inventories;
-    inventories.forEach((groupId, inventory) -> {
-      for (Recovery.Ownership ownership : inventory.ownerships()) {
-        latestClaims.merge(ownership.partitionId(), new Claim(groupId, ownership), (a, b) -> a.ownership.epoch() >= b.ownership.epoch() ? a : b);
-      }
-      inventory.heldCopies().forEach(copy -> heldCopies.computeIfAbsent(copy.partitionId(), _ -> new ArrayList<>()).add(copy));
-    });
+    inventories.forEach(
+        (groupId, inventory) -> {
+          for (Recovery.Ownership ownership : inventory.ownerships()) {
+            latestClaims.merge(
+                ownership.partitionId(),
+                new Claim(groupId, ownership),
+                (a, b) -> a.ownership.epoch() >= b.ownership.epoch() ? a : b);
+          }
+          inventory
+              .heldCopies()
+              .forEach(
+                  copy ->
+                      heldCopies
+                          .computeIfAbsent(copy.partitionId(), _ -> new ArrayList<>())
+                          .add(copy));
+        });
   }
 
   /** Returns the next step by group ID. It is empty when the recovery can finish. */
   public Map<Integer, Recovery.Step> planSteps() {
-    if (inventories.values().stream().anyMatch(inventory -> inventory.closedEpoch() < state.getRecovery().getFenceEpoch())) {
+    if (inventories.values().stream()
+        .anyMatch(inventory -> inventory.closedEpoch() < state.getRecovery().getFenceEpoch())) {
       // A delivered seal keeps its producer state, so moves close only when none is left.
       boolean delivering = inventories.values().stream().anyMatch(Recovery.Inventory::delivering);
-      return planForEachGroup((_, _) -> delivering ? new Recovery.Step.Fence() : new Recovery.Step.CloseMoves());
+      return planForEachGroup(
+          (_, _) -> delivering ? new Recovery.Step.Fence() : new Recovery.Step.CloseMoves());
     }
     Map<Integer, Recovery.Step> steps = planForEachGroup(this::planRelinquishment);
     if (steps.isEmpty()) {
@@ -64,60 +76,105 @@ public final class OwnershipPlanner {
   public CatalogCommand createOutcome() {
     Map<Integer, Integer> owners = new TreeMap<>();
     latestClaims.forEach((partitionId, claim) -> owners.put(partitionId, claim.groupId));
-    return new CatalogCommand.FinishRecovery(state.getRecovery().getFenceEpoch(), owners,
-        latestClaims.values().stream().map(Claim::ownership).filter(ownership -> ownership.lostBelowOffset() != null).map(Recovery.Ownership::partitionId).toList());
+    return new CatalogCommand.FinishRecovery(
+        state.getRecovery().getFenceEpoch(),
+        owners,
+        latestClaims.values().stream()
+            .map(Claim::ownership)
+            .filter(ownership -> ownership.lostBelowOffset() != null)
+            .map(Recovery.Ownership::partitionId)
+            .toList());
   }
 
-  private Map<Integer, Recovery.Step> planForEachGroup(BiFunction<Integer, Recovery.Inventory, Recovery.@Nullable Step> planner) {
+  private Map<Integer, Recovery.Step> planForEachGroup(
+      BiFunction<Integer, Recovery.Inventory, Recovery.@Nullable Step> planner) {
     Map<Integer, Recovery.Step> steps = new TreeMap<>();
-    inventories.forEach((groupId, inventory) -> steps.compute(groupId, (_, _) -> planner.apply(groupId, inventory)));
+    inventories.forEach(
+        (groupId, inventory) ->
+            steps.compute(groupId, (_, _) -> planner.apply(groupId, inventory)));
     return steps;
   }
 
   private Recovery.@Nullable Step planRelinquishment(int groupId, Recovery.Inventory inventory) {
-    List<Recovery.Ownership> outdated = inventory.ownerships().stream().filter(ownership -> inventory.suspended() && isOutdated(groupId, ownership)).toList();
-    return outdated.isEmpty() ? null : new Recovery.Step.Relinquish(
-        outdated.stream().map(Recovery.Ownership::partitionId).toList(),
-        outdated.stream().filter(this::isContinued).map(Recovery.Ownership::partitionId).toList());
+    List<Recovery.Ownership> outdated =
+        inventory.ownerships().stream()
+            .filter(ownership -> inventory.suspended() && isOutdated(groupId, ownership))
+            .toList();
+    return outdated.isEmpty()
+        ? null
+        : new Recovery.Step.Relinquish(
+            outdated.stream().map(Recovery.Ownership::partitionId).toList(),
+            outdated.stream()
+                .filter(this::isContinued)
+                .map(Recovery.Ownership::partitionId)
+                .toList());
   }
 
-  /** A held copy of a later epoch shows a later owner, even if that has sealed the partition again. */
+  /**
+   * A held copy of a later epoch shows a later owner, even if that has sealed the partition again.
+   */
   private boolean isOutdated(int groupId, Recovery.Ownership ownership) {
     int partitionId = ownership.partitionId();
     return requireNonNull(latestClaims.get(partitionId)).groupId != groupId
         || listHeldCopies(partitionId).stream().anyMatch(copy -> copy.epoch() > ownership.epoch())
-        || (partitionId < state.getPartitions().getIdLimit() && state.getPartitions().isDeleted(partitionId));
+        || (partitionId < state.getPartitions().getIdLimit()
+            && state.getPartitions().isDeleted(partitionId));
   }
 
   /** Returns whether a later ownership continues exactly where this one ends. */
   private boolean isContinued(Recovery.Ownership ownership) {
     long endOffset = ownership.endOffset();
-    return Stream.concat(requireNonNull(latestClaims.get(ownership.partitionId())).ownership.remoteHistory().stream(), listHeldCopies(ownership.partitionId()).stream())
+    return Stream.concat(
+            requireNonNull(latestClaims.get(ownership.partitionId()))
+                .ownership
+                .remoteHistory()
+                .stream(),
+            listHeldCopies(ownership.partitionId()).stream())
         .flatMap(copy -> copy.segments().stream())
-        .anyMatch(segment -> segment.endOffset() == endOffset || segment.id().baseOffset() == endOffset);
+        .anyMatch(
+            segment -> segment.endOffset() == endOffset || segment.id().baseOffset() == endOffset);
   }
 
-  /** A partition that was never created, and cannot have been lost, is created in the ordinary way. */
+  /**
+   * A partition that was never created, and cannot have been lost, is created in the ordinary way.
+   */
   private Map<Integer, Recovery.Step> planRestorations() {
     PartitionTable partitions = state.getPartitions();
     Map<Integer, Integer> destinations = new HashMap<>();
-    partitions.listOpenMoves().stream().filter(move -> inventories.containsKey(move.destinationGroupId()))
+    partitions.listOpenMoves().stream()
+        .filter(move -> inventories.containsKey(move.destinationGroupId()))
         .forEach(move -> destinations.put(move.partitionId(), move.destinationGroupId()));
     boolean suspended = inventories.values().stream().anyMatch(Recovery.Inventory::suspended);
     Map<Integer, Map<Integer, List<Recovery.Copy>>> historiesByGroup = new TreeMap<>();
-    partitions.streamPartitionIds()
-        .filter(id -> !latestClaims.containsKey(id) && (partitions.isConfirmed(id) || suspended || heldCopies.containsKey(id)))
-        .forEach(id -> historiesByGroup.computeIfAbsent(destinations.getOrDefault(id, partitions.getOwner(id)), _ -> new TreeMap<>()).put(id, assembleHistory(id)));
+    partitions
+        .streamPartitionIds()
+        .filter(
+            id ->
+                !latestClaims.containsKey(id)
+                    && (partitions.isConfirmed(id) || suspended || heldCopies.containsKey(id)))
+        .forEach(
+            id ->
+                historiesByGroup
+                    .computeIfAbsent(
+                        destinations.getOrDefault(id, partitions.getOwner(id)),
+                        _ -> new TreeMap<>())
+                    .put(id, assembleHistory(id)));
     Map<Integer, Recovery.Step> steps = new TreeMap<>();
-    historiesByGroup.forEach((groupId, histories) -> steps.put(groupId, new Recovery.Step.Restore(histories)));
+    historiesByGroup.forEach(
+        (groupId, histories) -> steps.put(groupId, new Recovery.Step.Restore(histories)));
     return steps;
   }
 
   /** Returns the latest held copy, after the earlier ones that lead up to it without a gap. */
   private List<Recovery.Copy> assembleHistory(int partitionId) {
     List<Recovery.Copy> history = new ArrayList<>();
-    for (Recovery.Copy copy : listHeldCopies(partitionId).stream().sorted(Comparator.comparingInt(Recovery.Copy::epoch).reversed()).toList()) {
-      if (history.isEmpty() || copy.segments().getLast().endOffset() == history.getFirst().segments().getFirst().id().baseOffset()) {
+    for (Recovery.Copy copy :
+        listHeldCopies(partitionId).stream()
+            .sorted(Comparator.comparingInt(Recovery.Copy::epoch).reversed())
+            .toList()) {
+      if (history.isEmpty()
+          || copy.segments().getLast().endOffset()
+              == history.getFirst().segments().getFirst().id().baseOffset()) {
         history.addFirst(copy);
       }
     }
@@ -125,7 +182,11 @@ public final class OwnershipPlanner {
   }
 
   private Recovery.@Nullable Step planFinish(int groupId, Recovery.Inventory inventory) {
-    List<GroupRequest.Move> orphans = inventory.heldCopies().stream().filter(this::isOrphan).map(copy -> new GroupRequest.Move(copy.partitionId(), copy.epoch())).toList();
+    List<GroupRequest.Move> orphans =
+        inventory.heldCopies().stream()
+            .filter(this::isOrphan)
+            .map(copy -> new GroupRequest.Move(copy.partitionId(), copy.epoch()))
+            .toList();
     Map<Integer, Long> lostBelowOffsets = new TreeMap<>();
     for (Recovery.Ownership ownership : inventory.ownerships()) {
       long lostBelowOffset = findGapEnd(ownership);
@@ -133,24 +194,35 @@ public final class OwnershipPlanner {
         lostBelowOffsets.put(ownership.partitionId(), lostBelowOffset);
       }
     }
-    return inventory.suspended() || !orphans.isEmpty() || !lostBelowOffsets.isEmpty() ? new Recovery.Step.Finish(orphans, lostBelowOffsets) : null;
+    return inventory.suspended() || !orphans.isEmpty() || !lostBelowOffsets.isEmpty()
+        ? new Recovery.Step.Finish(orphans, lostBelowOffsets)
+        : null;
   }
 
   /** The release of such a copy was lost, or is on its way. */
   private boolean isOrphan(Recovery.Copy copy) {
     Claim claim = latestClaims.get(copy.partitionId());
-    return claim == null || claim.ownership.remoteHistory().stream().noneMatch(range -> range.epoch() == copy.epoch());
+    return claim == null
+        || claim.ownership.remoteHistory().stream()
+            .noneMatch(range -> range.epoch() == copy.epoch());
   }
 
   /** Returns the end of the last remote segment that its recovered holder has lost, or 0. */
   private long findGapEnd(Recovery.Ownership ownership) {
-    Set<SegmentInfo> heldSegments = listHeldCopies(ownership.partitionId()).stream().flatMap(copy -> copy.segments().stream()).collect(Collectors.toSet());
+    Set<SegmentInfo> heldSegments =
+        listHeldCopies(ownership.partitionId()).stream()
+            .flatMap(copy -> copy.segments().stream())
+            .collect(Collectors.toSet());
     return ownership.remoteHistory().stream()
         .filter(range -> state.getRecovery().includesGroup(range.holderGroupId()))
         .flatMap(range -> range.segments().stream())
         .filter(segment -> !heldSegments.contains(segment))
-        .mapToLong(SegmentInfo::endOffset).max().orElse(0);
+        .mapToLong(SegmentInfo::endOffset)
+        .max()
+        .orElse(0);
   }
 
-  private List<Recovery.Copy> listHeldCopies(int partitionId) { return heldCopies.getOrDefault(partitionId, List.of()); }
+  private List<Recovery.Copy> listHeldCopies(int partitionId) {
+    return heldCopies.getOrDefault(partitionId, List.of());
+  }
 }

@@ -125,12 +125,12 @@ public final class ReplicaPlacer {
   }
 
   /** Returns the best node for a further voter of {@code group}, or null if none is eligible. */
-public @Nullable NodeInfo findAddition(Fleet fleet, CatalogGroup group) {
-// No node has a negative ID, so every member stays.
-return findSuccessor(fleet, group, new Member(Long.MAX_VALUE, -1, 0), List.of());
-}
+  public @Nullable NodeInfo findAddition(Fleet fleet, CatalogGroup group) {
+    // No node has a negative ID, so every member stays.
+    return findSuccessor(fleet, group, new Member(Long.MAX_VALUE, -1, 0), List.of());
+  }
 
-private List<NodeInfo> listEligible(List<String> occupiedHosts) {
+  private List<NodeInfo> listEligible(List<String> occupiedHosts) {
     return candidates.stream().filter(node -> !occupiedHosts.contains(node.host())).toList();
   }
 

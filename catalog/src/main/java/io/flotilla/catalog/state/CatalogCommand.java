@@ -93,18 +93,20 @@ public sealed interface CatalogCommand {
   /** A null {@code value} restores the default. */
   record SetSetting(ClusterSetting setting, @Nullable Long value) implements CatalogCommand {}
 
+  /**
+   * Begins a generation of a data group, at {@code firstIndex}, with one voter on {@code nodeId}.
+   */
+  record BeginRecovery(int groupId, int nodeId, long firstIndex) implements CatalogCommand {}
 
-/** Begins a generation of a data group, at {@code firstIndex}, with one voter on {@code nodeId}. */
-record BeginRecovery(int groupId, int nodeId, long firstIndex) implements CatalogCommand {}
+  /** The first command of a recovered catalog. {@code topology} can be newer than its state. */
+  record RecoverCatalog(Configuration configuration, Topology topology) implements CatalogCommand {}
 
-/** The first command of a recovered catalog. {@code topology} can be newer than its state. */
-record RecoverCatalog(Configuration configuration, Topology topology) implements CatalogCommand {}
+  /** Records the reconciled owners by partition ID, and ends all open moves. */
+  record FinishRecovery(int fenceEpoch, Map<Integer, Integer> owners, List<Integer> readOnlyIds)
+      implements CatalogCommand {}
 
-/** Records the reconciled owners by partition ID, and ends all open moves. */
-record FinishRecovery(int fenceEpoch, Map<Integer, Integer> owners, List<Integer> readOnlyIds) implements CatalogCommand {}
+  record ResumePartitions(List<Integer> partitionIds) implements CatalogCommand {}
 
-record ResumePartitions(List<Integer> partitionIds) implements CatalogCommand {}
-
-/** Gives a recovered group one of the voters that it lacks. */
-record BeginAddition(int groupId, int targetNodeId) implements CatalogCommand {}
+  /** Gives a recovered group one of the voters that it lacks. */
+  record BeginAddition(int groupId, int targetNodeId) implements CatalogCommand {}
 }

@@ -45,15 +45,23 @@ public record CatalogGroup(
   public List<Member> listFutureVoters() {
     List<Member> voters = new ArrayList<>(configuration.voters());
     for (Replacement replacement : replacements) {
-      if (replacement.isAddition()) { voters.add(replacement.incoming()); } else { voters.set(voters.indexOf(replacement.outgoing()), replacement.incoming()); }
+      if (replacement.isAddition()) {
+        voters.add(replacement.incoming());
+      } else {
+        voters.set(voters.indexOf(replacement.outgoing()), replacement.incoming());
+      }
     }
     return voters;
   }
 
-  /** Returns whether a recovery has left the group with too few voters, counting the incoming ones. */
-public boolean needsAddition() { return listFutureVoters().size() < initialVoters.size(); }
+  /**
+   * Returns whether a recovery has left the group with too few voters, counting the incoming ones.
+   */
+  public boolean needsAddition() {
+    return listFutureVoters().size() < initialVoters.size();
+  }
 
-public @Nullable Replacement findReplacement(long outgoingReplicaId) {
+  public @Nullable Replacement findReplacement(long outgoingReplicaId) {
     for (Replacement replacement : replacements) {
       if (replacement.outgoing().replicaId() == outgoingReplicaId) {
         return replacement;
@@ -75,7 +83,9 @@ public @Nullable Replacement findReplacement(long outgoingReplicaId) {
   CatalogGroup withConfiguration(Configuration recorded) {
     return new CatalogGroup(groupId, initialVoters, recorded, replacements)
         .withoutReplacements(
-            r -> (!r.isAddition() && !recorded.isVoter(r.outgoing())) || recorded.isVoter(r.incoming()));
+            r ->
+                (!r.isAddition() && !recorded.isVoter(r.outgoing()))
+                    || recorded.isVoter(r.incoming()));
   }
 
   CatalogGroup withReplacement(Replacement added) {

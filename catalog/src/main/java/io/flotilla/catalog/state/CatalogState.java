@@ -18,7 +18,8 @@ public final class CatalogState {
       PartitionTable.Snapshot partitions,
       OperationTable.Snapshot operations,
       TopicTable.Snapshot topics,
-      MaintenanceTable.Snapshot maintenance, RecoveryTable.Snapshot recovery,
+      MaintenanceTable.Snapshot maintenance,
+      RecoveryTable.Snapshot recovery,
       AccessPolicy accessPolicy,
       long appliedIndex,
       long topologyVersion,
@@ -31,7 +32,7 @@ public final class CatalogState {
   private final OperationTable operations;
   private final TopicTable topics;
   private final MaintenanceTable maintenance;
-private final RecoveryTable recovery;
+  private final RecoveryTable recovery;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
   private AccessPolicy accessPolicy;
@@ -44,7 +45,7 @@ private final RecoveryTable recovery;
     partitions = new PartitionTable(snapshot.partitions());
     operations = new OperationTable(snapshot.operations());
     maintenance = new MaintenanceTable(snapshot.maintenance());
-recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
+    recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
@@ -61,7 +62,8 @@ recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
             PartitionTable.Snapshot.EMPTY,
             OperationTable.Snapshot.EMPTY,
             TopicTable.Snapshot.EMPTY,
-            MaintenanceTable.Snapshot.EMPTY, RecoveryTable.Snapshot.EMPTY,
+            MaintenanceTable.Snapshot.EMPTY,
+            RecoveryTable.Snapshot.EMPTY,
             AccessPolicy.EMPTY,
             0,
             0,
@@ -80,7 +82,8 @@ recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
             partitions.captureSnapshot(),
             operations.captureSnapshot(),
             topics.captureSnapshot(),
-            maintenance.captureSnapshot(), recovery.captureSnapshot(),
+            maintenance.captureSnapshot(),
+            recovery.captureSnapshot(),
             accessPolicy,
             appliedIndex,
             topologyVersion,
@@ -108,9 +111,11 @@ recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
     return topics;
   }
 
-  public RecoveryTable getRecovery() { return recovery; }
+  public RecoveryTable getRecovery() {
+    return recovery;
+  }
 
-public MaintenanceTable getMaintenance() {
+  public MaintenanceTable getMaintenance() {
     return maintenance;
   }
 
@@ -194,8 +199,7 @@ public MaintenanceTable getMaintenance() {
       case CatalogCommand.ConfirmDeletion c -> topics.confirmDeletion(c.partitionIds());
       case CatalogCommand.ChangeAccess c ->
           accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
-      case CatalogCommand.ConfirmPartitions c ->
-          recovery.confirmPartitions(c);
+      case CatalogCommand.ConfirmPartitions c -> recovery.confirmPartitions(c);
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
       case CatalogCommand.EndMoves c -> partitions.endMoves(c);
       case CatalogCommand.ForgetMoves c -> partitions.forgetMoves(c.moves());
@@ -205,11 +209,17 @@ public MaintenanceTable getMaintenance() {
       case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, fleet);
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
-case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
-case CatalogCommand.RecoverCatalog c -> { CatalogRecovery.recoverCatalog(this, c); if (c.topology().version() > topologyVersion) { accessPolicy = c.topology().accessPolicy(); } topicsVersion = index; }
-case CatalogCommand.FinishRecovery c -> recovery.finishRecovery(c);
-case CatalogCommand.ResumePartitions c -> recovery.resumePartitions(c);
-case CatalogCommand.BeginAddition c -> fleetCommands.beginAddition(c);
+      case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
+      case CatalogCommand.RecoverCatalog c -> {
+        CatalogRecovery.recoverCatalog(this, c);
+        if (c.topology().version() > topologyVersion) {
+          accessPolicy = c.topology().accessPolicy();
+        }
+        topicsVersion = index;
+      }
+      case CatalogCommand.FinishRecovery c -> recovery.finishRecovery(c);
+      case CatalogCommand.ResumePartitions c -> recovery.resumePartitions(c);
+      case CatalogCommand.BeginAddition c -> fleetCommands.beginAddition(c);
       case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
     }
@@ -224,7 +234,9 @@ case CatalogCommand.BeginAddition c -> fleetCommands.beginAddition(c);
         || command instanceof CatalogCommand.ChangeAccess
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup
-        || command instanceof CatalogCommand.DeleteGroup || command instanceof CatalogCommand.BeginRecovery || command instanceof CatalogCommand.RecoverCatalog
+        || command instanceof CatalogCommand.DeleteGroup
+        || command instanceof CatalogCommand.BeginRecovery
+        || command instanceof CatalogCommand.RecoverCatalog
         || command instanceof CatalogCommand.CreateTopics
         || command instanceof CatalogCommand.ChangeTopics
         || command instanceof CatalogCommand.StartOperation

@@ -129,12 +129,12 @@ public final class Fleet {
   }
 
   /** Skips the IDs that a lost part of the catalog's log can have issued. */
-void skipIds(int minGroupId, long minReplicaId) {
-nextGroupId = Math.max(nextGroupId, minGroupId);
-nextReplicaId = Math.max(nextReplicaId, minReplicaId);
-}
+  void skipIds(int minGroupId, long minReplicaId) {
+    nextGroupId = Math.max(nextGroupId, minGroupId);
+    nextReplicaId = Math.max(nextReplicaId, minReplicaId);
+  }
 
-Member createMember(int nodeId) {
+  Member createMember(int nodeId) {
     return new Member(nextReplicaId++, nodeId, getNode(nodeId).info().directoryId());
   }
 }

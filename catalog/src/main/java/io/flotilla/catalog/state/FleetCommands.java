@@ -66,16 +66,20 @@ final class FleetCommands {
   }
 
   void beginAddition(CatalogCommand.BeginAddition command) {
-CatalogGroup group = fleet.findGroup(command.groupId());
-if (group == null || !group.needsAddition() || !acceptsReplicas(command.targetNodeId())) { return; }
-String host = fleet.getNode(command.targetNodeId()).info().host();
-if (group.listMembers().stream().noneMatch(member -> fleet.getNode(member.nodeId()).info().host().equals(host))) {
-  Member incoming = fleet.createMember(command.targetNodeId());
-  fleet.putGroup(group.withReplacement(new Replacement(incoming, incoming, Replacement.REPAIR)));
-}
-}
+    CatalogGroup group = fleet.findGroup(command.groupId());
+    if (group == null || !group.needsAddition() || !acceptsReplicas(command.targetNodeId())) {
+      return;
+    }
+    String host = fleet.getNode(command.targetNodeId()).info().host();
+    if (group.listMembers().stream()
+        .noneMatch(member -> fleet.getNode(member.nodeId()).info().host().equals(host))) {
+      Member incoming = fleet.createMember(command.targetNodeId());
+      fleet.putGroup(
+          group.withReplacement(new Replacement(incoming, incoming, Replacement.REPAIR)));
+    }
+  }
 
-void abandonReplacement(CatalogCommand.AbandonReplacement command) {
+  void abandonReplacement(CatalogCommand.AbandonReplacement command) {
     CatalogGroup group = fleet.findGroup(command.groupId());
     if (group != null) {
       fleet.putGroup(

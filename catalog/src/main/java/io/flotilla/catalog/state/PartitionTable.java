@@ -218,49 +218,62 @@ public final class PartitionTable {
     cancelledMoves.removeIf(move -> forgotten.contains(move.toRequest()));
   }
 
-  int getHighestEpoch() { return epochs.intStream().max().orElse(FIRST_EPOCH); }
-
-/** Makes the next move of each confirmed partition use an epoch above {@code fenceEpoch}. */
-void raiseEpochs(IntStream partitionIds, int fenceEpoch) {
-  partitionIds.filter(this::isConfirmed).forEach(id -> epochs.set(id, Math.max(epochs.getInt(id), fenceEpoch)));
-}
-
-/** Returns the lowest ID that has not been issued. */
-public int getIdLimit() { return owners.size(); }
-
-/** Adds a partition that a lost part of the catalog's log has created. Lower new IDs count as deleted. */
-void restorePartition(int partitionId, int groupId) {
-  while (owners.size() <= partitionId) {
-    addPartition(owners.size() == partitionId ? groupId : NO_OWNER, owners.size() == partitionId ? UNCONFIRMED_EPOCH : FIRST_EPOCH);
+  int getHighestEpoch() {
+    return epochs.intStream().max().orElse(FIRST_EPOCH);
   }
-}
 
-/** Takes the owners that the groups have reported, which ends all moves. */
-void replaceOwners(Map<Integer, Integer> ownersById, int fenceEpoch) {
-  new TreeMap<>(ownersById).forEach((partitionId, groupId) -> {
-    restorePartition(partitionId, groupId);
-    if (hasOwner(partitionId)) {
-      countsByOwner.addTo(owners.set(partitionId.intValue(), groupId.intValue()), -1);
-      countsByOwner.addTo(groupId, 1);
-      confirmPartitions(groupId, new int[] {partitionId});
-    }
-  });
-  openMoves.clear();
-  cancelledMoves.clear();
-  raiseEpochs(IntStream.range(0, owners.size()), fenceEpoch);
-}
+  /** Makes the next move of each confirmed partition use an epoch above {@code fenceEpoch}. */
+  void raiseEpochs(IntStream partitionIds, int fenceEpoch) {
+    partitionIds
+        .filter(this::isConfirmed)
+        .forEach(id -> epochs.set(id, Math.max(epochs.getInt(id), fenceEpoch)));
+  }
 
-/** Assigns the partitions of groups that no longer exist to {@code groupId}. */
-void reassignPartitions(IntPredicate isDeletedGroup, int groupId) {
-  for (int id = 0; id < owners.size(); id++) {
-    if (hasOwner(id) && isDeletedGroup.test(getOwner(id))) {
-      countsByOwner.addTo(owners.set(id, groupId), -1);
-      countsByOwner.addTo(groupId, 1);
+  /** Returns the lowest ID that has not been issued. */
+  public int getIdLimit() {
+    return owners.size();
+  }
+
+  /**
+   * Adds a partition that a lost part of the catalog's log has created. Lower new IDs count as
+   * deleted.
+   */
+  void restorePartition(int partitionId, int groupId) {
+    while (owners.size() <= partitionId) {
+      addPartition(
+          owners.size() == partitionId ? groupId : NO_OWNER,
+          owners.size() == partitionId ? UNCONFIRMED_EPOCH : FIRST_EPOCH);
     }
   }
-}
 
-void forgetMovesTo(int groupId) {
+  /** Takes the owners that the groups have reported, which ends all moves. */
+  void replaceOwners(Map<Integer, Integer> ownersById, int fenceEpoch) {
+    new TreeMap<>(ownersById)
+        .forEach(
+            (partitionId, groupId) -> {
+              restorePartition(partitionId, groupId);
+              if (hasOwner(partitionId)) {
+                countsByOwner.addTo(owners.set(partitionId.intValue(), groupId.intValue()), -1);
+                countsByOwner.addTo(groupId, 1);
+                confirmPartitions(groupId, new int[] {partitionId});
+              }
+            });
+    openMoves.clear();
+    cancelledMoves.clear();
+    raiseEpochs(IntStream.range(0, owners.size()), fenceEpoch);
+  }
+
+  /** Assigns the partitions of groups that no longer exist to {@code groupId}. */
+  void reassignPartitions(IntPredicate isDeletedGroup, int groupId) {
+    for (int id = 0; id < owners.size(); id++) {
+      if (hasOwner(id) && isDeletedGroup.test(getOwner(id))) {
+        countsByOwner.addTo(owners.set(id, groupId), -1);
+        countsByOwner.addTo(groupId, 1);
+      }
+    }
+  }
+
+  void forgetMovesTo(int groupId) {
     cancelledMoves.removeIf(move -> move.destinationGroupId() == groupId);
   }
 }

@@ -32,29 +32,48 @@ public final class RecoveryTable {
     readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
   }
 
-  Snapshot captureSnapshot() { return new Snapshot(fenceEpoch, List.copyOf(groupIds), List.copyOf(readOnlyIds)); }
+  Snapshot captureSnapshot() {
+    return new Snapshot(fenceEpoch, List.copyOf(groupIds), List.copyOf(readOnlyIds));
+  }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
-  public boolean isRunning() { return !groupIds.isEmpty(); }
+  public boolean isRunning() {
+    return !groupIds.isEmpty();
+  }
 
   /** Returns whether the running recovery has restarted the group, which can be the catalog. */
-  public boolean includesGroup(int groupId) { return groupIds.contains(groupId); }
+  public boolean includesGroup(int groupId) {
+    return groupIds.contains(groupId);
+  }
 
-  /** Returns the epoch of the latest recovery. It exceeds that of every move that began before it. */
-  public int getFenceEpoch() { return fenceEpoch; }
+  /**
+   * Returns the epoch of the latest recovery. It exceeds that of every move that began before it.
+   */
+  public int getFenceEpoch() {
+    return fenceEpoch;
+  }
 
-  public boolean isReadOnly(int partitionId) { return readOnlyIds.contains(partitionId) && !partitions.isDeleted(partitionId); }
+  public boolean isReadOnly(int partitionId) {
+    return readOnlyIds.contains(partitionId) && !partitions.isDeleted(partitionId);
+  }
 
   void beginRecovery(CatalogCommand.BeginRecovery command) {
     CatalogGroup group = fleet.findGroup(command.groupId());
     if (group != null && group.configuration().index() < command.firstIndex()) {
-      beginGeneration(group, new Configuration(command.firstIndex(), List.of(fleet.createMember(command.nodeId())), List.of(), List.of()));
+      beginGeneration(
+          group,
+          new Configuration(
+              command.firstIndex(),
+              List.of(fleet.createMember(command.nodeId())),
+              List.of(),
+              List.of()));
     }
   }
 
   /** {@code configuration} has one voter. */
   void beginGeneration(CatalogGroup group, Configuration configuration) {
-    fleet.putGroup(new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
+    fleet.putGroup(
+        new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
     groupIds.add(group.groupId());
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
   }
@@ -73,5 +92,7 @@ public final class RecoveryTable {
     partitions.raiseEpochs(Arrays.stream(command.partitionIds()), fenceEpoch);
   }
 
-  void resumePartitions(CatalogCommand.ResumePartitions command) { command.partitionIds().forEach(readOnlyIds::remove); }
+  void resumePartitions(CatalogCommand.ResumePartitions command) {
+    command.partitionIds().forEach(readOnlyIds::remove);
+  }
 }

@@ -123,20 +123,26 @@ public final class TopicTable {
     }
   }
 
-  /** Takes the topics of a later state. New partitions go to {@code groupId} until their owners are known. */
-void replaceTopics(List<Topic> laterTopics, int groupId) {
-  Set<UUID> keptIds = laterTopics.stream().map(Topic::topicId).collect(Collectors.toSet());
-  for (Topic topic : listTopics()) {
-    if (!keptIds.contains(topic.topicId())) {
-      partitions.beginDeletion(topic.partitionIds());
+  /**
+   * Takes the topics of a later state. New partitions go to {@code groupId} until their owners are
+   * known.
+   */
+  void replaceTopics(List<Topic> laterTopics, int groupId) {
+    Set<UUID> keptIds = laterTopics.stream().map(Topic::topicId).collect(Collectors.toSet());
+    for (Topic topic : listTopics()) {
+      if (!keptIds.contains(topic.topicId())) {
+        partitions.beginDeletion(topic.partitionIds());
+      }
     }
+    topics.clear();
+    laterTopics.forEach(this::putTopic);
+    laterTopics.stream()
+        .flatMapToInt(topic -> Arrays.stream(topic.partitionIds()))
+        .sorted()
+        .forEach(id -> partitions.restorePartition(id, groupId));
   }
-  topics.clear();
-  laterTopics.forEach(this::putTopic);
-  laterTopics.stream().flatMapToInt(topic -> Arrays.stream(topic.partitionIds())).sorted().forEach(id -> partitions.restorePartition(id, groupId));
-}
 
-void confirmDeletion(int[] partitionIds) {
+  void confirmDeletion(int[] partitionIds) {
     partitions.confirmDeletion(partitionIds);
     deletingTopics
         .values()

@@ -72,20 +72,26 @@ public final class AdminConnection {
     return retryRequest(request, responseType, timeout, true, progress);
   }
 
-  /** Repeats {@code request}, and shows what {@code findPendingWork} returns, until that is null. */
-<T extends AdminResponse> T executeUntilSettled(AdminRequest request, Class<T> responseType, Function<T, @Nullable String> findPendingWork) throws InterruptedException {
-T response = execute(request, responseType);
-try (var progress = new Progress()) {
-  for (String work = findPendingWork.apply(response); work != null; work = findPendingWork.apply(response)) {
-    progress.showStatus("Waiting: " + work);
-    Thread.sleep(RETRY_DELAY);
-    response = executeUntilTimeout(request, responseType, REQUEST_TIMEOUT, progress);
+  /**
+   * Repeats {@code request}, and shows what {@code findPendingWork} returns, until that is null.
+   */
+  <T extends AdminResponse> T executeUntilSettled(
+      AdminRequest request, Class<T> responseType, Function<T, @Nullable String> findPendingWork)
+      throws InterruptedException {
+    T response = execute(request, responseType);
+    try (var progress = new Progress()) {
+      for (String work = findPendingWork.apply(response);
+          work != null;
+          work = findPendingWork.apply(response)) {
+        progress.showStatus("Waiting: " + work);
+        Thread.sleep(RETRY_DELAY);
+        response = executeUntilTimeout(request, responseType, REQUEST_TIMEOUT, progress);
+      }
+    }
+    return response;
   }
-}
-return response;
-}
 
-private <T extends AdminResponse> T retryRequest(
+  private <T extends AdminResponse> T retryRequest(
       AdminRequest request,
       Class<T> responseType,
       Duration timeout,

@@ -19,29 +19,49 @@ import picocli.CommandLine.TypeConversionException;
 @Command(name = "config", description = "Show and change cluster settings, without a restart.")
 public final class ConfigCommand {
   @Command(name = "get", description = "Show one setting, or all.")
-  void getSettings(@Parameters(paramLabel = "KEY", arity = "0..1") @Nullable String key, @Mixin AdminOptions admin, @Mixin OutputOptions output) throws InterruptedException {
-    printSettings(key == null ? null : parseKey(key), new AdminRequest.ListSettings(), admin, output);
+  void getSettings(
+      @Parameters(paramLabel = "KEY", arity = "0..1") @Nullable String key,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    printSettings(
+        key == null ? null : parseKey(key), new AdminRequest.ListSettings(), admin, output);
   }
 
   @Command(name = "set", description = "Change a setting on all nodes.")
-  void setSetting(@Parameters(paramLabel = "KEY") String key,
-      @Parameters(paramLabel = "VALUE", description = "A duration such as 30m, bytes per second such as 50M, unlimited, or default.") String value,
-      @Mixin AdminOptions admin, @Mixin OutputOptions output) throws InterruptedException {
+  void setSetting(
+      @Parameters(paramLabel = "KEY") String key,
+      @Parameters(
+              paramLabel = "VALUE",
+              description =
+                  "A duration such as 30m, bytes per second such as 50M, unlimited, or default.")
+          String value,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
     ClusterSetting setting = parseKey(key);
-    printSettings(setting, new AdminRequest.SetSetting(setting, parseValue(setting, value)), admin, output);
+    printSettings(
+        setting, new AdminRequest.SetSetting(setting, parseValue(setting, value)), admin, output);
   }
 
   private static ClusterSetting parseKey(String key) {
     List<ClusterSetting> settings = List.of(ClusterSetting.values());
-    return settings.stream().filter(setting -> setting.getKey().equalsIgnoreCase(key.replace('-', '_'))).findFirst()
-        .orElseThrow(() -> CommandException.createUsageError("KEY must be one of %s, but is '%s'".formatted(settings.stream().map(ClusterSetting::getKey).toList(), key)));
+    return settings.stream()
+        .filter(setting -> setting.getKey().equalsIgnoreCase(key.replace('-', '_')))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                CommandException.createUsageError(
+                    "KEY must be one of %s, but is '%s'"
+                        .formatted(settings.stream().map(ClusterSetting::getKey).toList(), key)));
   }
 
   private static @Nullable Long parseValue(ClusterSetting setting, String value) {
     try {
       return value.equalsIgnoreCase("default") ? null : getFormat(setting).parseLimit(value);
     } catch (TypeConversionException e) {
-      throw CommandException.createUsageError("invalid value of %s: %s".formatted(setting.getKey(), e.getMessage()));
+      throw CommandException.createUsageError(
+          "invalid value of %s: %s".formatted(setting.getKey(), e.getMessage()));
     }
   }
 
@@ -52,14 +72,27 @@ public final class ConfigCommand {
     };
   }
 
-  private static void printSettings(@Nullable ClusterSetting key, AdminRequest request, AdminOptions admin, OutputOptions output) throws InterruptedException {
-    List<AdminResponse.Setting> settings = admin.createConnection().execute(request, AdminResponse.SettingList.class).settings().stream()
-        .filter(setting -> key == null || setting.key() == key).toList();
+  private static void printSettings(
+      @Nullable ClusterSetting key, AdminRequest request, AdminOptions admin, OutputOptions output)
+      throws InterruptedException {
+    List<AdminResponse.Setting> settings =
+        admin
+            .createConnection()
+            .execute(request, AdminResponse.SettingList.class)
+            .settings()
+            .stream()
+            .filter(setting -> key == null || setting.key() == key)
+            .toList();
     var table = new Table().addRow("KEY", "VALUE", "DEFAULT", "DESCRIPTION");
     for (AdminResponse.Setting setting : settings) {
       RetentionOptions.LimitFormat format = getFormat(setting.key());
-      table.addRow(setting.key(), format.formatLimit(setting.value()), format.formatLimit(setting.defaultValue()), setting.description());
+      table.addRow(
+          setting.key(),
+          format.formatLimit(setting.value()),
+          format.formatLimit(setting.defaultValue()),
+          setting.description());
     }
-    output.printResult(key == null ? new AdminResponse.SettingList(settings) : settings.getFirst(), table);
+    output.printResult(
+        key == null ? new AdminResponse.SettingList(settings) : settings.getFirst(), table);
   }
 }

@@ -20,30 +20,55 @@ import picocli.CommandLine.Parameters;
 @Command(name = "group", description = "Recover a Raft group that has lost its majority.")
 public final class GroupCommand {
   /** The plan's fields, and those of the status after the recovery. */
-  private record Outcome(@JsonUnwrapped AdminResponse.RecoveryPlan plan, @JsonUnwrapped AdminResponse.RecoveryStatus status) {}
+  private record Outcome(
+      @JsonUnwrapped AdminResponse.RecoveryPlan plan,
+      @JsonUnwrapped AdminResponse.RecoveryStatus status) {}
 
-  @Command(name = "recover", description = "Continue a group from its best surviving replica. Acknowledged appends can be lost.")
-  void recoverGroup(@Parameters(paramLabel = "G|catalog") String group,
-      @Option(names = "--accept-data-loss", description = "Required, except for a dry run.") boolean acceptDataLoss,
-      @Option(names = "--dry-run", description = "Show the plan and change nothing.") boolean dryRun,
-      @Mixin ConfirmationOptions confirmation, @Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException, InterruptedException {
+  @Command(
+      name = "recover",
+      description =
+          "Continue a group from its best surviving replica. Acknowledged appends can be lost.")
+  void recoverGroup(
+      @Parameters(paramLabel = "G|catalog") String group,
+      @Option(names = "--accept-data-loss", description = "Required, except for a dry run.")
+          boolean acceptDataLoss,
+      @Option(names = "--dry-run", description = "Show the plan and change nothing.")
+          boolean dryRun,
+      @Mixin ConfirmationOptions confirmation,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
     int groupId = parseGroup(group);
     if (!acceptDataLoss && !dryRun) {
-      throw CommandException.createUsageError("a recovery can lose acknowledged appends. Start the group's nodes if their disks exist; otherwise add --accept-data-loss. --dry-run shows the plan.");
+      throw CommandException.createUsageError(
+          "a recovery can lose acknowledged appends. Start the group's nodes if their disks exist; otherwise add --accept-data-loss. --dry-run shows the plan.");
     }
     AdminConnection connection = admin.createConnection();
     if (dryRun || confirmation.isRequired()) {
-      var plan = connection.execute(new AdminRequest.RecoverGroup(groupId, acceptDataLoss, true), AdminResponse.RecoveryPlan.class);
-      String text = formatPlan(plan) + formatPartitions("may lose appends and will be read-only", plan.partitions());
+      var plan =
+          connection.execute(
+              new AdminRequest.RecoverGroup(groupId, acceptDataLoss, true),
+              AdminResponse.RecoveryPlan.class);
+      String text =
+          formatPlan(plan)
+              + formatPartitions("may lose appends and will be read-only", plan.partitions());
       if (dryRun) {
         output.printResult(plan, text);
         return;
       }
       ConfirmationOptions.requestConfirmation(text + "\nThe lost nodes must be switched off.");
     }
-    var plan = connection.execute(new AdminRequest.RecoverGroup(groupId, true, false), AdminResponse.RecoveryPlan.class);
-    var status = connection.executeUntilSettled(new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class,
-        current -> current.running() && current.awaitedGroups().isEmpty() ? "the groups are reconciling their ownership" : null);
+    var plan =
+        connection.execute(
+            new AdminRequest.RecoverGroup(groupId, true, false), AdminResponse.RecoveryPlan.class);
+    var status =
+        connection.executeUntilSettled(
+            new AdminRequest.GetRecovery(),
+            AdminResponse.RecoveryStatus.class,
+            current ->
+                current.running() && current.awaitedGroups().isEmpty()
+                    ? "the groups are reconciling their ownership"
+                    : null);
     output.printResult(new Outcome(plan, status), formatPlan(plan) + formatStatus(status));
   }
 
@@ -52,25 +77,37 @@ public final class GroupCommand {
       return CATALOG_GROUP_ID;
     }
     if (!group.matches("[1-9][0-9]{0,8}")) {
-      throw CommandException.createUsageError("the group must be a positive integer or 'catalog', but is '%s'".formatted(group));
+      throw CommandException.createUsageError(
+          "the group must be a positive integer or 'catalog', but is '%s'".formatted(group));
     }
     return Integer.parseInt(group);
   }
 
   private static String formatPlan(AdminResponse.RecoveryPlan plan) {
-    return "Recovery of %s: it continues on node %d, %s. Lost members: %s.".formatted(Names.formatGroup(plan.group()), plan.node(),
-        plan.hasReplica() ? "from that node's replica" : "EMPTY, because no replica survives", Formats.formatValue(plan.lostNodes()));
+    return "Recovery of %s: it continues on node %d, %s. Lost members: %s."
+        .formatted(
+            Names.formatGroup(plan.group()),
+            plan.node(),
+            plan.hasReplica() ? "from that node's replica" : "EMPTY, because no replica survives",
+            Formats.formatValue(plan.lostNodes()));
   }
 
   private static String formatStatus(AdminResponse.RecoveryStatus status) {
     if (status.running()) {
       return "\nThe recovery finishes when groups %s have a quorum too. Start their nodes, or continue with '%s'."
-          .formatted(Formats.formatValue(status.awaitedGroups()), Names.formatRecoveryCommand(status.awaitedGroups().getFirst()));
+          .formatted(
+              Formats.formatValue(status.awaitedGroups()),
+              Names.formatRecoveryCommand(status.awaitedGroups().getFirst()));
     }
-    return formatPartitions("may have lost appends and are read-only until 'flotilla partition resume'", status.readOnlyPartitions());
+    return formatPartitions(
+        "may have lost appends and are read-only until 'flotilla partition resume'",
+        status.readOnlyPartitions());
   }
 
   private static String formatPartitions(String predicate, List<String> partitions) {
-    return partitions.isEmpty() ? "" : "\nThese %d partitions %s:\n%s".formatted(partitions.size(), predicate, String.join(" ", partitions));
+    return partitions.isEmpty()
+        ? ""
+        : "\nThese %d partitions %s:\n%s"
+            .formatted(partitions.size(), predicate, String.join(" ", partitions));
   }
 }

@@ -59,7 +59,9 @@ public final class InitCommand implements Callable<Integer> {
     output.printResult(
         result,
         result.alreadyInitialized()
-            ? "The cluster is already initialized, with " + size + ". Nothing changed; 'flotilla resize' changes the number of groups."
+            ? "The cluster is already initialized, with "
+                + size
+                + ". Nothing changed; 'flotilla resize' changes the number of groups."
             : "Initialized a cluster of " + size + ".");
     return ExitCode.OK;
   }

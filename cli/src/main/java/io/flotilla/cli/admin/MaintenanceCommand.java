@@ -28,11 +28,15 @@ final class MaintenanceCommand {
     @Option(names = "--zone", paramLabel = "NAME", description = "All nodes of a zone.")
     private String zone = "";
 
-    @Option(names = "--wait", description = "Return when the nodes lead nothing (start), or are up and current (stop).")
+    @Option(
+        names = "--wait",
+        description = "Return when the nodes lead nothing (start), or are up and current (stop).")
     private boolean waitRequested;
   }
 
-  @Command(name = "start", description = "Move the leaderships off nodes, and keep their replicas while they are down.")
+  @Command(
+      name = "start",
+      description = "Move the leaderships off nodes, and keep their replicas while they are down.")
   void startMaintenance(@Mixin Selection selection) throws IOException, InterruptedException {
     setMaintenance(selection, true);
   }
@@ -42,17 +46,31 @@ final class MaintenanceCommand {
     setMaintenance(selection, false);
   }
 
-  private static void setMaintenance(Selection selection, boolean enabled) throws IOException, InterruptedException {
+  private static void setMaintenance(Selection selection, boolean enabled)
+      throws IOException, InterruptedException {
     if (selection.nodeIds.isEmpty() == selection.zone.isEmpty()) {
       throw CommandException.createUsageError("give either node IDs or --zone");
     }
     if (enabled && selection.confirmation.isRequired()) {
-      ConfirmationOptions.requestConfirmation("The nodes will give up their leaderships, and will not be replaced while they are down.");
+      ConfirmationOptions.requestConfirmation(
+          "The nodes will give up their leaderships, and will not be replaced while they are down.");
     }
     AdminConnection connection = selection.admin.createConnection();
     var request = new AdminRequest.SetMaintenance(selection.nodeIds, selection.zone, enabled);
-    AdminResponse.Maintenance result = connection.executeUntilSettled(request, AdminResponse.Maintenance.class, response -> selection.waitRequested ? response.pendingReason() : null);
-    selection.output.printResult(result, "Maintenance has %s on nodes %s.%s".formatted(enabled ? "started" : "ended", Formats.formatValue(result.nodes()),
-        result.pendingReason() == null ? "" : " Still pending: %s; --wait waits for that.".formatted(result.pendingReason())));
+    AdminResponse.Maintenance result =
+        connection.executeUntilSettled(
+            request,
+            AdminResponse.Maintenance.class,
+            response -> selection.waitRequested ? response.pendingReason() : null);
+    selection.output.printResult(
+        result,
+        "Maintenance has %s on nodes %s.%s"
+            .formatted(
+                enabled ? "started" : "ended",
+                Formats.formatValue(result.nodes()),
+                result.pendingReason() == null
+                    ? ""
+                    : " Still pending: %s; --wait waits for that."
+                        .formatted(result.pendingReason())));
   }
 }

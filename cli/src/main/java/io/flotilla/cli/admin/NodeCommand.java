@@ -14,7 +14,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code flotilla node}. */
-@Command(name = "node", description = "Replace, retire, maintain and scrub nodes.", subcommands = MaintenanceCommand.class)
+@Command(
+    name = "node",
+    description = "Replace, retire, maintain and scrub nodes.",
+    subcommands = MaintenanceCommand.class)
 public final class NodeCommand {
   @Command(name = "replace", description = "Move the replicas of a live or dead node to another.")
   void replaceNode(
@@ -35,23 +38,52 @@ public final class NodeCommand {
     submission.submitOperation(new OperationSpec.RetireNodes(nodeIds));
   }
 
+  @Command(
+      name = "scrub",
+      description = "Verify all segments of a node, and repair damaged ones from other replicas.")
+  void scrubNode(
+      @Parameters(paramLabel = "ID") int nodeId,
+      @Option(names = "--wait", description = "Return when all segments are verified.")
+          boolean waitRequested,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    AdminResponse.Scrub scrub =
+        admin
+            .createConnection()
+            .executeUntilSettled(
+                new AdminRequest.ScrubNode(UUID.randomUUID().toString(), nodeId),
+                AdminResponse.Scrub.class,
+                progress ->
+                    waitRequested && !progress.finished()
+                        ? formatScrub(progress) + formatRate(progress, startNanos)
+                        : null);
+    output.printResult(
+        scrub,
+        "The scrub of node %d %s: %s."
+            .formatted(
+                nodeId,
+                scrub.finished() ? "has finished" : "is running (--wait follows it)",
+                formatScrub(scrub)));
+  }
 
-@Command(name = "scrub", description = "Verify all segments of a node, and repair damaged ones from other replicas.")
-void scrubNode(@Parameters(paramLabel = "ID") int nodeId,
-    @Option(names = "--wait", description = "Return when all segments are verified.") boolean waitRequested,
-    @Mixin AdminOptions admin, @Mixin OutputOptions output) throws InterruptedException {
-  long startNanos = System.nanoTime();
-  AdminResponse.Scrub scrub = admin.createConnection().executeUntilSettled(new AdminRequest.ScrubNode(UUID.randomUUID().toString(), nodeId), AdminResponse.Scrub.class,
-      progress -> waitRequested && !progress.finished() ? formatScrub(progress) + formatRate(progress, startNanos) : null);
-  output.printResult(scrub, "The scrub of node %d %s: %s.".formatted(nodeId, scrub.finished() ? "has finished" : "is running (--wait follows it)", formatScrub(scrub)));
-}
+  private static String formatScrub(AdminResponse.Scrub scrub) {
+    return "%s of %s verified, %d damaged segments sent for repair"
+        .formatted(
+            Formats.formatBytes(scrub.bytesChecked()),
+            Formats.formatBytes(scrub.bytesTotal()),
+            scrub.damagedSegmentCount());
+  }
 
-private static String formatScrub(AdminResponse.Scrub scrub) {
-  return "%s of %s verified, %d damaged segments sent for repair".formatted(Formats.formatBytes(scrub.bytesChecked()), Formats.formatBytes(scrub.bytesTotal()), scrub.damagedSegmentCount());
-}
-
-private static String formatRate(AdminResponse.Scrub scrub, long startNanos) {
-  double bytesPerMilli = scrub.bytesChecked() * 1e6 / (System.nanoTime() - startNanos);
-  return scrub.bytesChecked() == 0 ? "" : ", %s/s, %s left".formatted(Formats.formatBytes((long) (1000 * bytesPerMilli)), Formats.formatMillis((long) ((scrub.bytesTotal() - scrub.bytesChecked()) / bytesPerMilli)));
-}
+  private static String formatRate(AdminResponse.Scrub scrub, long startNanos) {
+    double bytesPerMilli = scrub.bytesChecked() * 1e6 / (System.nanoTime() - startNanos);
+    return scrub.bytesChecked() == 0
+        ? ""
+        : ", %s/s, %s left"
+            .formatted(
+                Formats.formatBytes((long) (1000 * bytesPerMilli)),
+                Formats.formatMillis(
+                    (long) ((scrub.bytesTotal() - scrub.bytesChecked()) / bytesPerMilli)));
+  }
 }

@@ -16,31 +16,68 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code flotilla partition}. */
-@Command(name = "partition", description = "Show the busiest partitions, and resume recovered ones.")
+@Command(
+    name = "partition",
+    description = "Show the busiest partitions, and resume recovered ones.")
 public final class PartitionCommand {
   @Command(name = "top", description = "Show the partitions with the highest append rates.")
-  void listBusiestPartitions(@Option(names = "--limit", paramLabel = "N", defaultValue = "20", description = "Default: 20.") int limit,
-      @Mixin AdminOptions admin, @Mixin OutputOptions output) throws InterruptedException {
+  void listBusiestPartitions(
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "20",
+              description = "Default: 20.")
+          int limit,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
     CommandException.checkRange("--limit", limit, 1, Integer.MAX_VALUE);
-    var loads = admin.createConnection().execute(new AdminRequest.ListBusiestPartitions(limit), AdminResponse.PartitionLoadList.class);
-    var table = new Table().addRow("PARTITION", "GROUP", "LEADER", "APPENDS/S", "THROUGHPUT", "SIZE");
+    var loads =
+        admin
+            .createConnection()
+            .execute(
+                new AdminRequest.ListBusiestPartitions(limit),
+                AdminResponse.PartitionLoadList.class);
+    var table =
+        new Table().addRow("PARTITION", "GROUP", "LEADER", "APPENDS/S", "THROUGHPUT", "SIZE");
     for (AdminResponse.PartitionLoad load : loads.partitions()) {
-      table.addRow(load.partition(), load.group(), load.leader(), "%.1f".formatted(load.appendsPerSecond()), Formats.formatBytes((long) load.bytesPerSecond()) + "/s", Formats.formatBytes(load.sizeBytes()));
+      table.addRow(
+          load.partition(),
+          load.group(),
+          load.leader(),
+          "%.1f".formatted(load.appendsPerSecond()),
+          Formats.formatBytes((long) load.bytesPerSecond()) + "/s",
+          Formats.formatBytes(load.sizeBytes()));
     }
     output.printResult(loads, table);
   }
 
-  @Command(name = "resume", description = "Make partitions writable that a recovery has left read-only.")
-  void resumePartitions(@Parameters(paramLabel = "PARTITION", arity = "0..*") @Nullable List<String> partitions,
+  @Command(
+      name = "resume",
+      description = "Make partitions writable that a recovery has left read-only.")
+  void resumePartitions(
+      @Parameters(paramLabel = "PARTITION", arity = "0..*") @Nullable List<String> partitions,
       @Option(names = "--all", description = "Resume all read-only partitions.") boolean all,
-      @Mixin ConfirmationOptions confirmation, @Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException, InterruptedException {
+      @Mixin ConfirmationOptions confirmation,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
     if (all == (partitions != null)) {
       throw CommandException.createUsageError("give either partitions or --all");
     }
     if (confirmation.isRequired()) {
-      ConfirmationOptions.requestConfirmation("New records will take the offsets of lost ones, and history before a lost segment will be deleted.");
+      ConfirmationOptions.requestConfirmation(
+          "New records will take the offsets of lost ones, and history before a lost segment will be deleted.");
     }
-    var status = admin.createConnection().execute(new AdminRequest.ResumePartitions(Objects.requireNonNullElse(partitions, List.of()), all), AdminResponse.RecoveryStatus.class);
-    output.printResult(status, "Resumed. %d partitions remain read-only.".formatted(status.readOnlyPartitions().size()));
+    var status =
+        admin
+            .createConnection()
+            .execute(
+                new AdminRequest.ResumePartitions(
+                    Objects.requireNonNullElse(partitions, List.of()), all),
+                AdminResponse.RecoveryStatus.class);
+    output.printResult(
+        status,
+        "Resumed. %d partitions remain read-only.".formatted(status.readOnlyPartitions().size()));
   }
 }

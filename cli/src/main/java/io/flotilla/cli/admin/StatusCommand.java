@@ -27,32 +27,55 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Exit with status 1 unless the cluster is healthy.")
   private boolean check;
 
-@Option(names = "--problems", description = "List each problem with its cause, the affected partitions and the next command.")
-private boolean problemsRequested;
+  @Option(
+      names = "--problems",
+      description =
+          "List each problem with its cause, the affected partitions and the next command.")
+  private boolean problemsRequested;
 
   private boolean printStatus() throws InterruptedException {
     Status status = admin.createConnection().execute(new AdminRequest.GetStatus(), Status.class);
     output.printResult(
         status,
         formatSummary(status) + "\n\n" + formatNodes(status) + "\n\n" + formatGroups(status));
-    return status.healthy(); }
+    return status.healthy();
+  }
 
-private boolean printProblems() throws InterruptedException {
-var list = admin.createConnection().execute(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class);
-output.printResult(list, list.problems().isEmpty() ? "No problems." : list.problems().stream().map(StatusCommand::formatProblem).collect(Collectors.joining("\n\n")));
-return list.healthy();
-}
+  private boolean printProblems() throws InterruptedException {
+    var list =
+        admin
+            .createConnection()
+            .execute(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class);
+    output.printResult(
+        list,
+        list.problems().isEmpty()
+            ? "No problems."
+            : list.problems().stream()
+                .map(StatusCommand::formatProblem)
+                .collect(Collectors.joining("\n\n")));
+    return list.healthy();
+  }
 
-private static String formatProblem(AdminResponse.Problem problem) {
-List<String> examples = problem.partitions().stream().limit(5).toList();
-return "%s: %s\n  Partitions: %d%s\n  Next: %s".formatted(Formats.formatValue(problem.kind()), problem.cause(), problem.partitionCount(),
-  examples.isEmpty() ? "" : " (%s%s)".formatted(String.join(" ", examples), examples.size() < problem.partitionCount() ? " ..." : ""), problem.nextCommand());
-}
+  private static String formatProblem(AdminResponse.Problem problem) {
+    List<String> examples = problem.partitions().stream().limit(5).toList();
+    return "%s: %s\n  Partitions: %d%s\n  Next: %s"
+        .formatted(
+            Formats.formatValue(problem.kind()),
+            problem.cause(),
+            problem.partitionCount(),
+            examples.isEmpty()
+                ? ""
+                : " (%s%s)"
+                    .formatted(
+                        String.join(" ", examples),
+                        examples.size() < problem.partitionCount() ? " ..." : ""),
+            problem.nextCommand());
+  }
 
-@Override
-public Integer call() throws InterruptedException {
-boolean healthy = problemsRequested ? printProblems() : printStatus();
-if (check && !healthy) {
+  @Override
+  public Integer call() throws InterruptedException {
+    boolean healthy = problemsRequested ? printProblems() : printStatus();
+    if (check && !healthy) {
       throw new CommandException(
           "the cluster is not healthy: a group has no leader, or a voter is down or behind; 'flotilla status --problems' has the details");
     }

@@ -26,7 +26,8 @@ public sealed interface GroupRequest {
   /**
    * Starts the joint change that promotes a learner and demotes a voter to learner; the group
    * finishes it alone. Refused, with the reason, until the learner is current, so repeat it. A
-   * leader that is itself the outgoing voter starts a leadership transfer and refuses. If both IDs are the learner's, no voter is demoted.
+   * leader that is itself the outgoing voter starts a leadership transfer and refuses. If both IDs
+   * are the learner's, no voter is demoted.
    */
   record ReplaceVoter(
       int groupId, long configurationIndex, long learnerReplicaId, long outgoingReplicaId)
@@ -59,15 +60,15 @@ public sealed interface GroupRequest {
   record DiscardPrepared(int groupId, List<Move> moves) implements PartitionRequest {}
 
   /**
- * Commits a step of the recovery that {@code fenceEpoch} names, after which no move up to that
- * epoch is sealed. Answered with {@link GroupResponse.Reconciled}.
- */
-record Reconcile(int groupId, int fenceEpoch, Recovery.Step step) implements PartitionRequest {}
+   * Commits a step of the recovery that {@code fenceEpoch} names, after which no move up to that
+   * epoch is sealed. Answered with {@link GroupResponse.Reconciled}.
+   */
+  record Reconcile(int groupId, int fenceEpoch, Recovery.Step step) implements PartitionRequest {}
 
-/** Makes partitions that a recovery has left read-only writable. Answered after the commit. */
-record ResumePartitions(int groupId, List<Integer> partitionIds) implements PartitionRequest {}
+  /** Makes partitions that a recovery has left read-only writable. Answered after the commit. */
+  record ResumePartitions(int groupId, List<Integer> partitionIds) implements PartitionRequest {}
 
-/** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */
+  /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */
   record DescribePartitions(int groupId) implements PartitionRequest {}
 
   /**

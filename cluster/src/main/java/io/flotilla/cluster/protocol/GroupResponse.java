@@ -18,9 +18,9 @@ public sealed interface GroupResponse {
   record Encoded(byte[] bytes) implements GroupResponse {}
 
   /** The state directly after a step of a recovery. */
-record Reconciled(Recovery.Inventory inventory) implements GroupResponse {}
+  record Reconciled(Recovery.Inventory inventory) implements GroupResponse {}
 
-/** The state of each requested move, in request order. */
+  /** The state of each requested move, in request order. */
   record Moves(List<MoveState> states) implements GroupResponse {}
 
   /**

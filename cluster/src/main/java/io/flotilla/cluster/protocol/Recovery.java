@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Recovery {
   /** Served by every node. */
-  public static final Endpoint<InspectReplica, Inspection> INSPECT = Endpoint.create("inspect-replica", Lane.CONTROL, InspectReplica.class, Inspection.class);
+  public static final Endpoint<InspectReplica, Inspection> INSPECT =
+      Endpoint.create("inspect-replica", Lane.CONTROL, InspectReplica.class, Inspection.class);
 
   /** Served by every node. Answers Accepted once the new replica is durable, or Refused. */
-  public static final Endpoint<RecoverReplica, GroupResponse> RECOVER = Endpoint.create("recover-replica", Lane.BULK, RecoverReplica.class, GroupResponse.class);
+  public static final Endpoint<RecoverReplica, GroupResponse> RECOVER =
+      Endpoint.create("recover-replica", Lane.BULK, RecoverReplica.class, GroupResponse.class);
 
   private static final int INDEX_BITS = 40;
   private static final int TERM_BITS = 20;
@@ -28,13 +30,19 @@ public final class Recovery {
   private Recovery() {}
 
   /** Returns how often a group with an entry at {@code logIndex} has been recovered. */
-  public static long getGeneration(long logIndex) { return Math.max(0, logIndex) >> INDEX_BITS; }
+  public static long getGeneration(long logIndex) {
+    return Math.max(0, logIndex) >> INDEX_BITS;
+  }
 
   /** Returns the first index of the generation after that of {@code logIndex}. */
-  public static long getNextGenerationIndex(long logIndex) { return (getGeneration(logIndex) + 1) << INDEX_BITS; }
+  public static long getNextGenerationIndex(long logIndex) {
+    return (getGeneration(logIndex) + 1) << INDEX_BITS;
+  }
 
   /** Returns the lowest term of the generation of {@code logIndex}. */
-  public static long getFirstTerm(long logIndex) { return getGeneration(logIndex) << TERM_BITS; }
+  public static long getFirstTerm(long logIndex) {
+    return getGeneration(logIndex) << TERM_BITS;
+  }
 
   public record InspectReplica(int groupId) {}
 
@@ -42,16 +50,18 @@ public final class Recovery {
   public record Inspection(long topologyVersion, @Nullable ReplicaPosition replica) {}
 
   /** {@code active} means that the replica takes part in elections. */
-  public record ReplicaPosition(Member member, EntryId lastEntry, Configuration configuration, boolean active) {}
+  public record ReplicaPosition(
+      Member member, EntryId lastEntry, Configuration configuration, boolean active) {}
 
   /**
-   * Makes the node's replica, with all entries of its log applied, the only voter of {@code configuration}.
-   * Without a replica, the group starts empty.
+   * Makes the node's replica, with all entries of its log applied, the only voter of {@code
+   * configuration}. Without a replica, the group starts empty.
    *
    * @param catalogCommand for the catalog: the command to apply before the first election
    * @param partitionIds for a data group: the partitions that it can own
    */
-  public record RecoverReplica(int groupId, Configuration configuration, byte[] catalogCommand, int[] partitionIds) {}
+  public record RecoverReplica(
+      int groupId, Configuration configuration, byte[] catalogCommand, int[] partitionIds) {}
 
   /**
    * What a data group owns and holds.
@@ -61,10 +71,21 @@ public final class Recovery {
    * @param closedEpoch no move up to this epoch can activate in it
    * @param suspended whether it is recovered and serves nothing yet
    */
-  public record Inventory(long appliedIndex, boolean delivering, int closedEpoch, boolean suspended, List<Ownership> ownerships, List<Copy> heldCopies) {}
+  public record Inventory(
+      long appliedIndex,
+      boolean delivering,
+      int closedEpoch,
+      boolean suspended,
+      List<Ownership> ownerships,
+      List<Copy> heldCopies) {}
 
   /** An owned partition. {@code lostBelowOffset} is null unless it is read-only. */
-  public record Ownership(int partitionId, int epoch, long endOffset, List<Copy> remoteHistory, @Nullable Long lostBelowOffset) {}
+  public record Ownership(
+      int partitionId,
+      int epoch,
+      long endOffset,
+      List<Copy> remoteHistory,
+      @Nullable Long lostBelowOffset) {}
 
   /** The segments that a group has sealed at the end of its ownership in {@code epoch}. */
   public record Copy(int partitionId, int holderGroupId, int epoch, List<SegmentInfo> segments) {}
@@ -77,13 +98,20 @@ public final class Recovery {
     /** Refuses further activations too. */
     record CloseMoves() implements Step {}
 
-    /** Turns outdated ownerships into held copies. The open segments of {@code continuedIds} are kept. */
+    /**
+     * Turns outdated ownerships into held copies. The open segments of {@code continuedIds} are
+     * kept.
+     */
     record Relinquish(List<Integer> partitionIds, List<Integer> continuedIds) implements Step {}
 
     /** Takes partitions that no group owns, each with its history. */
     record Restore(Map<Integer, List<Copy>> histories) implements Step {}
 
-    /** Drops {@code orphans}, makes the keys of {@code lostBelowOffsets} read-only and ends a suspension. */
-    record Finish(List<GroupRequest.Move> orphans, Map<Integer, Long> lostBelowOffsets) implements Step {}
+    /**
+     * Drops {@code orphans}, makes the keys of {@code lostBelowOffsets} read-only and ends a
+     * suspension.
+     */
+    record Finish(List<GroupRequest.Move> orphans, Map<Integer, Long> lostBelowOffsets)
+        implements Step {}
   }
 }

@@ -53,9 +53,11 @@ public final class DataGroup implements HostedGroup, GroupListener {
     courier = new SealCourier(context, replica, this::getState, this::answerMoveRequests);
   }
 
-  NodeContext getContext() { return context; }
+  NodeContext getContext() {
+    return context;
+  }
 
-public Replica getReplica() {
+  public Replica getReplica() {
     return replica;
   }
 
@@ -199,7 +201,10 @@ public Replica getReplica() {
   }
 
   @Override
-  public void handleRemoteLeader(long term, int leaderNodeId) { if (state.getRecovery().isSuspended()) { return; }
+  public void handleRemoteLeader(long term, int leaderNodeId) {
+    if (state.getRecovery().isSuspended()) {
+      return;
+    }
     context
         .getRoutes()
         .mergeRoutes(

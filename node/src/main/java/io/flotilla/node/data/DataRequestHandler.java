@@ -81,9 +81,19 @@ public final class DataRequestHandler {
               new GroupCommand.DiscardPrepared(convertMoves(discard.moves())),
               GroupResponse.Accepted::new,
               responder);
-      case GroupRequest.Reconcile reconcile -> commitCommand(group, RecoveryTranslation.createCommand(reconcile, group.getContext().getRoutes()), () -> RecoveryTranslation.createInventory(group), responder);
-case GroupRequest.ResumePartitions resume -> commitCommand(group, new GroupCommand.ResumePartitions(resume.partitionIds()), GroupResponse.Accepted::new, responder);
-case GroupRequest.DescribePartitions _ ->
+      case GroupRequest.Reconcile reconcile ->
+          commitCommand(
+              group,
+              RecoveryTranslation.createCommand(reconcile, group.getContext().getRoutes()),
+              () -> RecoveryTranslation.createInventory(group),
+              responder);
+      case GroupRequest.ResumePartitions resume ->
+          commitCommand(
+              group,
+              new GroupCommand.ResumePartitions(resume.partitionIds()),
+              GroupResponse.Accepted::new,
+              responder);
+      case GroupRequest.DescribePartitions _ ->
           group
               .getReplica()
               .confirmRead(

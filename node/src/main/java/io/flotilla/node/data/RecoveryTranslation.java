@@ -19,14 +19,23 @@ final class RecoveryTranslation {
   private RecoveryTranslation() {}
 
   static GroupCommand createCommand(GroupRequest.Reconcile request, RouteTable routes) {
-    RecoveryStep step = switch (request.step()) {
-      case Recovery.Step.Fence _ -> new RecoveryStep.Fence();
-      case Recovery.Step.CloseMoves _ -> new RecoveryStep.CloseMoves();
-      case Recovery.Step.Relinquish relinquish -> new RecoveryStep.Relinquish(relinquish.partitionIds(), relinquish.continuedIds());
-      case Recovery.Step.Restore restore -> new RecoveryStep.Restore(restore.histories().entrySet().stream()
-          .map(entry -> createRestoredPartition(entry.getKey(), entry.getValue(), routes)).toList());
-      case Recovery.Step.Finish finish -> new RecoveryStep.Finish(DataRequestHandler.convertMoves(finish.orphans()), finish.lostBelowOffsets());
-    };
+    RecoveryStep step =
+        switch (request.step()) {
+          case Recovery.Step.Fence _ -> new RecoveryStep.Fence();
+          case Recovery.Step.CloseMoves _ -> new RecoveryStep.CloseMoves();
+          case Recovery.Step.Relinquish relinquish ->
+              new RecoveryStep.Relinquish(relinquish.partitionIds(), relinquish.continuedIds());
+          case Recovery.Step.Restore restore ->
+              new RecoveryStep.Restore(
+                  restore.histories().entrySet().stream()
+                      .map(
+                          entry ->
+                              createRestoredPartition(entry.getKey(), entry.getValue(), routes))
+                      .toList());
+          case Recovery.Step.Finish finish ->
+              new RecoveryStep.Finish(
+                  DataRequestHandler.convertMoves(finish.orphans()), finish.lostBelowOffsets());
+        };
     return new GroupCommand.Reconcile(request.fenceEpoch(), step);
   }
 
@@ -36,19 +45,52 @@ final class RecoveryTranslation {
     List<Recovery.Ownership> ownerships = new ArrayList<>();
     for (OwnedPartition partition : state.getPartitions()) {
       int partitionId = partition.getPartitionId();
-      ownerships.add(new Recovery.Ownership(partitionId, partition.getOwnership().epoch(), partition.getEndOffset(),
-          partition.getRemoteHistory().stream().map(range -> new Recovery.Copy(partitionId, range.holderGroupId(), range.holderEpoch(), range.segments())).toList(),
-          recovery.findLostBelowOffset(partitionId)));
+      ownerships.add(
+          new Recovery.Ownership(
+              partitionId,
+              partition.getOwnership().epoch(),
+              partition.getEndOffset(),
+              partition.getRemoteHistory().stream()
+                  .map(
+                      range ->
+                          new Recovery.Copy(
+                              partitionId,
+                              range.holderGroupId(),
+                              range.holderEpoch(),
+                              range.segments()))
+                  .toList(),
+              recovery.findLostBelowOffset(partitionId)));
     }
     List<Recovery.Copy> copies = new ArrayList<>();
-    state.getLedger().getHeldCopies().forEach((copy, segments) -> copies.add(new Recovery.Copy(copy.partitionId(), group.getReplica().getGroupId(), copy.epoch(), segments)));
-    return new GroupResponse.Reconciled(new Recovery.Inventory(group.getReplica().getAppliedIndex(),
-        !state.getLedger().getUndeliveredHandoffs().isEmpty(), recovery.getClosedEpoch(), recovery.isSuspended(), ownerships, copies));
+    state
+        .getLedger()
+        .getHeldCopies()
+        .forEach(
+            (copy, segments) ->
+                copies.add(
+                    new Recovery.Copy(
+                        copy.partitionId(),
+                        group.getReplica().getGroupId(),
+                        copy.epoch(),
+                        segments)));
+    return new GroupResponse.Reconciled(
+        new Recovery.Inventory(
+            group.getReplica().getAppliedIndex(),
+            !state.getLedger().getUndeliveredHandoffs().isEmpty(),
+            recovery.getClosedEpoch(),
+            recovery.isSuspended(),
+            ownerships,
+            copies));
   }
 
-  private static RecoveryStep.RestoredPartition createRestoredPartition(int partitionId, List<Recovery.Copy> history, RouteTable routes) {
+  private static RecoveryStep.RestoredPartition createRestoredPartition(
+      int partitionId, List<Recovery.Copy> history, RouteTable routes) {
     Route route = routes.findRoute(partitionId);
-    return new RecoveryStep.RestoredPartition(partitionId, route == null ? 0 : route.leaderEpoch(),
-        history.stream().map(copy -> new HistoryRange(copy.holderGroupId(), copy.epoch(), copy.segments())).toList());
+    return new RecoveryStep.RestoredPartition(
+        partitionId,
+        route == null ? 0 : route.leaderEpoch(),
+        history.stream()
+            .map(copy -> new HistoryRange(copy.holderGroupId(), copy.epoch(), copy.segments()))
+            .toList());
   }
 }

@@ -167,9 +167,9 @@ final class CatchUp {
     Capture capture = CAPTURE_CODEC.decode(blob);
     host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
     if (Recovery.getGeneration(capture.lastEntry.index()) > 0 && replica.getAppliedIndex() == 0) {
-new LeftoverSegments(context.getStore(), host, replica).deleteLongerCopies(capture.segments);
-}
-long missingBytes = 0;
+      new LeftoverSegments(context.getStore(), host, replica).deleteLongerCopies(capture.segments);
+    }
+    long missingBytes = 0;
     for (SegmentExtent segment : capture.segments) {
       missingBytes += Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()));
     }

@@ -139,28 +139,32 @@ final class Checkpointer {
   }
 
   /** Writes no manifest of either replica until {@link #publishSubstitution}. */
-void beginSubstitution(@Nullable Replica old, Replica replica) {
-  Stream.concat(Stream.ofNullable(old), Stream.of(replica)).forEach(held -> requireNonNull(trackedReplicas.get(held)).deleted = true);
-  // The registry must not demand the old manifest once the new one has replaced it.
-  registry = registry.removeCreation(replica.getGroupId());
-  writeRegistry(null, () -> {});
-}
-
-/** Replaces the manifest of {@code old}, whose segments and WAL stay until then. */
-void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
-  if (registry.isDeleted(replica.getGroupId(), replica.getMember().replicaId())) {
-    trackedReplicas.remove(old);
-    return;
+  void beginSubstitution(@Nullable Replica old, Replica replica) {
+    Stream.concat(Stream.ofNullable(old), Stream.of(replica))
+        .forEach(held -> requireNonNull(trackedReplicas.get(held)).deleted = true);
+    // The registry must not demand the old manifest once the new one has replaced it.
+    registry = registry.removeCreation(replica.getGroupId());
+    writeRegistry(null, () -> {});
   }
-  requireNonNull(trackedReplicas.get(replica)).deleted = false;
-  checkpointUrgently(replica, () -> {
-    trackedReplicas.remove(old);
-    registry = registry.addDeletion(replica.getGroupId(), replica.getMember().replicaId() - 1);
-    publishCreation(replica, callback);
-  });
-}
 
-void releaseRetainedSegments(List<Integer> groupIds) {
+  /** Replaces the manifest of {@code old}, whose segments and WAL stay until then. */
+  void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
+    if (registry.isDeleted(replica.getGroupId(), replica.getMember().replicaId())) {
+      trackedReplicas.remove(old);
+      return;
+    }
+    requireNonNull(trackedReplicas.get(replica)).deleted = false;
+    checkpointUrgently(
+        replica,
+        () -> {
+          trackedReplicas.remove(old);
+          registry =
+              registry.addDeletion(replica.getGroupId(), replica.getMember().replicaId() - 1);
+          publishCreation(replica, callback);
+        });
+  }
+
+  void releaseRetainedSegments(List<Integer> groupIds) {
     registry = registry.removeRetainedSegments(groupIds);
     writeRegistry(null, this::requestSweep);
   }

@@ -12,43 +12,63 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Removes stored bytes of appends that a recovery has given up. Their offsets are assigned again, and
- * the store would take them for the new bytes. A segment that another local replica names stays.
+ * Removes stored bytes of appends that a recovery has given up. Their offsets are assigned again,
+ * and the store would take them for the new bytes. A segment that another local replica names
+ * stays.
  */
 final class LeftoverSegments {
   private final SegmentStore store;
   private final Replica replica;
-private final ReuseVerifier verifier;
+  private final ReuseVerifier verifier;
   private final Set<SegmentId> sharedIds = new HashSet<>();
 
   LeftoverSegments(SegmentStore store, ReplicaHost host, Replica replica) {
     this.store = store;
-    this.replica = replica; verifier = host.getVerifier();
-    host.listReplicas().stream().filter(other -> other.getGroupId() != replica.getGroupId())
+    this.replica = replica;
+    verifier = host.getVerifier();
+    host.listReplicas().stream()
+        .filter(other -> other.getGroupId() != replica.getGroupId())
         .forEach(other -> sharedIds.addAll(SegmentReferences.listSegmentIds(other)));
   }
 
   /** On the survivor, where an unfinished catch-up can have copied more than its log covers. */
   void truncateOpenSegments(Runnable callback) {
-    truncateSegments(replica.getGroup().listStoredSegments().stream().filter(this::hasExcessBytes).iterator(), callback);
+    truncateSegments(
+        replica.getGroup().listStoredSegments().stream().filter(this::hasExcessBytes).iterator(),
+        callback);
   }
 
   /** On the survivor: deletes the segments of these partitions that its state does not name. */
   void deleteUnnamedSegments(int[] partitionIds) {
     IntSet selectedIds = new IntOpenHashSet(partitionIds);
     Set<SegmentId> namedIds = new HashSet<>(SegmentReferences.listSegmentIds(replica));
-    deleteSegments(store.listSegments().stream()
-        .filter(id -> selectedIds.contains(id.partitionId()) && !namedIds.contains(id) && !sharedIds.contains(id)).toList());
+    deleteSegments(
+        store.listSegments().stream()
+            .filter(
+                id ->
+                    selectedIds.contains(id.partitionId())
+                        && !namedIds.contains(id)
+                        && !sharedIds.contains(id))
+            .toList());
   }
 
-  /** On a new member: deletes the copies of a discarded replica that are longer than the group's. */
+  /**
+   * On a new member: deletes the copies of a discarded replica that are longer than the group's.
+   */
   void deleteLongerCopies(List<SegmentExtent> groupSegments) {
-    deleteSegments(groupSegments.stream().filter(segment -> hasExcessBytes(segment) && replica.getUnverifiedBytes(segment) > 0).map(SegmentExtent::id).toList());
+    deleteSegments(
+        groupSegments.stream()
+            .filter(segment -> hasExcessBytes(segment) && replica.getUnverifiedBytes(segment) > 0)
+            .map(SegmentExtent::id)
+            .toList());
   }
 
-  private void deleteSegments(List<SegmentId> ids) { store.delete(ids); ids.forEach(verifier::forgetSegment); }
+  private void deleteSegments(List<SegmentId> ids) {
+    store.delete(ids);
+    ids.forEach(verifier::forgetSegment);
+  }
 
-private boolean hasExcessBytes(SegmentExtent segment) {
+  private boolean hasExcessBytes(SegmentExtent segment) {
     return store.getLength(segment.id()) > segment.sizeBytes() && !sharedIds.contains(segment.id());
   }
 
@@ -60,10 +80,12 @@ private boolean hasExcessBytes(SegmentExtent segment) {
     }
     SegmentExtent segment = segments.next();
     List<SegmentId> ids = List.of(segment.id());
-    store.readRanges(List.of(new SegmentRange(segment.id(), 0, Math.toIntExact(segment.sizeBytes()))), ranges -> {
-      deleteSegments(ids);
-      store.write(segment.id(), 0, ranges.getFirst(), 0, ranges.getFirst().length);
-      store.syncUrgently(ids, () -> truncateSegments(segments, callback));
-    });
+    store.readRanges(
+        List.of(new SegmentRange(segment.id(), 0, Math.toIntExact(segment.sizeBytes()))),
+        ranges -> {
+          deleteSegments(ids);
+          store.write(segment.id(), 0, ranges.getFirst(), 0, ranges.getFirst().length);
+          store.syncUrgently(ids, () -> truncateSegments(segments, callback));
+        });
   }
 }

@@ -148,7 +148,11 @@ public final class MembershipHandler {
     MembershipResult result =
         voter == null
             ? MembershipResult.NOT_A_VOTER
-            : replica.replaceVoter(request.configurationIndex(), voter.equals(learner) ? null : voter, learner, complete);
+            : replica.replaceVoter(
+                request.configurationIndex(),
+                voter.equals(learner) ? null : voter,
+                learner,
+                complete);
     if (result == MembershipResult.LEADER_WOULD_BE_DEMOTED) {
       resignLeadership(replica);
     }

@@ -35,12 +35,12 @@ record Registry(
   }
 
   Registry removeCreation(int groupId) {
-Map<Integer, Long> created = new TreeMap<>(createdReplicaIds);
-created.remove(groupId);
-return new Registry(created, deletedReplicaIds, retainedSegments);
-}
+    Map<Integer, Long> created = new TreeMap<>(createdReplicaIds);
+    created.remove(groupId);
+    return new Registry(created, deletedReplicaIds, retainedSegments);
+  }
 
-Registry addDeletion(int groupId, long replicaId) {
+  Registry addDeletion(int groupId, long replicaId) {
     return new Registry(
         createdReplicaIds, raiseReplicaId(deletedReplicaIds, groupId, replicaId), retainedSegments);
   }

@@ -157,7 +157,8 @@ public final class ReplicaHost {
       }
       LOGGER.info("Deleting a replica: groupId={} member={}", groupId, deleted.getMember());
       replicas.remove(groupId);
-      cancelCatchUp(groupId); deleted.close();
+      cancelCatchUp(groupId);
+      deleted.close();
       notifyChange();
     }
     checkpointer.publishDeletion(groupId, replicaId, deleted, retainedIds, callback);
@@ -216,26 +217,28 @@ public final class ReplicaHost {
   }
 
   /** Starts a frozen replica that takes over the state of {@code old}, which is closed. */
-Replica beginSubstitution(@Nullable Replica old, Manifest manifest) {
-  cancelCatchUp(manifest.groupId());
-  log.getWal().setClusterId(context.getClusterId());
-  Replica replica = addReplica(manifest, /* markerMatched= */ true);
-  replica.setFrozen(true);
-  checkpointer.beginSubstitution(old, replica);
-  return replica;
-}
+  Replica beginSubstitution(@Nullable Replica old, Manifest manifest) {
+    cancelCatchUp(manifest.groupId());
+    log.getWal().setClusterId(context.getClusterId());
+    Replica replica = addReplica(manifest, /* markerMatched= */ true);
+    replica.setFrozen(true);
+    checkpointer.beginSubstitution(old, replica);
+    return replica;
+  }
 
-/** Until {@code callback} runs, a restart can find {@code old} instead of {@code replica}. */
-void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
-  checkpointer.publishSubstitution(old, replica, () -> unfreezeReplica(replica, callback));
-}
+  /** Until {@code callback} runs, a restart can find {@code old} instead of {@code replica}. */
+  void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
+    checkpointer.publishSubstitution(old, replica, () -> unfreezeReplica(replica, callback));
+  }
 
-private void cancelCatchUp(int groupId) {
-  CatchUp catchUp = catchUps.remove(groupId);
-  if (catchUp != null) { catchUp.cancel(); }
-}
+  private void cancelCatchUp(int groupId) {
+    CatchUp catchUp = catchUps.remove(groupId);
+    if (catchUp != null) {
+      catchUp.cancel();
+    }
+  }
 
-/** Keeps {@code replica} frozen until a manifest with its present state is durable. */
+  /** Keeps {@code replica} frozen until a manifest with its present state is durable. */
   void publishFrozenState(Replica replica, Runnable callback) {
     replica.setFrozen(true);
     checkpointer.checkpointUrgently(replica, () -> unfreezeReplica(replica, callback));

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's part in {@link Recovery}: it reports its replicas, and continues one in a new generation. */
+/**
+ * A node's part in {@link Recovery}: it reports its replicas, and continues one in a new
+ * generation.
+ */
 public final class ReplicaRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
 
@@ -41,8 +44,11 @@ public final class ReplicaRecovery {
   public static void serveEndpoints(NodeContext context, ReplicaHost host, Cluster cluster) {
     ReplicaRecovery recovery = new ReplicaRecovery(context, host, cluster);
     Messenger messenger = context.getMessenger();
-    messenger.serve(Recovery.INSPECT, (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
-    messenger.serve(Recovery.RECOVER, (_, request, responder) -> recovery.recoverReplica(request, responder));
+    messenger.serve(
+        Recovery.INSPECT,
+        (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
+    messenger.serve(
+        Recovery.RECOVER, (_, request, responder) -> recovery.recoverReplica(request, responder));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -53,9 +59,14 @@ public final class ReplicaRecovery {
     if (replica != null && replica.getAppliedIndex() > 0) {
       RaftStatus status = replica.getStatus();
       List<Entry> entries = replica.getRaft().listUnappliedEntries();
-      position = new Recovery.ReplicaPosition(replica.getMember(),
-          entries.isEmpty() ? replica.getAppliedEntry() : new EntryId(entries.getLast().term(), entries.getLast().index()),
-          status.configuration(), status.lifecycle() == Lifecycle.ACTIVE);
+      position =
+          new Recovery.ReplicaPosition(
+              replica.getMember(),
+              entries.isEmpty()
+                  ? replica.getAppliedEntry()
+                  : new EntryId(entries.getLast().term(), entries.getLast().index()),
+              status.configuration(),
+              status.lifecycle() == Lifecycle.ACTIVE);
     }
     return new Recovery.Inspection(cluster.getTopology().version(), position);
   }
@@ -69,22 +80,34 @@ public final class ReplicaRecovery {
     } else if (member.directoryId() != context.getNodeInfo().directoryId()
         || host.getCheckpointer().getRegistry().isDeleted(request.groupId(), member.replicaId())
         || (old != null && (old.isFrozen() || old.getRaft().getLastIndex() >= index))) {
-      responder.accept(new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
+      responder.accept(
+          new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
     } else {
-      LOGGER.warn("Recovering a group: groupId={} configuration={}", request.groupId(), request.configuration());
+      LOGGER.warn(
+          "Recovering a group: groupId={} configuration={}",
+          request.groupId(),
+          request.configuration());
       Replica recovered = substituteReplica(request, old);
       var leftovers = new LeftoverSegments(context.getStore(), host, recovered);
-      leftovers.truncateOpenSegments(() -> host.publishSubstitution(old, recovered, () -> {
-        leftovers.deleteUnnamedSegments(request.partitionIds());
-        responder.accept(new GroupResponse.Accepted());
-      }));
+      leftovers.truncateOpenSegments(
+          () ->
+              host.publishSubstitution(
+                  old,
+                  recovered,
+                  () -> {
+                    leftovers.deleteUnnamedSegments(request.partitionIds());
+                    responder.accept(new GroupResponse.Accepted());
+                  }));
     }
   }
 
-  /** Entries that are not known to be committed are applied too, because they can be acknowledged. */
+  /**
+   * Entries that are not known to be committed are applied too, because they can be acknowledged.
+   */
   private Replica substituteReplica(Recovery.RecoverReplica request, @Nullable Replica old) {
     long index = request.configuration().index();
-    long term = Math.max(Recovery.getFirstTerm(index), old == null ? 0 : old.getRaft().getTerm() + 1);
+    long term =
+        Math.max(Recovery.getFirstTerm(index), old == null ? 0 : old.getRaft().getTerm() + 1);
     byte[] snapshot = new byte[0];
     if (old != null) {
       old.close();
@@ -97,11 +120,31 @@ public final class ReplicaRecovery {
       // The commands can have started downloads.
       old.getGroup().close();
     }
-    var state = new RaftState(new HardState(term, HardState.NO_VOTE), index, term, request.configuration(), List.of());
-    Replica recovered = host.beginSubstitution(old, new Manifest(request.groupId(), request.configuration().voters().getFirst(), state,
-        host.getLog().getWal().getNextSequence(), Map.of(), snapshot));
-    recovered.getGroup().applyCommand(index, term,
-        request.groupId() == CATALOG_GROUP_ID ? request.catalogCommand() : new GroupCommand.Suspend().encode());
+    var state =
+        new RaftState(
+            new HardState(term, HardState.NO_VOTE),
+            index,
+            term,
+            request.configuration(),
+            List.of());
+    Replica recovered =
+        host.beginSubstitution(
+            old,
+            new Manifest(
+                request.groupId(),
+                request.configuration().voters().getFirst(),
+                state,
+                host.getLog().getWal().getNextSequence(),
+                Map.of(),
+                snapshot));
+    recovered
+        .getGroup()
+        .applyCommand(
+            index,
+            term,
+            request.groupId() == CATALOG_GROUP_ID
+                ? request.catalogCommand()
+                : new GroupCommand.Suspend().encode());
     return recovered;
   }
 
@@ -112,8 +155,10 @@ public final class ReplicaRecovery {
    */
   private void fenceCatalogReplica() {
     Replica replica = host.findReplica(CATALOG_GROUP_ID);
-    if (replica != null && replica.getAppliedIndex() > 0
-        && Recovery.getGeneration(replica.getAppliedIndex()) < Recovery.getGeneration(cluster.getTopology().version())
+    if (replica != null
+        && replica.getAppliedIndex() > 0
+        && Recovery.getGeneration(replica.getAppliedIndex())
+            < Recovery.getGeneration(cluster.getTopology().version())
         && !context.listSourceNodes(CATALOG_GROUP_ID).equals(List.of(context.getNodeId()))) {
       host.deleteReplica(CATALOG_GROUP_ID, replica.getMember().replicaId(), () -> {});
     }

@@ -43,7 +43,9 @@ final class ReuseVerifier {
     return Math.min(segment.sizeBytes(), unverifiedLengths.getOrDefault(segment.id(), 0L));
   }
 
-void forgetSegment(SegmentId id) { unverifiedLengths.remove(id); }
+  void forgetSegment(SegmentId id) {
+    unverifiedLengths.remove(id);
+  }
 
   private void scheduleRound() {
     unverifiedLengths.keySet().removeIf(id -> context.getStore().getLength(id) == 0);

@@ -27,9 +27,9 @@ public record AdminCall(String method, String path, byte[] body) {
       case AdminRequest.ScrubNode _ -> createPost("/v1/nodes/scrub", request);
       case AdminRequest.ListBusiestPartitions _ -> createPost("/v1/partitions/top", request);
       case AdminRequest.RecoverGroup _ -> createPost("/v1/recovery", request);
-case AdminRequest.GetRecovery _ -> createGet("/v1/recovery");
-case AdminRequest.ResumePartitions _ -> createPost("/v1/partitions/resume", request);
-case AdminRequest.ListSettings _ -> createGet("/v1/settings");
+      case AdminRequest.GetRecovery _ -> createGet("/v1/recovery");
+      case AdminRequest.ResumePartitions _ -> createPost("/v1/partitions/resume", request);
+      case AdminRequest.ListSettings _ -> createGet("/v1/settings");
       case AdminRequest.SetSetting _ -> createPost("/v1/settings", request);
       case AdminRequest.CreateTopics _ -> createPost("/v1/topics", request);
       case AdminRequest.AlterTopic _ -> createPost("/v1/topics/alter", request);

@@ -50,10 +50,20 @@ final class AdminRequestParser {
       case "POST /v1/partitions/top" ->
           Optional.of(
               parseBody(call, AdminRequest.ListBusiestPartitions.class, Map.of("limit", 20)));
-      case "POST /v1/recovery" -> Optional.of(parseBody(call, AdminRequest.RecoverGroup.class, Map.of("accept_data_loss", false, "dry_run", false)));
-case "GET /v1/recovery" -> Optional.of(new AdminRequest.GetRecovery());
-case "POST /v1/partitions/resume" -> Optional.of(parseBody(call, AdminRequest.ResumePartitions.class, Map.of("partitions", List.of(), "all", false)));
-case "GET /v1/settings" -> Optional.of(new AdminRequest.ListSettings());
+      case "POST /v1/recovery" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.RecoverGroup.class,
+                  Map.of("accept_data_loss", false, "dry_run", false)));
+      case "GET /v1/recovery" -> Optional.of(new AdminRequest.GetRecovery());
+      case "POST /v1/partitions/resume" ->
+          Optional.of(
+              parseBody(
+                  call,
+                  AdminRequest.ResumePartitions.class,
+                  Map.of("partitions", List.of(), "all", false)));
+      case "GET /v1/settings" -> Optional.of(new AdminRequest.ListSettings());
       case "POST /v1/settings" ->
           Optional.of(parseBody(call, AdminRequest.SetSetting.class, Map.of()));
       case "GET /v1/topics" -> Optional.of(new AdminRequest.ListTopics());

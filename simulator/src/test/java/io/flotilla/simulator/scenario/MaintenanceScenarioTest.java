@@ -129,38 +129,44 @@ class MaintenanceScenarioTest extends ScenarioBase {
   }
 
   @Test
-void refusesShrinkThatDoesNotFitDisks() {
-  client.appendBytes(1_500_000);
-  cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
-  int nodeId = cluster.listVoterNodeIds(1).getFirst();
-  cluster.getDisk(nodeId).setCapacityBytes(cluster.getDisk(nodeId).getUsedBytes() + 1_400_000);
-  cluster.runFor(ofSeconds(2));
-  var shrink = new AdminRequest.SubmitOperation("shrink", new OperationSpec.Resize(1, List.of()), false);
-  assertThat(cluster.executeAdminRequest(shrink, AdminResponse.Failure.class).message()).contains("overfill the disk of node " + nodeId, "add nodes or disk space");
-}
+  void refusesShrinkThatDoesNotFitDisks() {
+    client.appendBytes(1_500_000);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    int nodeId = cluster.listVoterNodeIds(1).getFirst();
+    cluster.getDisk(nodeId).setCapacityBytes(cluster.getDisk(nodeId).getUsedBytes() + 1_400_000);
+    cluster.runFor(ofSeconds(2));
+    var shrink =
+        new AdminRequest.SubmitOperation("shrink", new OperationSpec.Resize(1, List.of()), false);
+    assertThat(cluster.executeAdminRequest(shrink, AdminResponse.Failure.class).message())
+        .contains("overfill the disk of node " + nodeId, "add nodes or disk space");
+  }
 
-@Test
-void scrubFindsAndRepairsDamage() throws IOException {
-  client.appendBytes(4L * cluster.getTuning().segmentBytes());
-  cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
-  SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
-  SimulatedDisk disk = follower.getMachine().getDataDisk();
-  follower.getMachine().crashProcess();
-  String path = disk.listAllFiles().stream().filter(name -> name.endsWith(".segment")).findFirst().orElseThrow();
-  disk.flipBit(path, disk.getSizeWithoutPadding(path) / 2, 0);
-  // Repairs are held back, so that the periodic scrubber cannot remove the damage first.
-  frames.dropFrames(frame -> frame.lane() == Lane.BULK && frame.isAddressedTo(follower));
-  cluster.startNode(follower);
-  cluster.runFor(ofSeconds(1));
-  assertThat(scrubNode(follower, "first").damagedSegmentCount()).isEqualTo(1);
-  frames.stopDropping();
-  cluster.runFor(ofSeconds(5));
-  AdminResponse.Scrub scrub = scrubNode(follower, "second");
-  assertThat(scrub.damagedSegmentCount()).isZero();
-  assertThat(scrub.bytesChecked()).isEqualTo(scrub.bytesTotal()).isPositive();
-}
+  @Test
+  void scrubFindsAndRepairsDamage() throws IOException {
+    client.appendBytes(4L * cluster.getTuning().segmentBytes());
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
+    SimulatedDisk disk = follower.getMachine().getDataDisk();
+    follower.getMachine().crashProcess();
+    String path =
+        disk.listAllFiles().stream()
+            .filter(name -> name.endsWith(".segment"))
+            .findFirst()
+            .orElseThrow();
+    disk.flipBit(path, disk.getSizeWithoutPadding(path) / 2, 0);
+    // Repairs are held back, so that the periodic scrubber cannot remove the damage first.
+    frames.dropFrames(frame -> frame.lane() == Lane.BULK && frame.isAddressedTo(follower));
+    cluster.startNode(follower);
+    cluster.runFor(ofSeconds(1));
+    assertThat(scrubNode(follower, "first").damagedSegmentCount()).isEqualTo(1);
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(5));
+    AdminResponse.Scrub scrub = scrubNode(follower, "second");
+    assertThat(scrub.damagedSegmentCount()).isZero();
+    assertThat(scrub.bytesChecked()).isEqualTo(scrub.bytesTotal()).isPositive();
+  }
 
-@Test
+  @Test
   void refusesQueuedMoveToDeletedGroup() {
     cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
     long resizeId = cluster.submitOperation(new OperationSpec.Resize(3, List.of()));
@@ -215,12 +221,14 @@ void scrubFindsAndRepairsDamage() throws IOException {
   }
 
   private AdminResponse.Scrub scrubNode(SimulatedNode node, String requestId) {
-var request = new AdminRequest.ScrubNode(requestId, node.getNodeId());
-while (!cluster.executeAdminRequest(request, AdminResponse.Scrub.class).finished()) { cluster.runFor(ofMillis(100)); }
-return cluster.executeAdminRequest(request, AdminResponse.Scrub.class);
-}
+    var request = new AdminRequest.ScrubNode(requestId, node.getNodeId());
+    while (!cluster.executeAdminRequest(request, AdminResponse.Scrub.class).finished()) {
+      cluster.runFor(ofMillis(100));
+    }
+    return cluster.executeAdminRequest(request, AdminResponse.Scrub.class);
+  }
 
-private static void setDiskLatency(SimulatedNode node, Latency latency) {
+  private static void setDiskLatency(SimulatedNode node, Latency latency) {
     node.getMachine().findProcess().setIoLatency(latency);
   }
 

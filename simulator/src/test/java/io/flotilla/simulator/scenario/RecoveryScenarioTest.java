@@ -20,10 +20,12 @@ import org.junit.jupiter.api.Test;
 class RecoveryScenarioTest extends ScenarioBase {
   @Test
   void keepsAppendsOfCurrentSurvivorAndRegainsVoters() {
-    assertThat(requestRecovery(SOURCE, false, AdminResponse.Failure.class).message()).contains("form a quorum");
+    assertThat(requestRecovery(SOURCE, false, AdminResponse.Failure.class).message())
+        .contains("form a quorum");
     List<SimulatedNode> voters = cluster.listVoters(SOURCE);
     crashNodes(voters.subList(1, 3));
-    AdminResponse.RecoveryPlan plan = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
+    AdminResponse.RecoveryPlan plan =
+        requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
     assertThat(plan.node()).isEqualTo(voters.getFirst().getNodeId());
     assertThat(plan.lostNodes()).hasSize(2);
     cluster.runFor(ofSeconds(2));
@@ -32,13 +34,15 @@ class RecoveryScenarioTest extends ScenarioBase {
     assertThat(recoverGroups(SOURCE)).hasSize(1).isEqualTo(plan.partitions());
     client.assertCompleteLog(client::findLeader);
     ProducedBatch batch = client.createBatch();
-    assertThat(client.tryAppend(client.findLeader(), batch).error()).isEqualTo(LogError.UNAVAILABLE);
+    assertThat(client.tryAppend(client.findLeader(), batch).error())
+        .isEqualTo(LogError.UNAVAILABLE);
     cluster.restartAfterPowerLoss(List.of(voters.getFirst()));
     waitForVoters(SOURCE);
     long moveId = submitMove(DESTINATION);
     cluster.runFor(ofSeconds(2));
     assertThat(cluster.getOperation(moveId).blockedReason()).contains("read-only");
-    assertThat(client.tryAppend(client.findLeader(), batch).error()).isEqualTo(LogError.UNAVAILABLE);
+    assertThat(client.tryAppend(client.findLeader(), batch).error())
+        .isEqualTo(LogError.UNAVAILABLE);
     resumePartitions();
     client.appendBatch(batch);
     cluster.waitForSuccess(moveId);
@@ -62,7 +66,10 @@ class RecoveryScenarioTest extends ScenarioBase {
 
     List<SimulatedNode> successors = cluster.listVoters(SOURCE);
     voters.subList(0, 2).forEach(cluster::startNode);
-    cluster.waitUntil(() -> voters.subList(0, 2).stream().allMatch(node -> ScenarioCluster.findReplica(node, SOURCE) == null));
+    cluster.waitUntil(
+        () ->
+            voters.subList(0, 2).stream()
+                .allMatch(node -> ScenarioCluster.findReplica(node, SOURCE) == null));
     client.appendBatches(3);
     cluster.waitForSuccess(cluster.submitReplacement(successors.getLast(), voters.getFirst()));
     assertLocalCopyIsComplete(voters.getFirst(), SOURCE);
@@ -72,7 +79,11 @@ class RecoveryScenarioTest extends ScenarioBase {
   void rebuildsOnLostNodesThatReturnAtOnce() {
     List<SimulatedNode> voters = cluster.listVoters(SOURCE);
     long survivingOffset = client.getEndOffset();
-    List<Integer> otherIds = cluster.listNodes().stream().filter(node -> !voters.contains(node)).map(SimulatedNode::getNodeId).toList();
+    List<Integer> otherIds =
+        cluster.listNodes().stream()
+            .filter(node -> !voters.contains(node))
+            .map(SimulatedNode::getNodeId)
+            .toList();
     loseMajorityAfter(voters, () -> client.appendBatches(30));
     requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
     voters.subList(0, 2).forEach(cluster::startNode);
@@ -82,7 +93,13 @@ class RecoveryScenarioTest extends ScenarioBase {
     waitForVoters(SOURCE);
     for (SimulatedNode lost : voters.subList(0, 2)) {
       if (!cluster.listVoters(SOURCE).contains(lost)) {
-        cluster.waitForSuccess(cluster.submitReplacement(cluster.listVoters(SOURCE).stream().filter(node -> otherIds.contains(node.getNodeId())).findFirst().orElseThrow(), lost));
+        cluster.waitForSuccess(
+            cluster.submitReplacement(
+                cluster.listVoters(SOURCE).stream()
+                    .filter(node -> otherIds.contains(node.getNodeId()))
+                    .findFirst()
+                    .orElseThrow(),
+                lost));
       }
       client.appendBatches(5);
       assertLocalCopyIsComplete(lost, SOURCE);
@@ -96,7 +113,9 @@ class RecoveryScenarioTest extends ScenarioBase {
     cluster.runFor(ofSeconds(1));
     long survivingOffset = client.getEndOffset();
     long storedBytes = survivor.findNode().getSegmentStore().getTotalBytes();
-    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 2048L), AdminResponse.SettingList.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 2048L),
+        AdminResponse.SettingList.class);
     cluster.isolateNode(survivor);
     appendBeyondLogTail();
     cluster.runFor(ofSeconds(30));
@@ -113,7 +132,8 @@ class RecoveryScenarioTest extends ScenarioBase {
   @Test
   void startsEmptyWithoutSurvivor() {
     crashNodes(cluster.listVoters(SOURCE));
-    assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).hasReplica()).isFalse();
+    assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).hasReplica())
+        .isFalse();
     assertThat(recoverGroups(SOURCE)).hasSize(1);
     client.forgetBatchesFrom(0);
     resumePartitions();
@@ -121,10 +141,12 @@ class RecoveryScenarioTest extends ScenarioBase {
 
   @Test
   void givesUpPartitionWhoseSealWasLost() {
-    loseMajorityAfter(cluster.listVoters(SOURCE), () -> {
-      movePartition(DESTINATION);
-      client.appendBatches(5);
-    });
+    loseMajorityAfter(
+        cluster.listVoters(SOURCE),
+        () -> {
+          movePartition(DESTINATION);
+          client.appendBatches(5);
+        });
     assertThat(recoverGroups(SOURCE)).isEmpty();
     assertThat(getState(SOURCE).isDrained()).isTrue();
     client.appendBatches(1);
@@ -146,11 +168,13 @@ class RecoveryScenarioTest extends ScenarioBase {
   void restoresPartitionWhoseActivationWasLost() {
     List<Long> operationIds = new ArrayList<>();
     long sealedOffset = client.getEndOffset();
-    loseMajorityAfter(cluster.listVoters(DESTINATION), () -> {
-      operationIds.add(activateMove(DESTINATION));
-      client.appendBatches(5);
-      cluster.runFor(ofSeconds(1));
-    });
+    loseMajorityAfter(
+        cluster.listVoters(DESTINATION),
+        () -> {
+          operationIds.add(activateMove(DESTINATION));
+          client.appendBatches(5);
+          cluster.runFor(ofSeconds(1));
+        });
     assertThat(recoverGroups(DESTINATION)).hasSize(2);
     client.forgetBatchesFrom(sealedOffset);
     resumePartitions();
@@ -175,11 +199,14 @@ class RecoveryScenarioTest extends ScenarioBase {
     List<Long> operationIds = new ArrayList<>();
     List<SimulatedNode> voters = cluster.listVoters(SOURCE);
     List<SimulatedNode> receivers = cluster.listVoters(DESTINATION);
-    loseMajorityAfter(voters, () -> {
-      client.appendBatches(5);
-      frames.dropFrames(frame -> frame.lane() == Lane.BULK && voters.stream().anyMatch(frame::isAddressedTo));
-      operationIds.add(activateMove(DESTINATION));
-    });
+    loseMajorityAfter(
+        voters,
+        () -> {
+          client.appendBatches(5);
+          frames.dropFrames(
+              frame -> frame.lane() == Lane.BULK && voters.stream().anyMatch(frame::isAddressedTo));
+          operationIds.add(activateMove(DESTINATION));
+        });
     frames.stopDropping();
     assertThat(recoverGroups(SOURCE)).hasSize(1);
     resumePartitions();
@@ -195,16 +222,28 @@ class RecoveryScenarioTest extends ScenarioBase {
     List<ScenarioClient> laterClients = new ArrayList<>();
     cluster.runFor(ofSeconds(1));
     SimulatedNode survivor = voters.getLast();
-    loseMajorityAfter(voters, () -> {
-      movePartition(DESTINATION);
-      cluster.executeAdminRequest(new AdminRequest.CreateTopics("later", List.of("later"), 3), AdminResponse.TopicList.class);
-      cluster.runFor(ofSeconds(1));
-      for (int partitionId : voters.getFirst().findNode().getClusterView().getTopics().get("later").partitionIds()) {
-        laterClients.add(new ScenarioClient(cluster, partitionId));
-      }
-      selectClients(laterClients, SOURCE).getFirst().appendBatches(3);
-    });
-    assertThat(requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class).node()).isEqualTo(survivor.getNodeId());
+    loseMajorityAfter(
+        voters,
+        () -> {
+          movePartition(DESTINATION);
+          cluster.executeAdminRequest(
+              new AdminRequest.CreateTopics("later", List.of("later"), 3),
+              AdminResponse.TopicList.class);
+          cluster.runFor(ofSeconds(1));
+          for (int partitionId :
+              voters
+                  .getFirst()
+                  .findNode()
+                  .getClusterView()
+                  .getTopics()
+                  .get("later")
+                  .partitionIds()) {
+            laterClients.add(new ScenarioClient(cluster, partitionId));
+          }
+          selectClients(laterClients, SOURCE).getFirst().appendBatches(3);
+        });
+    assertThat(requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class).node())
+        .isEqualTo(survivor.getNodeId());
     cluster.runFor(ofSeconds(4));
     assertThat(getRecovery().awaitedGroups()).containsExactly(1);
     client.appendBatches(1);
@@ -213,7 +252,8 @@ class RecoveryScenarioTest extends ScenarioBase {
     waitForVoters(CATALOG);
 
     voters.subList(0, 2).forEach(cluster::startNode);
-    cluster.waitUntil(() -> voters.subList(0, 2).stream().allMatch(node -> node.listReplicas().isEmpty()));
+    cluster.waitUntil(
+        () -> voters.subList(0, 2).stream().allMatch(node -> node.listReplicas().isEmpty()));
     movePartition(SOURCE);
     cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(1, List.of())));
     for (ScenarioClient later : laterClients) {
@@ -237,8 +277,10 @@ class RecoveryScenarioTest extends ScenarioBase {
     cluster.runFor(ofSeconds(1));
   }
 
-  private <R extends AdminResponse> R requestRecovery(int groupId, boolean dryRun, Class<R> expectedType) {
-    return cluster.executeAdminRequest(new AdminRequest.RecoverGroup(groupId, true, dryRun), expectedType);
+  private <R extends AdminResponse> R requestRecovery(
+      int groupId, boolean dryRun, Class<R> expectedType) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.RecoverGroup(groupId, true, dryRun), expectedType);
   }
 
   /** Waits for the reconciliation, and returns the read-only partitions. */
@@ -255,18 +297,31 @@ class RecoveryScenarioTest extends ScenarioBase {
   }
 
   private AdminResponse.RecoveryStatus getRecovery() {
-    return cluster.executeAdminRequest(new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
+    return cluster.executeAdminRequest(
+        new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
   }
 
   private void resumePartitions() {
-    assertThat(cluster.executeAdminRequest(new AdminRequest.ResumePartitions(List.of(), true), AdminResponse.RecoveryStatus.class).readOnlyPartitions()).isEmpty();
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.ResumePartitions(List.of(), true),
+                    AdminResponse.RecoveryStatus.class)
+                .readOnlyPartitions())
+        .isEmpty();
   }
 
   private void waitForVoters(int groupId) {
-    cluster.waitUntil(() -> {
-      SimulatedNode leader = cluster.findLeader(groupId);
-      return leader != null && ScenarioCluster.findReplica(leader, groupId).getAppliedConfiguration().voters().size() == 3;
-    });
+    cluster.waitUntil(
+        () -> {
+          SimulatedNode leader = cluster.findLeader(groupId);
+          return leader != null
+              && ScenarioCluster.findReplica(leader, groupId)
+                      .getAppliedConfiguration()
+                      .voters()
+                      .size()
+                  == 3;
+        });
     cluster.runFor(ofSeconds(1));
   }
 }

@@ -68,13 +68,13 @@ final class ScenarioClient {
   }
 
   /** Forgets the batches from {@code offset} on, which a recovery has lost. */
-void forgetBatchesFrom(long offset) {
-batches.removeIf(batch -> getOffset(batch) >= offset);
-endOffset = offset;
-changeProducerId();
-}
+  void forgetBatchesFrom(long offset) {
+    batches.removeIf(batch -> getOffset(batch) >= offset);
+    endOffset = offset;
+    changeProducerId();
+  }
 
-/** Creates the following batches under a new producer ID. */
+  /** Creates the following batches under a new producer ID. */
   void changeProducerId() {
     producerId++;
     nextSequence = 0;

@@ -32,7 +32,11 @@ public final class Wal {
   }
 
   private record Commit(
-      long durableSequence, int payloadBytes, UsedFile file, boolean hasBacklog, long latencyNanos) {}
+      long durableSequence,
+      int payloadBytes,
+      UsedFile file,
+      boolean hasBacklog,
+      long latencyNanos) {}
 
   private final WalOptions options;
   private final Scheduler scheduler;
@@ -228,7 +232,9 @@ public final class Wal {
    * batches that have ended since the previous call, or 0 if there is none.
    */
   public long takeMaxSyncLatencyNanos() {
-    long latencyNanos = maxLatencyNanos; maxLatencyNanos = 0; return latencyNanos;
+    long latencyNanos = maxLatencyNanos;
+    maxLatencyNanos = 0;
+    return latencyNanos;
   }
 
   private void submitCommit() {
@@ -250,13 +256,15 @@ public final class Wal {
     long sequence = writer.getDurableSequence();
     marker.writeMapped(currentIdentity, sequence);
     // Measured here, so that it excludes the delays of a busy node thread.
-long latencyNanos = scheduler.getNanoTime() - submitNanos;
-    return Optional.of(new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog(), latencyNanos));
+    long latencyNanos = scheduler.getNanoTime() - submitNanos;
+    return Optional.of(
+        new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog(), latencyNanos));
   }
 
   private void completeCommit(Commit commit) {
     durableSequence = commit.durableSequence();
-    pendingBytes -= commit.payloadBytes(); maxLatencyNanos = Math.max(maxLatencyNanos, commit.latencyNanos());
+    pendingBytes -= commit.payloadBytes();
+    maxLatencyNanos = Math.max(maxLatencyNanos, commit.latencyNanos());
     if (commit.hasBacklog()) {
       submitCommit();
     }
