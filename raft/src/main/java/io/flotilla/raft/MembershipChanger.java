@@ -130,7 +130,8 @@ final class MembershipChanger {
     // Replacing a failed voter needs only a quorum, or two failures in five could never be
     // repaired.
     boolean votersAvailable =
-        (voter != null && isKeepingUp(voter)) ? current.voters().stream().allMatch(this::isKeepingUp)
+        (voter != null && isKeepingUp(voter))
+            ? current.voters().stream().allMatch(this::isKeepingUp)
             : current.hasQuorum(this::isKeepingUp);
     return votersAvailable ? MembershipResult.ACCEPTED : MembershipResult.VOTER_UNAVAILABLE;
   }

@@ -106,7 +106,8 @@ final class RecoveryRequests {
         callback);
   }
 
-  private void resumeInGroups(SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
+  private void resumeInGroups(
+      SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
     Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
     if (next == null) {
       callback.handleResponse(describeRecovery());
