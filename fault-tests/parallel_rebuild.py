@@ -7,8 +7,8 @@ See docs/load-scenarios.md.
 import argparse
 import time
 
-from harness.scenario import MEGABYTE, Scenario, add_scenario_arguments
-from harness.support import check_condition, run_test
+from harness.scenario import MEGABYTE, Scenario, add_scenario_arguments, summarize_transfers
+from harness.support import check_condition, run_test, wait_until
 
 OLD_NODE_COUNT = 4
 RETIRED_NODE_IDS = [3, 4]
@@ -38,21 +38,21 @@ def compute_spare_mb_per_second(arguments, surge_rate):
 
 
 def measure_phase(scenario, arguments, name, surge_rate, operation_id):
-    """Returns the copy rate of the phase, if operation_id is not None."""
-    first = scenario.observe_cluster(TRANSITION_SECONDS, operation_id)
+    """Returns the copy rate of the phase."""
+    scenario.observe_cluster(TRANSITION_SECONDS, operation_id)
     scenario.begin_phase(name)
-    last = scenario.observe_cluster(arguments.phase_seconds, operation_id)
+    start_time = time.monotonic()
+    first_metrics = scenario.read_transfer_metrics(OLD_NODE_COUNT + 1)
+    scenario.observe_cluster(arguments.phase_seconds, operation_id)
+    seconds = time.monotonic() - start_time
+    copy = summarize_transfers(
+        scenario.read_transfer_metrics(OLD_NODE_COUNT + 1) - first_metrics, seconds
+    )
     scenario.begin_phase(f"after-{name}")
-    if operation_id is None:
-        return None
-    seconds = (last["duration_ms"] - first["duration_ms"]) / 1000
-    check_condition(seconds > 0, f"The copy ended before phase {name}; raise --preload-mb")
-    rate = (last["bytes_copied"] - first["bytes_copied"]) / MEGABYTE / seconds
     spare_rate = compute_spare_mb_per_second(arguments, surge_rate)
-    return {
-        "mb_per_second": round(rate, 1),
+    return copy | {
         "spare_mb_per_second": round(spare_rate, 1),
-        "share": round(rate / spare_rate, 2),
+        "share": round(copy["mb_per_second"] / spare_rate, 2),
     }
 
 
@@ -62,8 +62,11 @@ def measure_surge(scenario, arguments, name, operation_id):
         "record-size": SURGE_RECORD_BYTES,
         "zipf": 0,
         "warmup": "3s",
+        "clients": 10,
+        "probe-rate": 0,
     }
     with scenario.start_load(name, options) as surge:
+        wait_until("the surge has started", surge.has_started, 120)
         copy = measure_phase(scenario, arguments, name, arguments.surge_rate, operation_id)
         surge.stop_load()
     return copy
@@ -78,13 +81,15 @@ def run_rebuild(arguments):
         scenario.measure_steady_state(workload)
         scenario.begin_phase("before-surge")
         measure_surge(scenario, arguments, "surge", None)
-        time.sleep(TRANSITION_SECONDS)
+        time.sleep(2 * TRANSITION_SECONDS)
         scenario.begin_phase("before-copy")
         operation_id = scenario.submit_operation(
             {"type": "retire_nodes", "nodes": RETIRED_NODE_IDS}
         )
         copies = {"copy": measure_phase(scenario, arguments, "copy", 0, operation_id)}
         copies["copy-surge"] = measure_surge(scenario, arguments, "copy-surge", operation_id)
+        scenario.observe_cluster(2 * TRANSITION_SECONDS, operation_id)
+        scenario.begin_phase("promotions")
         operation = scenario.observe_cluster(arguments.max_seconds, operation_id)
         figures = {"copies": copies, "operation": operation, "promotions": scenario.promotions}
         report = scenario.finish_run(workload, figures)

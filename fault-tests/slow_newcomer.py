@@ -6,7 +6,7 @@ See docs/load-scenarios.md.
 
 import argparse
 
-from harness.scenario import MEGABYTE, Scenario, add_scenario_arguments
+from harness.scenario import Scenario, add_scenario_arguments, summarize_transfers
 from harness.support import check_condition, run_test
 
 FINAL_SECONDS = 15
@@ -24,15 +24,16 @@ def run_replacement(arguments):
             {"type": "replace_node", "node": 3, "with_node": 4}
         )
         operation = scenario.observe_cluster(arguments.max_seconds, operation_id)
+        copy = summarize_transfers(
+            scenario.read_transfer_metrics(first_node_id=4), operation["duration_ms"] / 1000
+        )
         scenario.begin_phase("after")
         scenario.observe_cluster(FINAL_SECONDS)
         figures = {
             "operation": operation,
             "promotions": scenario.promotions,
             "last_blocked_reason": scenario.blocked_reasons[-1:],
-            "copy_mb_per_second": round(
-                operation["bytes_copied"] / MEGABYTE / (operation["duration_ms"] / 1000), 1
-            ),
+            "copy": copy,
         }
         report = scenario.finish_run(workload, figures)
     if arguments.expect_blocked:

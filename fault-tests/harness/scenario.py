@@ -1,22 +1,27 @@
 """What the latency scenarios for separate machines share. See docs/load-scenarios.md."""
 
+import collections
 import json
 import math
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 from harness.admin import FINAL_STATES, AdminClient, send_request
-from harness.support import LAUNCHER, check_condition, log_event, wait_until
+from harness.support import LAUNCHER, log_event, wait_until
 from harness.workload import Workload, add_workload_arguments
 
 KAFKA_PORT = 9092
 ADMIN_PORT = 9640
 MEGABYTE = 1_000_000
 PRELOAD_RECORD_BYTES = 50_000
+PRELOAD_SLICE_SECONDS = 40
+MAX_PRELOAD_P50_MS = 3000
 WARMUP_SECONDS = 20
 MAX_LOAD_SECONDS = 3600
 SAMPLE_INTERVAL_SECONDS = 0.5
+RECEIVED_BYTES_SERIES = "flotilla_transfer_received_bytes_total"
 PHASE_FIGURES = ("duration_seconds", "p50_ms", "p99_ms", "max_ms")
 
 
@@ -27,6 +32,18 @@ def add_scenario_arguments(parser, partition_count):
     parser.add_argument("--preload-mb-per-second", type=int, default=20)
     parser.add_argument("--steady-seconds", type=int, default=30)
     add_workload_arguments(parser, partition_count)
+
+
+def summarize_transfers(metrics, seconds):
+    """Returns the copy rate, and the node-seconds under each of the pacer's limits."""
+    return {
+        "mb_per_second": round(metrics[RECEIVED_BYTES_SERIES] / MEGABYTE / seconds, 1),
+        "limited_seconds": {
+            series.split('"')[1]: round(value)
+            for series, value in metrics.items()
+            if series.startswith("flotilla_transfer_limited_seconds") and value >= 1
+        },
+    }
 
 
 class Scenario:
@@ -116,6 +133,17 @@ class Scenario:
                 return operation
             time.sleep(SAMPLE_INTERVAL_SECONDS)
 
+    def read_transfer_metrics(self, first_node_id):
+        """Returns the sums of the transfer series over the nodes from first_node_id on."""
+        sums = collections.Counter()
+        for address in self._list_addresses(ADMIN_PORT)[first_node_id - 1 :]:
+            with urllib.request.urlopen(f"http://{address}/metrics", timeout=30) as response:
+                for line in response.read().decode().splitlines():
+                    if line.startswith("flotilla_transfer_"):
+                        series, value = line.rsplit(" ", 1)
+                        sums[series] += float(value)
+        return sums
+
     def finish_run(self, workload, figures):
         """Stops the load and verifies all histories. figures.json is written before that."""
         report = workload.stop_load()
@@ -137,26 +165,28 @@ class Scenario:
         return [f"{host}:{port}" for host in self._hosts]
 
     def _append_preload(self):
-        arguments = self._arguments
-        seconds = math.ceil(arguments.preload_mb / arguments.preload_mb_per_second)
-        log_event(f"appending the preload: seconds={seconds}")
-        options = {
-            "warmup": "20s",
-            "request-timeout": "20s",
-            "duration": f"{seconds}s",
-            "rate": arguments.preload_mb_per_second * MEGABYTE // PRELOAD_RECORD_BYTES,
-            "record-size": PRELOAD_RECORD_BYTES,
-            "clients": 4,
-            "zipf": 0,
-            "tail-readers": 0,
-            "probe-rate": 0,
-        }
-        with self.start_load("preload", options) as workload:
-            overall = workload.wait_for_report(seconds + 120)["overall"]
-        check_condition(
-            overall["acknowledged_count"] == overall["append_count"],
-            f"The preload overloaded the cluster; lower --preload-mb-per-second: {overall}",
-        )
+        """Appends in slices, and lowers the rate after one in which the cluster fell behind."""
+        remaining_count = self._arguments.preload_mb * MEGABYTE // PRELOAD_RECORD_BYTES
+        rate = self._arguments.preload_mb_per_second * MEGABYTE // PRELOAD_RECORD_BYTES
+        while remaining_count > 0:
+            seconds = min(PRELOAD_SLICE_SECONDS, math.ceil(remaining_count / rate))
+            log_event(f"appending the preload: remaining_count={remaining_count} rate={rate}")
+            options = {
+                "warmup": "3s",
+                "duration": f"{seconds}s",
+                "request-timeout": "20s",
+                "rate": rate,
+                "record-size": PRELOAD_RECORD_BYTES,
+                "clients": 4,
+                "zipf": 0,
+                "tail-readers": 0,
+                "probe-rate": 0,
+            }
+            with self.start_load(f"preload-{len(self._history_paths)}", options) as workload:
+                overall = workload.wait_for_report(seconds + 120)["overall"]
+            remaining_count -= overall["acknowledged_count"]
+            if float(overall["p50_ms"]) > MAX_PRELOAD_P50_MS:
+                rate = math.ceil(rate * 2 / 3)
 
     def _record_changes(self, operation):
         seconds = round(time.monotonic() - self._start_time, 1)

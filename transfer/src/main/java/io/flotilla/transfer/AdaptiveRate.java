@@ -41,6 +41,10 @@ final class AdaptiveRate {
     return bytesPerSecond;
   }
 
+  boolean hasSeenCongestion() {
+    return !startingUp;
+  }
+
   boolean isInUse() {
     return bytesPerSecond < MAX_RATIO_TO_USED_RATE * usedBytesPerSecond;
   }

@@ -20,9 +20,12 @@ final class DelayMonitor {
   /** Probes continue for this many intervals after a chunk, which covers the lowest rate's gaps. */
   private static final int PROBES_PER_CHUNK = 20;
 
+  /** A link on which the foreground alone queues for longer has no spare capacity. */
+  private static final long MAX_LINK_QUEUE_NANOS = 10_000_000;
+
   private static final class Peer {
-    final DelaySignal roundTrip = new DelaySignal();
-    final DelaySignal fsyncLatency = new DelaySignal();
+    final DelaySignal roundTrip = new DelaySignal(MAX_LINK_QUEUE_NANOS);
+    final DelaySignal fsyncLatency = new DelaySignal(Long.MAX_VALUE);
     long lastChunkNanos;
     boolean probing;
     @Nullable Limit congestion;
@@ -33,7 +36,7 @@ final class DelayMonitor {
   private final TransferOptions options;
   private final LongSupplier fsyncLatencyNanos;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-  private DelaySignal localFsyncLatency = new DelaySignal();
+  private DelaySignal localFsyncLatency = new DelaySignal(Long.MAX_VALUE);
   private boolean localDiskCongested;
   private long lastProbeNanos;
 
@@ -82,7 +85,7 @@ final class DelayMonitor {
   void probeDelays() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - lastProbeNanos > options.baselineIntervalNanos()) {
-      localFsyncLatency = new DelaySignal();
+      localFsyncLatency = new DelaySignal(Long.MAX_VALUE);
     }
     lastProbeNanos = nowNanos;
     peers

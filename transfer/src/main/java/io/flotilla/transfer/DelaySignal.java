@@ -4,48 +4,76 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * One foreground delay, compared with its value while transfers pause. Both are medians: a minimum
- * as baseline would take the ordinary queueing of a loaded node for congestion.
+ * One foreground delay: its recent median, compared with its upper quartile while transfers pause.
+ * A lower baseline would take the ordinary jitter of a loaded node for congestion.
  */
 final class DelaySignal {
   private static final int SAMPLE_COUNT = 5;
-  private static final long UNKNOWN = Long.MAX_VALUE;
+  private static final double BASELINE_QUANTILE = 0.75;
 
+  /** One disturbed pause can raise the baseline by at most this factor. */
+  private static final int MAX_BASELINE_GROWTH = 2;
+
+  /** Lets the lowest delay follow a lasting change, such as a longer route. */
+  private static final long MIN_DELAY_GROWTH_NANOS = 1_000_000;
+
+  private final long maxQueueNanos;
   private final long[] recentSamples = new long[SAMPLE_COUNT];
   private final LongArrayList pauseSamples = new LongArrayList();
   private long sampleCount;
-  private long latestBaselineNanos = UNKNOWN;
-  private long previousBaselineNanos = UNKNOWN;
+  private long minDelayNanos;
+  private long measuredNanos;
+  private long baselineNanos;
+
+  /**
+   * The baseline exceeds the lowest delay by at most {@code maxQueueNanos}. A queue that outlasts a
+   * pause would otherwise become the baseline, and transfers would add to it.
+   */
+  DelaySignal(long maxQueueNanos) {
+    this.maxQueueNanos = maxQueueNanos;
+  }
 
   void addSample(long delayNanos, boolean paused) {
+    minDelayNanos = sampleCount == 0 ? delayNanos : Math.min(minDelayNanos, delayNanos);
     recentSamples[(int) (sampleCount++ % SAMPLE_COUNT)] = delayNanos;
-    if (sampleCount == SAMPLE_COUNT && latestBaselineNanos == UNKNOWN) {
-      latestBaselineNanos = computeMedian(recentSamples.clone());
+    if (sampleCount == SAMPLE_COUNT && baselineNanos == 0) {
+      updateBaseline(recentSamples.clone());
     }
     if (paused) {
       pauseSamples.add(delayNanos);
     } else if (!pauseSamples.isEmpty()) {
-      previousBaselineNanos = latestBaselineNanos;
-      latestBaselineNanos = computeMedian(pauseSamples.toLongArray());
+      // The first samples of a pause still see the queues that transfers have left.
+      updateBaseline(
+          pauseSamples.subList(pauseSamples.size() / 4, pauseSamples.size()).toLongArray());
       pauseSamples.clear();
     }
   }
 
-  /** Returns the lower of two measurements, so that one disturbed pause changes nothing, or 0. */
+  /** Returns 0 until the first measurement. */
   long getBaselineNanos() {
-    return sampleCount < SAMPLE_COUNT ? 0 : Math.min(latestBaselineNanos, previousBaselineNanos);
+    return baselineNanos;
   }
 
   /** Returns whether the delay exceeds the baseline by {@code targetNanos} and by a quarter. */
   boolean isElevated(long targetNanos) {
-    long baselineNanos = getBaselineNanos();
     return sampleCount >= SAMPLE_COUNT
-        && computeMedian(recentSamples.clone()) - baselineNanos
+        && computeQuantile(recentSamples.clone(), 0.5) - baselineNanos
             > Math.max(targetNanos, baselineNanos / 4);
   }
 
-  private static long computeMedian(long[] samples) {
+  private void updateBaseline(long[] samples) {
+    long previousNanos = measuredNanos;
+    measuredNanos = computeQuantile(samples, BASELINE_QUANTILE);
+    baselineNanos =
+        previousNanos == 0
+            ? measuredNanos
+            : Math.min(measuredNanos, MAX_BASELINE_GROWTH * previousNanos);
+    baselineNanos = minDelayNanos + Math.min(baselineNanos - minDelayNanos, maxQueueNanos);
+    minDelayNanos += MIN_DELAY_GROWTH_NANOS;
+  }
+
+  private static long computeQuantile(long[] samples, double quantile) {
     Arrays.sort(samples);
-    return samples[samples.length / 2];
+    return samples[(int) (samples.length * quantile)];
   }
 }

@@ -21,6 +21,9 @@ final class Pacer {
   /** The time for reading, verifying and storing a chunk that the window allows for. */
   private static final long SERVICE_NANOS = 10_000_000;
 
+  /** A new rate starts at this multiple of the minimum. */
+  private static final int INITIAL_RATE_FACTOR = 4;
+
   /** A source's lowest rate is the node's minimum divided by this. */
   private static final int SOURCES_PER_MIN_RATE = 4;
 
@@ -51,7 +54,7 @@ final class Pacer {
     setMaxBytesPerSecond(options.maxBytesPerSecond());
     guaranteedSchedule = new RequestSchedule(scheduler);
     guaranteedRate = getMinBacklogRate();
-    receiverRate = new AdaptiveRate(scheduler, guaranteedRate);
+    receiverRate = createRate();
   }
 
   /** Caps the rate above the live append rate. A value of 0 or less removes the cap. */
@@ -70,7 +73,7 @@ final class Pacer {
     guaranteedRate = getMinBacklogRate() + liveRate;
     double maxRate = maxBacklogRate + liveRate;
     if (isExpired(receiverRate)) {
-      receiverRate = new AdaptiveRate(scheduler, guaranteedRate);
+      receiverRate = createRate();
     }
     sourceRates.values().removeIf(this::isExpired);
     limitedNanos.merge(findLimit(maxRate), options.probeIntervalNanos(), Long::sum);
@@ -113,11 +116,12 @@ final class Pacer {
     getSourceRate(nodeId).recordRequest(requestBytes);
   }
 
-  /** A chunk occupies the path for about one burst. */
+  /** A chunk occupies the path for about one burst. Its minimum is lower on a congested path. */
   int getChunkBytes(int nodeId) {
+    int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 16 : 8;
     return Math.clamp(
         getBytesIn(nodeId, RequestSchedule.BURST_NANOS),
-        Math.max(1, options.chunkBytes() / 8),
+        Math.max(1, options.chunkBytes() / maxToMinRatio),
         options.chunkBytes());
   }
 
@@ -159,7 +163,12 @@ final class Pacer {
   }
 
   private AdaptiveRate getSourceRate(int nodeId) {
-    return sourceRates.computeIfAbsent(nodeId, _ -> new AdaptiveRate(scheduler, guaranteedRate));
+    return sourceRates.computeIfAbsent(nodeId, _ -> createRate());
+  }
+
+  private AdaptiveRate createRate() {
+    double initialRate = Math.min(INITIAL_RATE_FACTOR * getMinBacklogRate(), maxBacklogRate);
+    return new AdaptiveRate(scheduler, Math.max(guaranteedRate, initialRate));
   }
 
   private boolean isExpired(AdaptiveRate rate) {

@@ -68,6 +68,10 @@ final class SegmentDownload implements PacedDownload {
   private final Runnable onDurable;
   private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
   private final ArrayDeque<Retry> retries = new ArrayDeque<>();
+
+  /** These go first, so that each source has about one. */
+  private final List<SplitRead> splitReads = new ArrayList<>();
+
   private final Set<SegmentId> unsyncedIds = new LinkedHashSet<>();
   private int incompleteExtentCount;
   private long unsyncedBytes;
@@ -106,13 +110,16 @@ final class SegmentDownload implements PacedDownload {
 
   @Override
   public boolean hasUnrequestedBytes() {
-    return !attempts.isEmpty() || isRetryDue();
+    return !attempts.isEmpty() || !splitReads.isEmpty() || isRetryDue();
   }
 
   @Override
   public boolean sendRequest() {
     while (isRetryDue()) {
       attempts.add(new Attempt(retries.remove().copy, List.of(), true));
+    }
+    if (continueSplitRead()) {
+      return true;
     }
     if (isBackpressured()) {
       return false;
@@ -125,6 +132,17 @@ final class SegmentDownload implements PacedDownload {
           context.downloads().isSourceReady(nodeId) ? packChunks(nodeId, sources) : List.of();
       if (!chunks.isEmpty()) {
         sendChunks(nodeId, chunks);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean continueSplitRead() {
+    splitReads.removeIf(read -> !read.hasUnrequestedBytes());
+    for (SplitRead read : splitReads) {
+      if (context.downloads().isSourceReady(read.getNodeId())) {
+        read.sendRequest();
         return true;
       }
     }
@@ -243,6 +261,20 @@ final class SegmentDownload implements PacedDownload {
         new RangesRequest(chunks.stream().map(pending -> pending.chunk.range()).toList());
     int responseBytes =
         chunks.stream().mapToInt(pending -> pending.chunk.range().lengthBytes()).sum();
+    // One lost part fails a split read, so a repetition is not split.
+    if (chunks.size() == 1
+        && !chunks.getFirst().attempt.afterFailure
+        && responseBytes >= 2 * context.downloads().getChunkBytes(nodeId)) {
+      SplitRead read =
+          new SplitRead(
+              context.downloads(),
+              nodeId,
+              request.ranges().getFirst(),
+              response -> verifyResponse(nodeId, chunks, response));
+      splitReads.add(read);
+      read.sendRequest();
+      return;
+    }
     context
         .downloads()
         .call(

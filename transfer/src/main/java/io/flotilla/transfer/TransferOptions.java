@@ -38,7 +38,7 @@ public record TransferOptions(
         256 << 10,
         4 << 20,
         64 << 20,
-        2 << 20,
+        512 << 10,
         ClusterSetting.MAX_TRANSFER_RATE.getDefaultValue(),
         TimeUnit.MILLISECONDS.toNanos(1),
         TimeUnit.MILLISECONDS.toNanos(10),

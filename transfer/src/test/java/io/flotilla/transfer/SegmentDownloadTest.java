@@ -1,5 +1,6 @@
 package io.flotilla.transfer;
 
+import static io.flotilla.simulated.SyntheticBatches.createBatches;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.ReadResult.Status;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStoreOptions;
 import java.io.IOException;
@@ -157,6 +159,26 @@ class SegmentDownloadTest {
     assertThat(askedAddresses)
         .containsExactlyInAnyOrder(source.machine.getAddress(), otherSource.machine.getAddress());
     receiver.assertDurableCopy(infos, source);
+  }
+
+  @Test
+  void blockThatExceedsTheChunkSizeArrivesInSeveralResponses() {
+    TestNode target =
+        new TestNode(
+            simulation,
+            4,
+            TransferOptions.createDefault().withMaxBytesPerSecond(1 << 20),
+            SegmentStoreOptions.createDefault(1 << 30));
+    ActiveSegment segment = new ActiveSegment(new SegmentId(1, 0));
+    List<byte[]> batches = createBatches(1, 20, 400_000);
+    batches.forEach(batch -> segment.append(batch, 0, source.store));
+    List<SegmentInfo> infos = List.of(segment.close(source.store));
+    List<Integer> frameSizes = new ArrayList<>();
+    simulation.getNetwork().setFrameFilter((_, _, _, frame) -> frameSizes.add(frame.length));
+    target.fetchAndWait(infos, 1);
+    assertThat(batches).anyMatch(batch -> batch.length > 200_000);
+    assertThat(frameSizes).allMatch(size -> size < 100_000);
+    target.assertDurableCopy(infos, source);
   }
 
   @Test

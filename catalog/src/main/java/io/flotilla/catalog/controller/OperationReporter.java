@@ -14,6 +14,7 @@ import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +27,9 @@ final class OperationReporter {
   private final MembershipReconciler membership;
 
   /** By unfinished operation. Measurements fall back between the rounds of a catch-up. */
+  private final Map<Long, Map<Plan.ReplicaMove, Long>> highestBytesCopiedByMove = new TreeMap<>();
+
+  /** By unfinished operation. Measurements fall back when a report is missing. */
   private final Map<Long, Long> highestBytesCopied = new TreeMap<>();
 
   OperationReporter(
@@ -59,7 +63,12 @@ final class OperationReporter {
     Plan plan = operation.getPlanOrEmpty();
     CatalogOperation.Handoff handoff = operation.handoff();
     int movedCount = 0;
-    long bytesCopied = plan.replicaMoves().stream().mapToLong(this::measureCopiedBytes).sum();
+    Map<Plan.ReplicaMove, Long> bytesByMove =
+        highestBytesCopiedByMove.computeIfAbsent(operation.operationId(), _ -> new HashMap<>());
+    long bytesCopied = 0;
+    for (Plan.ReplicaMove move : plan.replicaMoves()) {
+      bytesCopied += bytesByMove.merge(move, measureCopiedBytes(move), Math::max);
+    }
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       if (handoff != null) {
         GroupResponse.PartitionStatus status =
@@ -69,6 +78,9 @@ final class OperationReporter {
       movedCount += handoff != null || context.getPartitions().hasArrived(move) ? 1 : 0;
     }
     highestBytesCopied.keySet().removeIf(id -> context.getOperations().findUnfinished(id) == null);
+    highestBytesCopiedByMove
+        .keySet()
+        .removeIf(id -> context.getOperations().findUnfinished(id) == null);
     return new Progress(
         plan.partitionMoves().size(),
         movedCount,
@@ -82,15 +94,14 @@ final class OperationReporter {
       return move.sizeBytes();
     }
     Replacement replacement = group.findReplacement(move.outgoing().replicaId());
-    NodeMonitor.Leader leader = context.nodes().findLeader(move.groupId());
-    if (replacement == null || leader == null) {
+    if (replacement == null) {
       return 0;
     }
     NodeReport.Replica replica =
         context.nodes().findReplica(move.groupId(), replacement.incoming());
     if (replica == null || replica.remainingCopyBytes() == 0) {
-      // Nothing remains both before the copy has started and after it has finished.
-      return leader.isCurrent(replacement.incoming()) ? move.sizeBytes() : 0;
+      // Nothing remains before the copy has started, too.
+      return 0;
     }
     return Math.max(0, move.sizeBytes() - replica.remainingCopyBytes());
   }

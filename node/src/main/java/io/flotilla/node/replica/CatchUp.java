@@ -37,6 +37,9 @@ final class CatchUp {
   /** A download stalls for good if the group deletes a segment that the capture names. */
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  /** A shorter round has not left the pacer's start-up. */
+  private static final long MIN_RATE_INTERVAL_NANOS = SECONDS.toNanos(3);
+
   private record CaptureRequest(int groupId, boolean withSnapshot) {}
 
   private record CaptureOffer(long blobId, int sizeBytes, long liveBytesPerSecond) {}
@@ -57,6 +60,7 @@ final class CatchUp {
   private long liveBytesPerSecond;
   private long lastRemainingBytes;
   private long lastProgressNanos;
+  private long roundStartNanos;
   private boolean ended;
 
   CatchUp(NodeContext context, ReplicaHost host, Replica replica, Runnable endCallback) {
@@ -99,6 +103,16 @@ final class CatchUp {
 
   long getRemainingBytes() {
     return download == null ? 0 : download.getRemainingBytes();
+  }
+
+  /** Returns the mean copy rate of the running round, or 0 while it is unknown. */
+  long getCopyBytesPerSecond() {
+    long elapsedNanos = context.getNanoTime() - roundStartNanos;
+    return download == null
+            || previousMissingBytes == Long.MAX_VALUE
+            || elapsedNanos < MIN_RATE_INTERVAL_NANOS
+        ? 0
+        : (long) (Math.max(0, previousMissingBytes - lastRemainingBytes) * 1e9 / elapsedNanos);
   }
 
   long getLiveBytesPerSecond() {
@@ -156,6 +170,7 @@ final class CatchUp {
 
   private void setDownload(Download started) {
     download = started;
+    roundStartNanos = context.getNanoTime();
     lastProgressNanos = context.getNanoTime();
   }
 

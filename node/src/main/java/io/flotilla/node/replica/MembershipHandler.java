@@ -1,6 +1,7 @@
 package io.flotilla.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -30,7 +31,12 @@ public final class MembershipHandler {
 
   private record ReadinessQuery(int groupId, long replicaId) {}
 
-  private record Readiness(long appliedIndex, long missingBytes) {}
+  private record Readiness(long appliedIndex, long missingBytes, long copyBytesPerSecond) {
+    /** Without an applied entry, a learner does not know yet what it lacks. */
+    boolean isCopying() {
+      return missingBytes > 0 || appliedIndex == 0;
+    }
+  }
 
   private final NodeContext context;
 
@@ -43,11 +49,7 @@ public final class MembershipHandler {
             (_, query, responder) -> {
               Replica replica = host.findReplica(query.groupId);
               if (replica != null && replica.getMember().replicaId() == query.replicaId) {
-                reportReadiness(
-                    context.getStore(),
-                    replica,
-                    host.getRemainingCopyBytes(query.groupId),
-                    responder);
+                reportReadiness(context.getStore(), host, replica, responder);
               }
             });
   }
@@ -89,8 +91,8 @@ public final class MembershipHandler {
   }
 
   private static void reportReadiness(
-      SegmentStore store, Replica replica, long remainingCopyBytes, Consumer<Readiness> responder) {
-    long missingBytes = remainingCopyBytes;
+      SegmentStore store, ReplicaHost host, Replica replica, Consumer<Readiness> responder) {
+    long missingBytes = host.getRemainingCopyBytes(replica.getGroupId());
     List<SegmentId> unsyncedIds = new ArrayList<>();
     for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
       missingBytes +=
@@ -102,7 +104,15 @@ public final class MembershipHandler {
         unsyncedIds.add(segment.id());
       }
     }
-    Readiness readiness = new Readiness(replica.getAppliedIndex(), missingBytes);
+    Readiness readiness =
+        new Readiness(
+            replica.getAppliedIndex(),
+            missingBytes,
+            host.getCopyBytesPerSecond(replica.getGroupId()));
+    if (readiness.isCopying()) {
+      responder.accept(readiness);
+      return;
+    }
     store.syncUrgently(
         unsyncedIds, () -> replica.awaitDurableLog(() -> responder.accept(readiness)));
   }
@@ -134,16 +144,14 @@ public final class MembershipHandler {
     }
     if (readiness == null) {
       return new GroupResponse.Refused(
-          "the learner on node %d does not answer".formatted(learner.nodeId()));
+          "the learner on node %d is unreachable, or its disk needs more than %d ms for an fsync"
+              .formatted(learner.nodeId(), NANOSECONDS.toMillis(READINESS_TIMEOUT_NANOS)));
     }
-    if (readiness.missingBytes > 0) {
-      return new GroupResponse.Refused(
-          "the learner on node %d has %d bytes left to copy or verify"
-              .formatted(learner.nodeId(), readiness.missingBytes));
+    // This also keeps an outgoing leader from resigning long before it can be replaced.
+    if (readiness.isCopying()) {
+      return new GroupResponse.Refused(describeCopy(replica, learner, readiness));
     }
-    boolean complete =
-        readiness.appliedIndex > 0
-            && readiness.appliedIndex >= replica.getGroup().getLastAdoptionIndex();
+    boolean complete = readiness.appliedIndex >= replica.getGroup().getLastAdoptionIndex();
     Member voter = replica.getAppliedConfiguration().findMember(request.outgoingReplicaId());
     MembershipResult result =
         voter == null
@@ -160,10 +168,28 @@ public final class MembershipHandler {
     return convertResult(replica, result);
   }
 
+  private static String describeCopy(Replica replica, Member learner, Readiness readiness) {
+    if (readiness.missingBytes == 0) {
+      return "the learner on node %d has not loaded the group's state".formatted(learner.nodeId());
+    }
+    String description =
+        "the learner on node %d has %d bytes left to copy or verify"
+            .formatted(learner.nodeId(), readiness.missingBytes);
+    long liveRate = (long) replica.getGroup().getUsage().bytesPerSecond();
+    return readiness.copyBytesPerSecond > 0 && readiness.copyBytesPerSecond <= liveRate
+        ? "%s, and cannot keep up: it copies %d bytes/s while the group appends %d bytes/s; check its disk and its link"
+            .formatted(description, readiness.copyBytesPerSecond, liveRate)
+        : description;
+  }
+
   private static GroupResponse convertResult(Replica replica, MembershipResult result) {
     return switch (result) {
       case ACCEPTED -> new GroupResponse.Accepted();
       case NOT_LEADER -> replica.createRedirect();
+      case LEARNER_LAGGING ->
+          new GroupResponse.Refused(
+              "the learner has not kept up with the live log for long enough; if this lasts, check"
+                  + " its disk and its link");
       default ->
           new GroupResponse.Refused(result.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     };

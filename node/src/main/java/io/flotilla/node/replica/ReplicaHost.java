@@ -107,6 +107,12 @@ public final class ReplicaHost {
     return catchUp == null ? 0 : catchUp.getRemainingBytes();
   }
 
+  /** Returns the rate at which the replica of {@code groupId} catches up, or 0 if unknown. */
+  long getCopyBytesPerSecond(int groupId) {
+    CatchUp catchUp = catchUps.get(groupId);
+    return catchUp == null ? 0 : catchUp.getCopyBytesPerSecond();
+  }
+
   /** See {@link ControlEndpoints.CreateReplica}. */
   public void createReplica(
       ControlEndpoints.CreateReplica request, Consumer<GroupResponse> responder) {

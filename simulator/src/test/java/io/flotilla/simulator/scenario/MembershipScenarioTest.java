@@ -1,5 +1,6 @@
 package io.flotilla.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,24 @@ final class MembershipScenarioTest extends ScenarioBase {
     assertThat(sumFrameBytes(chunks) - sumFrameBytes(lostChunks))
         .isLessThan(findPartition(SOURCE).getLocalBytes() + initialBytes * 3 / 4);
     assertLocalCopyIsComplete(learner, SOURCE);
+  }
+
+  @Test
+  void outgoingLeaderLeadsAndNoProgressIsReportedUntilTheLearnerHasCopied() {
+    appendBeyondLogTail();
+    SimulatedNode learner = addSpareNode();
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    frames.dropFrames(frame -> frame.hasEndpoint("capture-snapshot"));
+    long operationId = cluster.submitReplacement(leader, learner);
+    for (int round = 0; round < 30; round++) {
+      cluster.runFor(ofMillis(100));
+      assertThat(cluster.findLeader(SOURCE)).isSameAs(leader);
+      assertThat(cluster.getOperation(operationId).bytesCopied()).isZero();
+    }
+    assertThat(cluster.getOperation(operationId).blockedReason()).contains("has not loaded");
+
+    frames.stopDropping();
+    cluster.waitForSuccess(operationId);
   }
 
   @Test

@@ -1,0 +1,44 @@
+package io.flotilla.transfer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DelaySignalTest {
+  private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
+
+  private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10));
+
+  @Test
+  void jitterThatAPauseShowsTooIsNoCongestion() {
+    measurePause(2, 3, 8);
+    measurePause(2, 3, 8);
+    addSamples(false, 8, 8, 8, 3, 2);
+    assertThat(signal.isElevated(TARGET_NANOS)).isFalse();
+    addSamples(false, 12, 12, 12);
+    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+  }
+
+  @Test
+  void queueThatOutlastsThePausesDoesNotBecomeTheBaseline() {
+    measurePause(2);
+    for (int pause = 0; pause < 10; pause++) {
+      measurePause(100);
+    }
+    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+  }
+
+  private void measurePause(long... delaysMillis) {
+    for (int round = 0; round < 8; round++) {
+      addSamples(true, delaysMillis);
+    }
+    addSamples(false, delaysMillis);
+  }
+
+  private void addSamples(boolean paused, long... delaysMillis) {
+    for (long delayMillis : delaysMillis) {
+      signal.addSample(MILLISECONDS.toNanos(delayMillis), paused);
+    }
+  }
+}
