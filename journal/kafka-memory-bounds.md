@@ -37,3 +37,6 @@ fit. The client gets the bounds and fetches again, and that fetch waits for the 
 
 One client could also take every connection, and clients could take every file descriptor. The defaults now
 leave a quarter of the connections to other addresses and a quarter of the descriptors to storage and peers.
+
+Disk reads had a limit of 8,192 at a time and none on their size, so their results could pile up behind a delayed
+node thread. That was found by reading the code, not by a failure. They are now also limited to an eighth of the heap.

@@ -24,8 +24,11 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
  * clients offer. Another client appends throughout, on one connection that must stay open.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ClientLimitsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -167,6 +171,8 @@ class ClientLimitsIT {
     openSockets("127.0.0.4", 1);
   }
 
+  /** Runs first, because it expects records in every response, and so a free response budget. */
+  @Order(1)
   @Test
   void connectionIsServedUpToItsBufferLimitAndPausedBeyondIt() throws IOException {
     KafkaSocket observer = openSocket();
@@ -196,12 +202,10 @@ class ClientLimitsIT {
   @Test
   void clientsThatStopReadingAreDisconnectedWhenMemoryIsExhausted() throws IOException {
     openSockets("127.0.0.2", 250);
-    for (int i = 0; i < 10; i++) {
-      for (KafkaSocket socket : sockets) {
-        trySendBytes(socket, FETCH_OF_LARGE_BATCH);
-      }
-    }
-    waitForLogMessage("did not read its responses");
+    // The kernel buffers the first few responses of each connection.
+    waitForLogMessage(
+        "did not read its responses",
+        () -> sockets.forEach(socket -> trySendBytes(socket, FETCH_OF_LARGE_BATCH)));
   }
 
   @Test
@@ -210,7 +214,7 @@ class ClientLimitsIT {
     byte[] incompleteRequest = Arrays.copyOf(request, request.length - 1);
     openSockets("127.0.0.2", 150);
     sockets.forEach(socket -> executor.execute(() -> trySendBytes(socket, incompleteRequest)));
-    waitForLogMessage("did not complete its request");
+    waitForLogMessage("did not complete its request", () -> {});
   }
 
   @Test
@@ -248,8 +252,14 @@ class ClientLimitsIT {
     assertThat(steadyAppends).as(server.readErrors()).isNotDone();
   }
 
-  private void waitForLogMessage(String text) {
-    await().atMost(TIMEOUT).until(() -> server.readErrors().contains(text) || !server.isRunning());
+  private void waitForLogMessage(String text, Runnable repeatedStep) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              repeatedStep.run();
+              return server.readErrors().contains(text) || !server.isRunning();
+            });
   }
 
   private KafkaSocket openSocket() {

@@ -42,6 +42,11 @@ final class SegmentReader {
   private final byte[][] scratchArrays;
 
   private final int maxPendingReads;
+
+  /** Bounds the results that wait for the node thread. Above the size of the largest read. */
+  private final long maxPendingBytes;
+
+  private long pendingBytes;
   private final IndexCache indexCache;
   private final byte[] header = new byte[RecordBatches.HEADER_BYTES];
   private Consumer<SegmentExtent> corruptionListener = _ -> {};
@@ -52,6 +57,7 @@ final class SegmentReader {
     this.pendingReadCounts = new int[executors.size()];
     this.scratchArrays = new byte[executors.size()][0];
     this.maxPendingReads = options.maxPendingReads();
+    this.maxPendingBytes = Math.max(2L * MAX_READ_BYTES, options.bufferBytes());
     this.indexCache = new IndexCache(options.indexCacheBytes());
   }
 
@@ -188,11 +194,13 @@ final class SegmentReader {
       return;
     }
     int thread = findLeastBusyThread();
-    if (pendingReadCounts[thread] * executors.size() >= maxPendingReads) {
+    if (pendingReadCounts[thread] * executors.size() >= maxPendingReads
+        || pendingBytes >= maxPendingBytes) {
       query.callback.accept(ReadResult.createFailure(Status.OVERLOADED));
       return;
     }
     pendingReadCounts[thread]++;
+    pendingBytes += read.getLengthBytes();
     executors
         .get(thread)
         .submit(
@@ -200,6 +208,7 @@ final class SegmentReader {
                 decoder.apply(read.readInto(files, getScratchArray(thread, read.getLengthBytes()))),
             decoded -> {
               pendingReadCounts[thread]--;
+              pendingBytes -= read.getLengthBytes();
               handleDecoded(query, decoded, next);
             });
   }
