@@ -12,7 +12,7 @@ from harness.admin import AdminClient, send_request
 from harness.produce import NO_ERROR, send_produce_request
 from harness.support import LAUNCHER, check_condition, log_event, wait_until
 
-JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2"
+JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2 -XX:-AOTCompileEagerly"
 
 
 def add_cluster_arguments(parser):

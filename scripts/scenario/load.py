@@ -1,6 +1,7 @@
 """Runs `flotilla bench` as cohorts of clients with separate reports, and verifies their histories."""
 
 import math
+import os
 import resource
 import subprocess
 import time
@@ -11,8 +12,11 @@ from scenario.runner import run_flotilla
 
 TOPIC = "bench"
 SPARE_DESCRIPTOR_COUNT = 1000
+# One process stands for thousands of clients. With C2, their first failover would deoptimize the code
+# of all of them at once, and that stall would count as the server's (journal/jvm-warm-up.md).
+JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -Xms2g -XX:SoftMaxHeapSize=2g"
 # Leaves the event loops of the clients room for the retries and connections after a failover.
-APPENDS_PER_THREAD_SECOND = 7000
+APPENDS_PER_THREAD_SECOND = 5000
 NO_READERS = {"tail-readers": 0, "history-readers": 0, "probe-rate": 10}
 
 
@@ -38,6 +42,8 @@ class Cohort:
         flags.setdefault("threads", math.ceil(flags["rate"] / count / APPENDS_PER_THREAD_SECOND))
         self._paths = [arguments.directory / f"{name}-{index}" for index in range(count)]
         self.processes = []
+        user_options = os.environ.get("FLOTILLA_JAVA_OPTIONS", "")
+        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": f"{JAVA_OPTIONS} {user_options}"}
         for index, path in enumerate(self._paths):
             command = [arguments.launcher, "bench", f"--history={path}.history"]
             command += [
@@ -48,7 +54,9 @@ class Cohort:
             with open(f"{path}.log", "w") as log:
                 # Linux divides the CPU by session, and each local node has its own.
                 self.processes.append(
-                    subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+                    subprocess.Popen(
+                        command, env=environment, stdout=log, stderr=log, start_new_session=True
+                    )
                 )
 
     def list_files(self, suffix):

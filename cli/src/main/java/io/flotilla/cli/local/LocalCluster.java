@@ -202,11 +202,14 @@ public final class LocalCluster {
       runningFirst.add(node.isRunning() ? runningCount++ : runningFirst.size(), node);
     }
     List<LocalNode> seeds = runningFirst.stream().limit(SEED_COUNT).toList();
+    // Compiling at start-up takes about 5 s of CPU per node (journal/jvm-warm-up.md).
+    boolean compilesEagerly = settings.nodeCount() < Runtime.getRuntime().availableProcessors();
     String javaOptions =
-        "-Xmx%dm -XX:ActiveProcessorCount=%d %s"
+        "-Xmx%dm -XX:ActiveProcessorCount=%d -XX:%sAOTCompileEagerly %s"
             .formatted(
                 settings.nodeHeapMegabytes(),
                 settings.nodeProcessorCount(),
+                compilesEagerly ? "+" : "-",
                 String.join(" ", extraJavaOptions));
     for (LocalNode node : nodes) {
       node.startProcess(javaOptions, seeds);
