@@ -6,7 +6,6 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.kafka.api.ApiHandlers;
 import io.flotilla.kafka.api.Backend;
-import io.flotilla.kafka.network.CoalescingIoHandler;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
 import io.netty.bootstrap.ServerBootstrap;
@@ -68,7 +67,7 @@ public final class KafkaServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             options.eventLoopCount(),
             new DefaultThreadFactory("kafka-network"),
-            CoalescingIoHandler.createFactory(EpollIoHandler.newFactory()));
+            EpollIoHandler.newFactory());
     // The queue is bounded by the connection count: a connection has at most one task in it.
     ExecutorService validationExecutor =
         Executors.newFixedThreadPool(
