@@ -16,6 +16,11 @@ from .targets import HOST, LAUNCHER, ComparisonError, run_command
 PROGRESS_LINE = re.compile(r" *(\d+)/\d+ s .* ([\d,]+) acknowledged")
 # Bounds the time that a saturated server adds to a run, without closing slow connections early.
 TIMEOUT_FLAGS = "--timeout 5s --request-timeout 5s --setup-timeout 90s"
+# Appends to every partition, and waits for the acknowledgments.
+PRIMING_FLAGS = (
+    "--zipf 0 --record-size 32 --clients 4 --rate 8000 --warmup 0s --duration 4s"
+    " --tail-readers 0 --history-readers 0 --timeout 90s --request-timeout 60s"
+)
 EVICTION_INTERVAL_SECONDS = 0.25
 
 
@@ -125,6 +130,9 @@ def summarize_run(report, samples):
 def measure_run(cluster, layout, workload, rate, options):
     """Returns the figures of one run. Raises ComparisonError if verification fails."""
     history_files = [layout.data_directory / "run.history"]
+    if cluster.needs_priming:
+        flags = f"{workload.flags} {options.bench_flags} {PRIMING_FLAGS}"
+        run_command(*create_bench_command(layout, flags, os.devnull))
     if workload.preload_flags:
         history_files.append(layout.data_directory / "preload.history")
         flags = f"--setup-timeout 90s {workload.preload_flags}"

@@ -45,6 +45,7 @@ class Layout:
 class Cluster:
     pids: list[int]
     stores_records: bool = True
+    needs_priming: bool = False
 
 
 def run_command(*command, **options):
@@ -174,13 +175,15 @@ def start_kafka(java_command, fsync, layout):
 
         for index, file in enumerate(files):
             file.write_text(create_kafka_settings(layout, index, fsync))
-        format_arguments = ["kafka.tools.StorageTool", "format", f"--cluster-id={cluster_id}"]
+        format_arguments = ["-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool", "format"]
+        format_arguments.append(f"--cluster-id={cluster_id}")
         for process in start_for_each_node(lambda file: [*format_arguments, "--config", file]):
             process.wait()
         brokers = start_for_each_node(lambda file: [*KAFKA_JAVA_OPTIONS, "kafka.Kafka", file])
         for index, process in enumerate(brokers):
             wait_until_listening(process, layout.base_port + index, layout.log_directory)
-        yield Cluster([process.pid for process in brokers])
+        # Kafka syncs files at the first append to each replica, which would outlast the warm-up.
+        yield Cluster([process.pid for process in brokers], needs_priming=True)
 
 
 def install_kafka():

@@ -22,6 +22,9 @@ final class CommandInputTest {
     "--record-size 8, --record-size must be between 32",
     "--client rust, --client must be light or stock: rust",
     "--process-index 1, --process-index must be between 0 and 0: 1",
+    "--compression brotli, --compression must be one of",
+    "--linger 5ms, need --client stock",
+    "--poll-interval 1s, --poll-interval in microseconds must be between 0 and 10000",
     "--zipf NaN, --zipf must be"
   })
   void reportsAnInvalidFlagAsAUsageError(String arguments, String expectedMessage) {
