@@ -27,6 +27,7 @@
     <module>catalog</module>
     <module>coordinator</module>
     <module>node</module>
+    <module>security</module>
     <module>kafka</module>
     <module>server</module>
     <module>client</module>

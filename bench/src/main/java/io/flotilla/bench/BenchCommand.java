@@ -61,6 +61,7 @@ public final class BenchCommand extends MeasurementCommand {
     if (phases != null) {
       var _ = phases.readNewLines(); // Lines of an earlier run.
     }
+    options.credentials = credentialFlags.createCredentials();
     BenchRun run = BenchRun.start(bootstrapServers, options);
     run.findDescriptorShortage().ifPresent(message -> printMessage("warning: " + message));
     var exitStatus = new CompletableFuture<Integer>();

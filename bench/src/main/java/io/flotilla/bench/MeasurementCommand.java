@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -29,6 +30,8 @@ abstract class MeasurementCommand implements Callable<Integer> {
       defaultValue = "${env:FLOTILLA_BOOTSTRAP:-127.0.0.1:9092}",
       description = "Kafka addresses (default: FLOTILLA_BOOTSTRAP or 127.0.0.1:9092).")
   String bootstrapServers;
+
+  @Mixin final CredentialFlags credentialFlags = new CredentialFlags();
 
   @Option(names = "--json", description = "Print one JSON document.")
   boolean json;

@@ -32,7 +32,8 @@ public final class VerifyCommand extends MeasurementCommand {
   @Override
   int runCommand() throws IOException {
     VerificationReport report =
-        Verifier.verifyHistories(bootstrapServers, historyFiles, maxLatency);
+        Verifier.verifyHistories(
+            bootstrapServers, credentialFlags.createCredentials(), historyFiles, maxLatency);
     printResult(report, report.formatText());
     return report.passed() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }

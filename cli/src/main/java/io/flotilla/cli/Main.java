@@ -3,6 +3,7 @@ package io.flotilla.cli;
 import io.flotilla.bench.BenchCommand;
 import io.flotilla.bench.DurationConverter;
 import io.flotilla.bench.VerifyCommand;
+import io.flotilla.cli.admin.AclCommand;
 import io.flotilla.cli.admin.ConfigCommand;
 import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
@@ -14,6 +15,7 @@ import io.flotilla.cli.admin.RebalanceCommand;
 import io.flotilla.cli.admin.ResizeCommand;
 import io.flotilla.cli.admin.StatusCommand;
 import io.flotilla.cli.admin.TopicCommand;
+import io.flotilla.cli.admin.UserCommand;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.data.AppendCommand;
 import io.flotilla.cli.data.ReadCommand;
@@ -21,6 +23,7 @@ import io.flotilla.cli.demo.DemoCommand;
 import io.flotilla.cli.local.LocalCommand;
 import io.flotilla.cli.server.FloorServerCommand;
 import io.flotilla.cli.server.ServerCommand;
+import io.flotilla.cli.tls.TlsCommand;
 import io.flotilla.client.ClientException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +65,9 @@ public final class Main {
           PartitionCommand.class,
           GroupCommand.class,
           ConfigCommand.class,
+          UserCommand.class,
+          AclCommand.class,
+          TlsCommand.class,
           BenchCommand.class,
           CompletionCommand.class,
           VerifyCommand.class);

@@ -45,6 +45,7 @@ final class ArchitectureTest {
           "catalog",
           "coordinator",
           "node",
+          "security",
           "kafka",
           "server",
           "client",
@@ -91,7 +92,7 @@ final class ArchitectureTest {
 
   @Test
   void kafkaReachesNodeOnlyThroughCommonInterfaces() {
-    assertDependencies("kafka", List.of("common", "kafka"));
+    assertDependencies("kafka", List.of("common", "security", "kafka"));
   }
 
   @Test

@@ -16,7 +16,8 @@ public record ClientOptions(
     int threadCount,
     Duration requestTimeout,
     Duration operationTimeout,
-    int maxBufferedBytes) {
+    int maxBufferedBytes,
+    Credentials credentials) {
   private static final int MIN_BUFFERED_BYTES = 2 * Producer.MAX_VALUE_BYTES;
 
   public ClientOptions {
@@ -37,26 +38,36 @@ public record ClientOptions(
 
   public static ClientOptions createDefault(String bootstrapServers) {
     return new ClientOptions(
-        bootstrapServers, 1, Duration.ofSeconds(1), Duration.ofSeconds(30), 64 << 20);
+        bootstrapServers,
+        1,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(30),
+        64 << 20,
+        Credentials.NONE);
   }
 
   public ClientOptions withThreadCount(int value) {
     return new ClientOptions(
-        bootstrapServers, value, requestTimeout, operationTimeout, maxBufferedBytes);
+        bootstrapServers, value, requestTimeout, operationTimeout, maxBufferedBytes, credentials);
   }
 
   public ClientOptions withRequestTimeout(Duration value) {
     return new ClientOptions(
-        bootstrapServers, threadCount, value, operationTimeout, maxBufferedBytes);
+        bootstrapServers, threadCount, value, operationTimeout, maxBufferedBytes, credentials);
   }
 
   public ClientOptions withOperationTimeout(Duration value) {
     return new ClientOptions(
-        bootstrapServers, threadCount, requestTimeout, value, maxBufferedBytes);
+        bootstrapServers, threadCount, requestTimeout, value, maxBufferedBytes, credentials);
   }
 
   public ClientOptions withMaxBufferedBytes(int value) {
     return new ClientOptions(
-        bootstrapServers, threadCount, requestTimeout, operationTimeout, value);
+        bootstrapServers, threadCount, requestTimeout, operationTimeout, value, credentials);
+  }
+
+  public ClientOptions withCredentials(Credentials value) {
+    return new ClientOptions(
+        bootstrapServers, threadCount, requestTimeout, operationTimeout, maxBufferedBytes, value);
   }
 }

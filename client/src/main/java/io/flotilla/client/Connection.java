@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Write failures arrive in exceptionCaught.
 final class Connection extends ByteToMessageDecoder {
   private static final int MAX_RESPONSE_BYTES = 128 << 20;
+  private static final String CLOSED_BY_NODE = "closed by the node";
   private static final byte[] CLIENT_ID = "flotilla".getBytes(StandardCharsets.UTF_8);
   private static final int REQUEST_HEADER_BYTES = 15 + CLIENT_ID.length;
 
@@ -40,6 +41,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private final EventLoop eventLoop;
   private final Broker broker;
+  private final @Nullable ChannelSecurity security;
   private final long timeoutNanos;
   private final Runnable requestRefresh;
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>(4);
@@ -50,6 +52,12 @@ final class Connection extends ByteToMessageDecoder {
   /** Null until the connection is established; no request is written before that. */
   private @Nullable Channel channel;
 
+  /** The channel during its TLS and SCRAM handshakes, which have their own timeout. */
+  private @Nullable Channel handshakingChannel;
+
+  /** Whether the node has rejected the credentials, or the client the node's certificate. */
+  private boolean refused;
+
   private int nextCorrelationId;
   private int expectedCorrelationId;
   private long lastProgressNanos;
@@ -57,7 +65,13 @@ final class Connection extends ByteToMessageDecoder {
   private boolean timeoutScheduled;
   private boolean closed;
 
-  Connection(EventLoop eventLoop, Broker broker, Duration timeout, Runnable requestRefresh) {
+  Connection(
+      EventLoop eventLoop,
+      Broker broker,
+      Duration timeout,
+      Runnable requestRefresh,
+      @Nullable ChannelSecurity security) {
+    this.security = security;
     this.requestRefresh = requestRefresh;
     this.eventLoop = eventLoop;
     this.broker = broker;
@@ -108,9 +122,15 @@ final class Connection extends ByteToMessageDecoder {
     connected.complete(false);
     if (channel != null) {
       channel.close();
+    } else if (handshakingChannel != null) {
+      handshakingChannel.close();
     }
     for (Request request; (request = pendingRequests.poll()) != null; ) {
-      request.handleFailure(reason, channel != null);
+      if (refused) {
+        request.handleRefusal(reason, channel != null);
+      } else {
+        request.handleFailure(reason, channel != null);
+      }
     }
   }
 
@@ -127,12 +147,37 @@ final class Connection extends ByteToMessageDecoder {
       closeAfterFailure(String.valueOf(future.cause().getMessage()));
     } else if (closed) {
       future.channel().close();
+    } else if (security == null) {
+      startRequests(future.channel());
     } else {
-      channel = future.channel();
-      lastProgressNanos = System.nanoTime();
-      pendingRequests.forEach(request -> writeRequest(future.channel(), request));
-      connected.complete(true);
+      handshakingChannel = future.channel();
+      security
+          .secureChannel(future.channel(), broker.getAddress())
+          .addListener(
+              handshake -> {
+                if (!handshake.isSuccess()) {
+                  broker.recordConnectFailure(/* refused= */ false);
+                  closeAfterException(handshake.cause());
+                } else if (!closed) {
+                  startRequests(future.channel());
+                }
+              });
     }
+  }
+
+  private void startRequests(Channel readyChannel) {
+    handshakingChannel = null;
+    channel = readyChannel;
+    lastProgressNanos = System.nanoTime();
+    pendingRequests.forEach(request -> writeRequest(readyChannel, request));
+    connected.complete(true);
+  }
+
+  private void closeAfterException(Throwable cause) {
+    String refusal = ChannelSecurity.findRefusal(cause);
+    refused = refusal != null;
+    closeAfterFailure(
+        refusal != null ? refusal : Objects.requireNonNullElse(cause.getMessage(), CLOSED_BY_NODE));
   }
 
   private void writeRequest(Channel target, Request request) {
@@ -172,7 +217,8 @@ final class Connection extends ByteToMessageDecoder {
     long stallNanos = Math.min(STALL_NANOS, timeoutNanos);
     if (silentNanos < stallNanos) {
       scheduleTimeoutCheck(Math.min(stallNanos - silentNanos, stallNanos));
-    } else if (silentNanos >= timeoutNanos || checkLeaderReplaced(oldest)) {
+    } else if ((silentNanos >= timeoutNanos && handshakingChannel == null)
+        || checkLeaderReplaced(oldest)) {
       closeAfterFailure(
           "no response for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(silentNanos)));
     } else {
@@ -232,11 +278,14 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    closeAfterFailure("closed by the node");
+    closeAfterFailure(
+        expectedCorrelationId == 0
+            ? CLOSED_BY_NODE + " before any response; check that both ends use TLS or neither"
+            : CLOSED_BY_NODE);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeAfterFailure(String.valueOf(cause.getMessage()));
+    closeAfterException(cause);
   }
 }

@@ -31,7 +31,9 @@ final class ConnectionPool {
     if (closed || !broker.isConnectAllowed()) {
       return null;
     }
-    connection = new Connection(eventLoop, broker, requestTimeout, metadata::requestRefresh);
+    connection =
+        new Connection(
+            eventLoop, broker, requestTimeout, metadata::requestRefresh, metadata.security);
     connections.put(broker, connection);
     connection.connect();
     return connection;

@@ -38,14 +38,15 @@ public final class FlotillaClient implements AutoCloseable {
     this(ClientOptions.createDefault(bootstrapServers));
   }
 
-  /** Connects on first use. Throws {@link IllegalArgumentException} for a malformed address. */
+  /** Connects on first use. Throws {@link IllegalArgumentException} for a bad address or file. */
   public FlotillaClient(ClientOptions options) {
     List<Broker> bootstrapBrokers = Broker.parseBootstrapServers(options.bootstrapServers());
+    ChannelSecurity security = ChannelSecurity.create(options.credentials());
     this.options = options;
     producerLoops = createEventLoops("flotilla-producer", options.threadCount());
     controlLoop = createEventLoops("flotilla-control", 1);
     EventLoop eventLoop = controlLoop.next();
-    metadata = new MetadataCache(eventLoop, bootstrapBrokers, options.requestTimeout());
+    metadata = new MetadataCache(eventLoop, bootstrapBrokers, options.requestTimeout(), security);
     runner = new OperationRunner(eventLoop, options.operationTimeout());
     operations =
         new ClusterOperations(

@@ -74,4 +74,9 @@ final class MessageRequest<T extends ApiMessage> implements Request {
   public void handleFailure(String reason, boolean written) {
     future.completeExceptionally(new TransientException(reason));
   }
+
+  @Override
+  public void handleRefusal(String reason, boolean written) {
+    future.completeExceptionally(new ClientException(reason));
+  }
 }

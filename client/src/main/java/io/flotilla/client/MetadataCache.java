@@ -39,6 +39,9 @@ final class MetadataCache {
   /** Consecutive refreshes rotate over this many nodes, because one may have stale routes. */
   private static final int ROTATION_NODE_COUNT = 3;
 
+  /** Shared by all connections of the client, and null without TLS. */
+  final @Nullable ChannelSecurity security;
+
   private final EventLoop eventLoop;
   private final ConnectionPool connections;
   private final List<Broker> bootstrapBrokers;
@@ -59,7 +62,12 @@ final class MetadataCache {
   /** The node that answered a refresh, and the errors that it reported by topic. */
   record Response(Broker responder, Map<String, Errors> topicErrors) {}
 
-  MetadataCache(EventLoop eventLoop, List<Broker> bootstrapBrokers, Duration requestTimeout) {
+  MetadataCache(
+      EventLoop eventLoop,
+      List<Broker> bootstrapBrokers,
+      Duration requestTimeout,
+      @Nullable ChannelSecurity security) {
+    this.security = security;
     this.eventLoop = eventLoop;
     this.connections = new ConnectionPool(eventLoop, requestTimeout, this);
     this.bootstrapBrokers = bootstrapBrokers;

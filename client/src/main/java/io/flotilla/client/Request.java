@@ -5,7 +5,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt on a {@link Connection}. Exactly one of the two handlers is called. */
+/** One attempt on a {@link Connection}. Exactly one of the handlers is called. */
 interface Request {
   ApiKeys getApiKey();
 
@@ -30,4 +30,9 @@ interface Request {
 
   /** {@code written} is false if no byte of the request can have reached the server. */
   void handleFailure(String reason, boolean written);
+
+  /** As {@link #handleFailure}, after a failed authentication, which a retry would only repeat. */
+  default void handleRefusal(String reason, boolean written) {
+    handleFailure(reason, written);
+  }
 }

@@ -1,5 +1,6 @@
 package io.flotilla.client;
 
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -12,6 +13,11 @@ final class TransientException extends ClientException {
   /** Returns the exception for a Kafka error code, transient if the protocol calls it retriable. */
   static ClientException createForError(Errors error, String subject) {
     String message = subject + ": " + error.name();
+    if (error.exception() instanceof AuthorizationException) {
+      return new ClientException(
+          message
+              + ". The client has no valid credentials, or its user lacks the ACL; see 'flotilla acl grant'");
+    }
     return isRetriable(error) ? new TransientException(message) : new ClientException(message);
   }
 

@@ -8,6 +8,7 @@ import io.flotilla.kafka.api.ApiHandlers;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
+import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -52,6 +53,7 @@ public final class KafkaServer implements AutoCloseable {
    *     the services are called only there
    * @param consumerGroups if null, a consumer group request closes its connection
    * @param clusterViews called on any thread; returns the same instance until the view changes
+   * @param tls null for a server without encryption, authentication and ACLs
    */
   public static KafkaServer start(
       InetSocketAddress listenAddress,
@@ -61,6 +63,7 @@ public final class KafkaServer implements AutoCloseable {
       @Nullable ConsumerGroupService consumerGroups,
       Supplier<ClusterView> clusterViews,
       int localNodeId,
+      @Nullable NodeTls tls,
       KafkaServerOptions options)
       throws IOException {
     var eventLoops =
@@ -78,7 +81,7 @@ public final class KafkaServer implements AutoCloseable {
             nodeThread, logService, topicService, consumerGroups, clusterViews, localNodeId);
     var handlers =
         new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
-    var acceptor = new ConnectionAcceptor(options.connectionLimits());
+    var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     for (EventExecutor eventLoop : eventLoops) {
       acceptor.addGroup(
           new ConnectionGroup(

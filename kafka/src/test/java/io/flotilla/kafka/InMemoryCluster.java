@@ -37,7 +37,8 @@ final class InMemoryCluster implements TopicService {
   static final int GROUP_ID = 1;
 
   /** An immutable view; {@code routes} is indexed by partition ID. */
-  record View(List<Broker> brokers, Map<String, Topic> topics, List<Route> routes)
+  record View(
+      List<Broker> brokers, Map<String, Topic> topics, List<Route> routes, AccessPolicy policy)
       implements ClusterView {
     @Override
     public long getClusterId() {
@@ -64,7 +65,7 @@ final class InMemoryCluster implements TopicService {
 
     @Override
     public AccessPolicy findAccessPolicy() {
-      return AccessPolicy.EMPTY;
+      return policy;
     }
 
     @Override
@@ -97,7 +98,8 @@ final class InMemoryCluster implements TopicService {
 
   private final List<Broker> brokers = new ArrayList<>();
   private final Map<String, Topic> topics = new TreeMap<>();
-  private volatile View view = new View(List.of(), Map.of(), List.of());
+  private volatile View view = new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY);
+  private AccessPolicy policy = AccessPolicy.EMPTY;
   private long nextProducerId;
 
   ClusterView getView() {
@@ -110,6 +112,14 @@ final class InMemoryCluster implements TopicService {
 
   void runOnNodeThread(Runnable task) {
     CompletableFuture.runAsync(task, nodeThread).join();
+  }
+
+  void setAccessPolicy(AccessPolicy newPolicy) {
+    runOnNodeThread(
+        () -> {
+          policy = newPolicy;
+          publishView();
+        });
   }
 
   void addBroker(Broker broker) {
@@ -145,7 +155,7 @@ final class InMemoryCluster implements TopicService {
 
   void publishView() {
     List<Route> routes = partitions.stream().map(partition -> partition.route).toList();
-    view = new View(List.copyOf(brokers), new TreeMap<>(topics), routes);
+    view = new View(List.copyOf(brokers), new TreeMap<>(topics), routes, policy);
   }
 
   int getHeldAppendCount() {

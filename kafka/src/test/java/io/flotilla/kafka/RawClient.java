@@ -27,12 +27,17 @@ final class RawClient implements AutoCloseable {
 
   private record PendingRequest(ApiKeys api, short version, int correlationId) {}
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final DataInputStream input;
   private final List<PendingRequest> pendingRequests = new ArrayList<>();
   private int nextCorrelationId;
 
   RawClient(int port) throws IOException {
+    this(port, new Socket());
+  }
+
+  RawClient(int port, Socket socket) throws IOException {
+    this.socket = socket;
     // A fixed buffer keeps the kernel from absorbing the responses that a test leaves unread.
     socket.setReceiveBufferSize(64 * 1024);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));

@@ -3,6 +3,7 @@ package io.flotilla.kafka;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.network.ConnectionLimits;
+import io.flotilla.security.NodeTls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ final class TestServers implements AutoCloseable {
       KafkaServerOptions.createDefault(/* maxHeapBytes= */ 256 << 20, /* processorCount= */ 2);
 
   final InMemoryCluster cluster = new InMemoryCluster();
+  private final NodeTls tls;
   private final List<KafkaServer> servers = new ArrayList<>();
   private final List<RawClient> clients = new ArrayList<>();
 
@@ -26,6 +28,11 @@ final class TestServers implements AutoCloseable {
   }
 
   TestServers(ConnectionLimits connectionLimits, ApiLimits apiLimits) {
+    this(connectionLimits, apiLimits, /* tls= */ null);
+  }
+
+  TestServers(ConnectionLimits connectionLimits, ApiLimits apiLimits, NodeTls tls) {
+    this.tls = tls;
     var options = new KafkaServerOptions(1, 1, connectionLimits, apiLimits);
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       try {
@@ -46,6 +53,7 @@ final class TestServers implements AutoCloseable {
         InMemoryCoordinators.startCoordinator(cluster, nodeId),
         cluster::getView,
         nodeId,
+        tls,
         options);
   }
 

@@ -2,12 +2,15 @@ package io.flotilla.server;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.KafkaServer;
 import io.flotilla.kafka.KafkaServerOptions;
 import io.flotilla.node.Node;
 import io.flotilla.node.NodeOptions;
 import io.flotilla.node.NodeRefusedException;
 import io.flotilla.node.context.NodeTuning;
+import io.flotilla.security.NodeTls;
+import io.flotilla.security.TlsFiles;
 import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.admin.Document;
 import io.flotilla.server.disk.FileDisk;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +37,8 @@ public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
-  private record AdminBackend(NodeThread nodeThread, Node node) implements AdminServer.Backend {
+  private record AdminBackend(@Nullable NodeTls tls, NodeThread nodeThread, Node node)
+      implements AdminServer.Backend {
     @Override
     public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
       nodeThread.execute(() -> node.getAdminClient().execute(request, callback));
@@ -43,6 +48,16 @@ public final class Server implements AutoCloseable {
     public Optional<CompletableFuture<Document>> loadDocument(
         QueryStringDecoder uri, Executor adminThread) {
       return new MonitoringDocuments(nodeThread::execute, node).loadDocument(uri, adminThread);
+    }
+
+    @Override
+    public @Nullable NodeTls findTls() {
+      return tls;
+    }
+
+    @Override
+    public @Nullable AccessPolicy findAccessPolicy() {
+      return node.getClusterView().findAccessPolicy();
     }
 
     @Override
@@ -100,6 +115,9 @@ public final class Server implements AutoCloseable {
   }
 
   private void startComponents(Consumer<Throwable> fatalErrorHandler) throws IOException {
+    TlsFiles tlsFiles = options.tlsFiles();
+    NodeTls tls =
+        tlsFiles == null ? null : addComponent(NodeTls.start(tlsFiles, options.advertisedHost()));
     var dataDisk =
         addComponent(FileDisk.lockDirectory(options.dataDirectory(), "--data-directory"));
     var stateDisk =
@@ -111,13 +129,14 @@ public final class Server implements AutoCloseable {
                 nodeThread,
                 getListenAddress(options.peerPort()),
                 options.getPeerAddress(),
+                tls,
                 TransportOptions.createDefault(maxHeapBytes)));
     var runtime = addComponent(new ProcessRuntime(nodeThread, transport, dataDisk, stateDisk));
     Node node = nodeThread.callAndWait(() -> Node.start(createNodeOptions(), runtime));
-    components.add(startKafkaServer(nodeThread, node));
+    components.add(startKafkaServer(tls, nodeThread, node));
     components.add(
         AdminServer.start(
-            getListenAddress(options.adminPort()), new AdminBackend(nodeThread, node)));
+            getListenAddress(options.adminPort()), new AdminBackend(tls, nodeThread, node)));
     // Closed first, so that clients are still redirected while the leaderships move.
     components.add(() -> shutDownNode(nodeThread, node));
     LOGGER.info(
@@ -141,7 +160,8 @@ public final class Server implements AutoCloseable {
         NodeTuning.createDefault(maxHeapBytes));
   }
 
-  private KafkaServer startKafkaServer(NodeThread nodeThread, Node node) throws IOException {
+  private KafkaServer startKafkaServer(@Nullable NodeTls tls, NodeThread nodeThread, Node node)
+      throws IOException {
     return KafkaServer.start(
         getListenAddress(options.kafkaPort()),
         nodeThread::execute,
@@ -150,6 +170,7 @@ public final class Server implements AutoCloseable {
         node.getConsumerGroups(),
         node::getClusterView,
         options.nodeId(),
+        tls,
         options
             .clientLimits()
             .applyTo(

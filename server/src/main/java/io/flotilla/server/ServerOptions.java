@@ -1,6 +1,7 @@
 package io.flotilla.server;
 
 import io.flotilla.kafka.ClientLimits;
+import io.flotilla.security.TlsFiles;
 import io.flotilla.server.transport.HostAndPort;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param joinAddresses "host:port" of the peer ports of a few nodes
  * @param host the failure domain: no group has two members on one host
  * @param zone empty if the fleet has no zones
+ * @param tlsFiles turns on TLS, authentication and ACLs on all ports
  * @param insecure permits a listen host other than loopback without TLS and authentication
  */
 public record ServerOptions(
@@ -30,6 +32,7 @@ public record ServerOptions(
     List<String> joinAddresses,
     String host,
     String zone,
+    @Nullable TlsFiles tlsFiles,
     ClientLimits clientLimits,
     boolean insecure) {
   public static final String DEFAULT_LISTEN_HOST = "127.0.0.1";
@@ -48,7 +51,9 @@ public record ServerOptions(
             .formatted(stateDirectory, dataDirectory));
     checkPorts(kafkaPort, peerPort, adminPort);
     clientLimits.checkHeapSize(Runtime.getRuntime().maxMemory());
-    checkHosts(listenHost, advertisedHost, insecure);
+    checkArgument(
+        tlsFiles == null || !insecure, "--insecure contradicts --tls-cert; remove one of them");
+    checkHosts(listenHost, advertisedHost, insecure || tlsFiles != null);
     checkArgument(!host.isBlank(), "--host must not be empty");
     for (String address : joinAddresses) {
       checkArgument(
@@ -89,10 +94,10 @@ public record ServerOptions(
         "%s must be from 1 to 65535, but is %d".formatted(flag, port));
   }
 
-  private static void checkHosts(String listenHost, String advertisedHost, boolean insecure) {
+  private static void checkHosts(String listenHost, String advertisedHost, boolean remoteAllowed) {
     checkArgument(
-        insecure || resolveListenHost(listenHost).isLoopbackAddress(),
-        "--listen-host %s is not a loopback address, and connections are neither encrypted nor authenticated. Pass --insecure if the network is trusted."
+        remoteAllowed || resolveListenHost(listenHost).isLoopbackAddress(),
+        "--listen-host %s is not a loopback address, and connections are neither encrypted nor authenticated. Pass --tls-ca, --tls-cert and --tls-key ('flotilla tls init' creates them), or --insecure if the network is trusted."
             .formatted(listenHost));
     checkArgument(
         HostAndPort.isValidHost(advertisedHost)
@@ -130,6 +135,7 @@ public record ServerOptions(
     private @Nullable String host;
     private String zone = "";
     private ClientLimits clientLimits = ClientLimits.DEFAULT;
+    private @Nullable TlsFiles tlsFiles;
     private boolean insecure;
 
     private Builder(int nodeId, Path dataDirectory) {
@@ -182,6 +188,11 @@ public record ServerOptions(
       return this;
     }
 
+    public Builder setTlsFiles(@Nullable TlsFiles tlsFiles) {
+      this.tlsFiles = tlsFiles;
+      return this;
+    }
+
     public Builder setInsecure(boolean insecure) {
       this.insecure = insecure;
       return this;
@@ -203,6 +214,7 @@ public record ServerOptions(
           joinAddresses,
           host == null ? effectiveAdvertisedHost : host,
           zone,
+          tlsFiles,
           clientLimits,
           insecure);
     }

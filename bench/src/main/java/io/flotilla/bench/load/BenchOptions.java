@@ -4,6 +4,7 @@ import io.flotilla.bench.DurationConverter;
 import io.flotilla.bench.history.HistoryHeader;
 import io.flotilla.bench.history.Payload;
 import io.flotilla.bench.report.BenchReport;
+import io.flotilla.client.Credentials;
 import io.flotilla.client.Producer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +53,8 @@ public final class BenchOptions {
       paramLabel = "NAME",
       description = "Created if it does not exist (default: ${DEFAULT-VALUE}).")
   public String topic = "bench";
+
+  public Credentials credentials = Credentials.NONE;
 
   @Option(
       names = "--partitions",

@@ -71,7 +71,7 @@ public final class BenchRun {
     options.checkValues();
     HistoryHeader header = options.createHeader(new SecureRandom().nextLong() | 1);
     if (options.setupTimeout.compareTo(options.appendTimeout) > 0) {
-      waitUntilPartitionsReady(bootstrapServers, options.setupTimeout, header);
+      waitUntilPartitionsReady(bootstrapServers, options, header);
     }
     var clientOptions =
         new ClientOptions(
@@ -79,7 +79,8 @@ public final class BenchRun {
             options.getThreadCount(),
             options.requestTimeout,
             options.appendTimeout,
-            (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4));
+            (int) Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
+            options.credentials);
     var client = new FlotillaClient(clientOptions);
     try {
 
@@ -153,11 +154,17 @@ public final class BenchRun {
   }
 
   private static void waitUntilPartitionsReady(
-      String bootstrapServers, Duration timeout, HistoryHeader header) {
+      String bootstrapServers, BenchOptions options, HistoryHeader header) {
+    Duration timeout = options.setupTimeout;
     try (var client =
         new FlotillaClient(
             new ClientOptions(
-                bootstrapServers, /* threadCount= */ 1, timeout, timeout, MAX_BUFFERED_BYTES))) {
+                bootstrapServers,
+                /* threadCount= */ 1,
+                timeout,
+                timeout,
+                MAX_BUFFERED_BYTES,
+                options.credentials))) {
       var _ = ClientException.awaitResult(client.fetchEndOffsets(createPartitions(client, header)));
     }
   }

@@ -4,6 +4,7 @@ import io.flotilla.client.AppendResult;
 import io.flotilla.client.Partition;
 import io.flotilla.client.ReadRange;
 import io.flotilla.client.RecordListener;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,9 +30,11 @@ final class StockDriver implements Driver {
   private final Map<String, Object> commonSettings;
   private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
 
-  StockDriver(String bootstrapServers, BenchOptions options, List<String> topics) {
+  StockDriver(String bootstrapServers, BenchOptions options, List<String> topics)
+      throws IOException {
     int requestTimeoutMillis = (int) options.requestTimeout.toMillis();
-    commonSettings =
+    commonSettings = StockCredentials.createSettings(options.credentials);
+    commonSettings.putAll(
         Map.of(
             "bootstrap.servers",
             bootstrapServers,
@@ -50,7 +53,7 @@ final class StockDriver implements Driver {
             "reconnect.backoff.max.ms",
             100,
             "enable.metrics.push",
-            false);
+            false));
     Map<String, Object> settings = new HashMap<>(commonSettings);
     int appendTimeoutMillis = (int) options.appendTimeout.toMillis();
     settings.putAll(

@@ -4,6 +4,7 @@ import io.flotilla.bench.history.HistoryEvent;
 import io.flotilla.bench.history.HistoryReader;
 import io.flotilla.bench.history.HistoryWriter;
 import io.flotilla.client.ClientOptions;
+import io.flotilla.client.Credentials;
 import io.flotilla.client.FlotillaClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,11 +50,16 @@ public final class Verifier {
 
   /** Verifies against a cluster. Throws {@link ClientException} if its log cannot be read. */
   public static VerificationReport verifyHistories(
-      String bootstrapServers, List<Path> files, @Nullable Duration maxLatency) throws IOException {
+      String bootstrapServers,
+      Credentials credentials,
+      List<Path> files,
+      @Nullable Duration maxLatency)
+      throws IOException {
     // Nothing waits for a quick failover here, and reads of cold history can be slow.
     try (var client =
         new FlotillaClient(
             ClientOptions.createDefault(bootstrapServers)
+                .withCredentials(credentials)
                 .withRequestTimeout(Duration.ofSeconds(5)))) {
       return verifyHistories(new ClusterLog(client), files, maxLatency, DEFAULT_SHARD_RECORD_COUNT);
     }

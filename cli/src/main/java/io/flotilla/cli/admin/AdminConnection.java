@@ -7,6 +7,7 @@ import io.flotilla.catalog.admin.AdminResponse.FailureKind;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Deadline;
 import io.flotilla.cli.console.Progress;
+import io.flotilla.client.Credentials;
 import io.flotilla.server.admin.AdminCall;
 import io.flotilla.server.admin.AdminJson;
 import io.flotilla.server.transport.HostAndPort;
@@ -34,13 +35,16 @@ public final class AdminConnection {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final long FIRST_LIVENESS_CHECK_MILLIS = 400;
 
+  private final AdminCredentials credentials;
+
   /** The address that answered last is first. */
   private final List<HostAndPort> addresses;
 
   /** Doubles with each abandoned request, so that nodes that are all slow still get to answer. */
   private long livenessCheckIntervalMillis;
 
-  public AdminConnection(Collection<HostAndPort> addresses) {
+  public AdminConnection(Collection<HostAndPort> addresses, Credentials credentials) {
+    this.credentials = new AdminCredentials(credentials);
     this.addresses = new ArrayList<>(addresses);
   }
 
@@ -166,7 +170,10 @@ public final class AdminConnection {
     try {
       return decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
     } catch (IOException e) {
-      return new Failure(FailureKind.UNAVAILABLE, address + ": " + e.getMessage());
+      String refusal = AdminCredentials.findTlsRefusal(e);
+      return refusal != null
+          ? new Failure(FailureKind.UNAUTHENTICATED, address + ": " + refusal)
+          : new Failure(FailureKind.UNAVAILABLE, address + ": " + e.getMessage());
     }
   }
 
@@ -180,7 +187,8 @@ public final class AdminConnection {
   /** Waits for as long as {@code address} answers probes sooner than the other addresses. */
   private AdminHttp.Reply waitForReply(HostAndPort address, AdminCall call)
       throws IOException, InterruptedException {
-    var reply = new FutureTask<>(() -> AdminHttp.sendCall(address, call, REPLY_TIMEOUT));
+    var reply =
+        new FutureTask<>(() -> AdminHttp.sendCall(address, call, credentials, REPLY_TIMEOUT));
     Thread.ofPlatform().daemon().start(reply);
     List<HostAndPort> probeOrder = new ArrayList<>(addresses);
     probeOrder.remove(address);

@@ -23,17 +23,23 @@ public final class AdminHttp {
   /** Throws unless a GET of {@code path} returns status 200 within {@code timeout}. */
   public static void checkHealth(HostAndPort address, String path, Duration timeout)
       throws IOException {
-    int statusCode = sendCall(address, AdminCall.createGet(path), timeout).statusCode();
+    int statusCode =
+        sendCall(address, AdminCall.createGet(path), AdminCredentials.NONE, timeout).statusCode();
     if (statusCode != HttpURLConnection.HTTP_OK) {
       throw new IOException("HTTP status %d for %s".formatted(statusCode, path));
     }
   }
 
-  static Reply sendCall(HostAndPort address, AdminCall call, Duration timeout) throws IOException {
+  static Reply sendCall(
+      HostAndPort address, AdminCall call, AdminCredentials credentials, Duration timeout)
+      throws IOException {
     var connection =
         (HttpURLConnection)
-            URI.create("http://" + address + call.path()).toURL().openConnection(Proxy.NO_PROXY);
+            URI.create(credentials.getScheme() + "://" + address + call.path())
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
     try {
+      credentials.applyTo(connection);
       connection.setConnectTimeout((int) timeout.toMillis());
       connection.setReadTimeout((int) timeout.toMillis());
       connection.setInstanceFollowRedirects(false);

@@ -1,11 +1,13 @@
 package io.flotilla.cli.admin;
 
+import io.flotilla.bench.CredentialFlags;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.server.transport.HostAndPort;
 import java.util.Arrays;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The address of the cluster's admin API. */
+/** The address of the cluster's admin API, and the credentials for it. */
 final class AdminOptions {
   @Option(
       names = "--admin",
@@ -14,12 +16,15 @@ final class AdminOptions {
       description = "Admin ports of any nodes (default: FLOTILLA_ADMIN, or 127.0.0.1:9640).")
   private String addresses = "";
 
+  @Mixin private final CredentialFlags credentialFlags = new CredentialFlags();
+
   AdminConnection createConnection() {
     return new AdminConnection(
         Arrays.stream(addresses.split(",", -1))
             .map(address -> parseAddress(address.strip()))
             .distinct()
-            .toList());
+            .toList(),
+        credentialFlags.createCredentials());
   }
 
   private static HostAndPort parseAddress(String address) {

@@ -1,5 +1,6 @@
 package io.flotilla.cli.data;
 
+import io.flotilla.bench.CredentialFlags;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.client.ClientException;
 import io.flotilla.client.ClientOptions;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,10 +36,14 @@ final class PartitionOptions {
       description = "How long to retry without progress (default: 30s).")
   private Duration timeout = Duration.ofSeconds(30);
 
+  @Mixin private final CredentialFlags credentialFlags = new CredentialFlags();
+
   FlotillaClient createClient() {
     try {
       return new FlotillaClient(
-          ClientOptions.createDefault(bootstrapServers).withOperationTimeout(timeout));
+          ClientOptions.createDefault(bootstrapServers)
+              .withCredentials(credentialFlags.createCredentials())
+              .withOperationTimeout(timeout));
     } catch (IllegalArgumentException e) {
       throw CommandException.createUsageError(String.valueOf(e.getMessage()));
     }

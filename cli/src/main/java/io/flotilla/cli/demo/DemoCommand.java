@@ -35,6 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
           "Starting %d nodes and %d groups on %d cores, in %s"
               .formatted(
                   options.nodeCount, options.getGroupCount(), options.coreCount, demo.directory));
+      if (options.secure) {
+        demo.cluster.getSecurity().enable();
+      }
       demo.cluster.start(progress);
       SeasonReport report = runSeason(demo, benchOptions, progress);
       output.printResult(report, report.formatText());
@@ -51,6 +54,9 @@ public final class DemoCommand implements Callable<Integer> {
     progress.printMessage(
         "Warming up: %,d appends/s from %,d clients to %,d partitions, with readers attached"
             .formatted(benchOptions.rate, benchOptions.clientCount, benchOptions.partitionCount));
+    if (options.secure) {
+      benchOptions.credentials = SeasonSecurity.createLoadUser(demo.cluster);
+    }
     benchOptions.historyFile = demo.getHistoryFile();
     BenchRun load = BenchRun.start(getBootstrapServers(demo), benchOptions);
     load.findDescriptorShortage()
@@ -65,7 +71,10 @@ public final class DemoCommand implements Callable<Integer> {
     progress.printMessage("Verifying every append and every read against the stored log");
     VerificationReport verification =
         Verifier.verifyHistories(
-            getBootstrapServers(demo), List.of(demo.getHistoryFile()), options.maxLatency);
+            getBootstrapServers(demo),
+            benchOptions.credentials,
+            List.of(demo.getHistoryFile()),
+            options.maxLatency);
     return new SeasonReport(
         options.coreCount,
         options.nodeCount,

@@ -109,6 +109,11 @@ final class DemoOptions {
       description = "Keep the data, logs and history here (default: a temporary directory).")
   @Nullable Path directory;
 
+  @Option(
+      names = "--secure",
+      description = "Use TLS, SCRAM and ACLs, and rotate the nodes' certificates under load.")
+  boolean secure;
+
   @Mixin private final ResourceOptions resources = new ResourceOptions();
 
   void checkValues() {

@@ -61,6 +61,9 @@ final class Season {
     waitUntil(() -> load.getProgress().phase().equals(FIRST_PHASE));
     runPhase(FIRST_PHASE, () -> announcePhase("no change, to measure the baseline"));
     runPhase("grow", this::growCluster);
+    if (options.secure) {
+      runPhase("rotate", this::rotateCertificates);
+    }
     runPhase("replace", this::replaceLeaderNode);
     runPhase("move", this::movePartitions);
     runPhase("shrink", this::shrinkCluster);
@@ -100,6 +103,11 @@ final class Season {
                 options.nodeCount + options.getAddedNodeCount(), options.getGrownGroupCount()));
     addedNodes.addAll(cluster.addNodes(options.getAddedNodeCount(), progress));
     runOperation(new OperationSpec.Resize(options.getGrownGroupCount(), List.of()));
+  }
+
+  private void rotateCertificates() throws IOException, InterruptedException {
+    announcePhase("the key and the certificate of every node, without a restart");
+    SeasonSecurity.rotateCertificates(cluster);
   }
 
   private void replaceLeaderNode() throws IOException, InterruptedException {

@@ -86,7 +86,12 @@ public final class LocalCluster {
 
   public AdminConnection createAdminConnection() {
     return new AdminConnection(
-        listPresentNodes().stream().map(LocalNode::getAdminAddress).toList());
+        listPresentNodes().stream().map(LocalNode::getAdminAddress).toList(),
+        getSecurity().getOperatorCredentials());
+  }
+
+  public LocalSecurity getSecurity() {
+    return LocalSecurity.createFor(directory);
   }
 
   /** Creates or restarts the cluster, and returns when it takes appends. */
@@ -101,6 +106,9 @@ public final class LocalCluster {
     var readiness = new ClusterReadiness(this, progress);
     if (!settings.initialized()) {
       readiness.initializeCluster(settings);
+      if (getSecurity().isEnabled()) {
+        getSecurity().grantOperatorAllAccess(createAdminConnection());
+      }
       saveSettings(settings.markInitialized());
     }
     // A missing data directory belongs to a retired node or to a lost disk. The catalog knows.

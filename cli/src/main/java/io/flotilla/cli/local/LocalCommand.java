@@ -51,6 +51,9 @@ public final class LocalCommand {
         description = "All ports are from P to P + 999 (default: 9092).")
     @Nullable Integer basePort;
 
+    @Option(names = "--secure", description = "Turn on TLS, authentication and ACLs.")
+    boolean secure;
+
     LocalSettings resolveSettings(Path directory) throws IOException {
       LocalSettings existing = LocalCluster.readSettings(directory).orElse(null);
       if (existing != null) {
@@ -58,6 +61,11 @@ public final class LocalCommand {
           throw new CommandException(
               "--base-port %d differs from %d, with which %s was created. Omit the flag."
                   .formatted(basePort, existing.basePort(), directory));
+        }
+        if (secure && !LocalSecurity.createFor(directory).isEnabled()) {
+          throw new CommandException(
+              "--secure applies to a new cluster, but %s was created without it"
+                  .formatted(directory));
         }
         System.err.printf("Starting the existing cluster in %s, at its current size.%n", directory);
         return existing;
@@ -81,6 +89,9 @@ public final class LocalCommand {
     var cluster =
         new LocalCluster(
             target.directory, resources.applyOverrides(shape.resolveSettings(target.directory)));
+    if (shape.secure) {
+      cluster.getSecurity().enable();
+    }
     try (var progress = new Progress()) {
       cluster.start(progress);
     }

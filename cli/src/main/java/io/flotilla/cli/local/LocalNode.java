@@ -130,7 +130,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     return true;
   }
 
-  private List<String> createCommand(List<LocalNode> seeds) {
+  private List<String> createCommand(List<LocalNode> seeds) throws IOException {
     String launcher = System.getProperty("flotilla.launcher");
     if (launcher == null) {
       throw new CommandException("local clusters must be started through bin/flotilla");
@@ -147,6 +147,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     command.addAll(List.of("--peer-port", Integer.toString(getPeerAddress().port())));
     command.addAll(List.of("--admin-port", Integer.toString(getAdminAddress().port())));
     command.addAll(List.of("--join", joinAddresses));
+    command.addAll(LocalSecurity.createFor(clusterDirectory).prepareServerFlags(this));
     return command;
   }
 

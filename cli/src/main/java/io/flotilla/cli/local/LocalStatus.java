@@ -2,12 +2,17 @@ package io.flotilla.cli.local;
 
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.Table;
+import io.flotilla.security.TlsFiles;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code flotilla local status}. It needs no running node. */
-public record LocalStatus(String bootstrapServers, String admin, List<NodeStatus> nodes) {
+public record LocalStatus(
+    String bootstrapServers, String admin, List<NodeStatus> nodes, @Nullable OperatorFiles tls) {
+  /** The credentials of the operator of a secure cluster. */
+  public record OperatorFiles(String ca, String cert, String key) {}
+
   /** {@code pid} is null unless the node runs, because another process may reuse an old one. */
   public record NodeStatus(
       int id,
@@ -33,10 +38,17 @@ public record LocalStatus(String bootstrapServers, String admin, List<NodeStatus
               node.getLogFile().toString()));
     }
     List<LocalNode> presentNodes = cluster.listPresentNodes();
+    TlsFiles files = cluster.getSecurity().getOperatorFiles();
     return new LocalStatus(
         Formats.formatValue(presentNodes.stream().map(LocalNode::getKafkaAddress).toList()),
         Formats.formatValue(presentNodes.stream().map(LocalNode::getAdminAddress).toList()),
-        nodes);
+        nodes,
+        cluster.getSecurity().isEnabled()
+            ? new OperatorFiles(
+                files.caFile().toString(),
+                files.certificateFile().toString(),
+                files.keyFile().toString())
+            : null);
   }
 
   String formatText() {
@@ -51,6 +63,10 @@ public record LocalStatus(String bootstrapServers, String admin, List<NodeStatus
           node.logFile());
     }
     return "%s%n%nexport FLOTILLA_BOOTSTRAP=%s%nexport FLOTILLA_ADMIN=%s"
-        .formatted(table, bootstrapServers, admin);
+            .formatted(table, bootstrapServers, admin)
+        + (tls == null
+            ? ""
+            : "%nexport FLOTILLA_TLS_CA=%s%nexport FLOTILLA_TLS_CERT=%s%nexport FLOTILLA_TLS_KEY=%s"
+                .formatted(tls.ca(), tls.cert(), tls.key()));
   }
 }

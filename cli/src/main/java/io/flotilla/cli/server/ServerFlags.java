@@ -1,6 +1,7 @@
 package io.flotilla.cli.server;
 
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.security.TlsFiles;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,21 @@ final class ServerFlags {
   private String zone = "";
 
   @Option(
+      names = "--tls-ca",
+      paramLabel = "FILE",
+      description = "The authorities of nodes and clients. Turns on TLS, authentication and ACLs.")
+  private @Nullable Path caFile;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "This node's certificate. The three files are reloaded when they change.")
+  private @Nullable Path certificateFile;
+
+  @Option(names = "--tls-key", paramLabel = "FILE", description = "The key of --tls-cert.")
+  private @Nullable Path keyFile;
+
+  @Option(
       names = "--insecure",
       description = "Listen beyond loopback without encryption and authentication.")
   private boolean insecure;
@@ -89,10 +105,22 @@ final class ServerFlags {
           .setHost(host)
           .setZone(zone)
           .setClientLimits(clientLimits.createLimits())
+          .setTlsFiles(createTlsFiles())
           .setInsecure(insecure)
           .build();
     } catch (IllegalArgumentException e) {
       throw CommandException.createUsageError(String.valueOf(e.getMessage()));
     }
+  }
+
+  private @Nullable TlsFiles createTlsFiles() {
+    if (caFile != null && certificateFile != null && keyFile != null) {
+      return new TlsFiles(caFile, certificateFile, keyFile);
+    }
+    if (caFile != null || certificateFile != null || keyFile != null) {
+      throw CommandException.createUsageError(
+          "--tls-ca, --tls-cert and --tls-key must be given together");
+    }
+    return null;
   }
 }

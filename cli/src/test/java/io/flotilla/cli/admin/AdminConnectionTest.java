@@ -9,6 +9,7 @@ import io.flotilla.catalog.admin.AdminResponse.Failure;
 import io.flotilla.catalog.admin.AdminResponse.FailureKind;
 import io.flotilla.catalog.admin.AdminResponse.Submitted;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.client.Credentials;
 import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
@@ -121,7 +122,7 @@ class AdminConnectionTest {
 
   private static long submitOperation(HostAndPort... addresses) throws InterruptedException {
     return Operations.submitOperation(
-        new AdminConnection(List.of(addresses)), new OperationSpec.Rebalance());
+        new AdminConnection(List.of(addresses), Credentials.NONE), new OperationSpec.Rebalance());
   }
 
   private HostAndPort startNode(Supplier<AdminResponse> responses) throws IOException {

@@ -36,7 +36,8 @@ public final class ApiHandlers {
     for (Api api : Api.values()) {
       handlers.put(api, createHandler(api));
     }
-    return connection -> new Client(connection, handlers, limits);
+    return connection ->
+        Authenticator.attachIfSecure(new Client(connection, handlers, limits), backend);
   }
 
   private ApiHandler createHandler(Api api) {
@@ -64,6 +65,7 @@ public final class ApiHandlers {
       case LIST_GROUPS -> new GroupAdminHandlers(groups)::listGroups;
       case DESCRIBE_GROUPS -> new GroupAdminHandlers(groups)::describeGroups;
       case DELETE_GROUPS -> new GroupAdminHandlers(groups)::deleteGroups;
+      case SASL_HANDSHAKE, SASL_AUTHENTICATE -> new SaslHandler();
       case API_VERSIONS -> new ApiVersionsHandler();
       case DELETE_TOPICS -> new DeleteTopicsHandler(backend, topicResolver);
       case CREATE_PARTITIONS -> new CreatePartitionsHandler(backend);

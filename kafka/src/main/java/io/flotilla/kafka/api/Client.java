@@ -7,6 +7,7 @@ import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol state of one connection, and the dispatch of its requests.
@@ -23,6 +24,9 @@ final class Client implements RequestProcessor {
   final FetchState fetchState;
   Authorizer authorizer = Authorizer.ALLOW_ALL;
 
+  /** Null on a server without TLS. */
+  @Nullable Authenticator authenticator;
+
   private final Map<Api, ApiHandler> handlers;
   private final int maxControlRequestBytes;
 
@@ -36,6 +40,9 @@ final class Client implements RequestProcessor {
 
   @Override
   public void processRequest(ByteBuf frame) {
+    if (authenticator != null && authenticator.tryHandleRawToken(frame)) {
+      return;
+    }
     int requestBytes = frame.readableBytes();
     if (requestBytes < HEADER_PREFIX_BYTES) {
       throw new InvalidRequestException(
@@ -54,8 +61,10 @@ final class Client implements RequestProcessor {
       InvalidRequestException.checkRange("requestBytes", requestBytes, maxControlRequestBytes);
       connection.suspendProcessing();
     }
-    Objects.requireNonNull(handlers.get(api))
-        .handleRequest(new Request(this, api, version, correlationId, frame));
+    var request = new Request(this, api, version, correlationId, frame);
+    if (authenticator == null || authenticator.admitRequest(request)) {
+      Objects.requireNonNull(handlers.get(api)).handleRequest(request);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +46,12 @@ final class CreateTopicsHandler implements ApiHandler {
     List<TopicService.NewTopic> newTopics = new ArrayList<>();
     topicsByName.forEach(
         (name, entries) -> {
-          Refusal refusal = findRefusal(entries);
+          Refusal refusal =
+              request.isTopicAllowed(Permission.MANAGE, name)
+                  ? findRefusal(entries)
+                  : new Refusal(
+                      Errors.TOPIC_AUTHORIZATION_FAILED,
+                      "Creating the topic requires the permission 'manage'");
           if (refusal == null) {
             int count = entries.getFirst().numPartitions();
             newTopics.add(

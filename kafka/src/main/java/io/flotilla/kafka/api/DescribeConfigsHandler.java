@@ -3,6 +3,7 @@ package io.flotilla.kafka.api;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.List;
 import java.util.TreeMap;
@@ -53,7 +54,7 @@ final class DescribeConfigsHandler implements ApiHandler {
                 new DescribeConfigsResponseData()
                     .setResults(
                         resources.stream()
-                            .map(resource -> describeResource(resource, lookup))
+                            .map(resource -> describeResource(request, resource, lookup))
                             .toList())));
   }
 
@@ -63,13 +64,16 @@ final class DescribeConfigsHandler implements ApiHandler {
   }
 
   private DescribeConfigsResult describeResource(
-      DescribeConfigsResource resource, TopicLookup lookup) {
+      Request request, DescribeConfigsResource resource, TopicLookup lookup) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
             .setResourceName(resource.resourceName())
             .setErrorMessage(null);
-    if (isMissingTopic(resource, lookup)) {
+    if (resource.resourceType() == TOPIC_RESOURCE_TYPE
+        && !request.isTopicAllowed(Permission.DESCRIBE, resource.resourceName())) {
+      result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    } else if (isMissingTopic(resource, lookup)) {
       Errors error =
           lookup.confirmed() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
       result.setErrorCode(error.code());

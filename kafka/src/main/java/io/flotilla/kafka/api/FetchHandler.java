@@ -3,6 +3,7 @@ package io.flotilla.kafka.api;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
@@ -118,19 +119,30 @@ final class FetchHandler implements ApiHandler {
       FetchResponseBuilder response) {
     for (FetchTopic fetchTopic : fetch.topics()) {
       Topic topic = findTopic(request, lookup, fetchTopic.topic(), fetchTopic.topicId());
+      boolean denied = isDenied(request, fetchTopic, topic);
       Errors missingPartitionError =
           topic == null && lookup.confirmed() && usesTopicIds(request)
               ? Errors.UNKNOWN_TOPIC_ID
               : lookup.getMissingPartitionError();
       for (FetchPartition position : fetchTopic.partitions()) {
         int partitionId = TopicLookup.findPartitionId(topic, position.partition());
-        if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
+        if (denied) {
+          response.addMissingPartition(
+              fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
+        } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
         } else {
           session.setPosition(topic, partitionId, position);
         }
       }
     }
+  }
+
+  /** An unknown topic ID has no name to authorize, and is reported as unknown. */
+  private static boolean isDenied(Request request, FetchTopic requested, @Nullable Topic topic) {
+    return topic != null
+        ? !request.isTopicAllowed(Permission.READ, topic.name())
+        : !usesTopicIds(request) && !request.isTopicAllowed(Permission.READ, requested.topic());
   }
 
   private static @Nullable Topic findTopic(

@@ -2,6 +2,7 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +44,11 @@ final class MetadataHandler implements ApiHandler {
   private void sendAllTopics(Request request, TopicLookup lookup) {
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
     encoding.sendResponse(
-        request, lookup.view().getTopics().values().stream().map(encoding::getTopic).toList());
+        request,
+        lookup.view().getTopics().values().stream()
+            .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name()))
+            .map(encoding::getTopic)
+            .toList());
   }
 
   private void sendRequestedTopics(
@@ -54,7 +59,14 @@ final class MetadataHandler implements ApiHandler {
     Set<String> includedNames = HashSet.newHashSet(requestedTopics.size());
     for (MetadataRequestTopic requested : requestedTopics) {
       Topic topic = findTopic(lookup, requested);
-      if (topic == null) {
+      String name = topic == null ? requested.name() : topic.name();
+      if (name != null && !request.isTopicAllowed(Permission.DESCRIBE, name)) {
+        encodedTopics.add(
+            encoding.encodeMissingTopic(
+                Errors.TOPIC_AUTHORIZATION_FAILED,
+                requested.name(),
+                TopicLookup.convertTopicId(requested.topicId())));
+      } else if (topic == null) {
         encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
       } else if (includedNames.add(topic.name())) {
         encodedTopics.add(encoding.getTopic(topic));

@@ -2,6 +2,7 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +47,7 @@ final class OffsetLookup {
             queries.stream()
                 .allMatch(query -> query.findPartitionId(lookup) != TopicLookup.NO_PARTITION),
         lookup -> {
-          List<ResolvedQuery> resolved = resolveQueries(queries, lookup);
+          List<ResolvedQuery> resolved = resolveQueries(request, queries, lookup);
           request.<List<LogService.Offsets>>callNode(
               callback -> readOffsets(resolved, callback),
               results -> {
@@ -61,12 +62,15 @@ final class OffsetLookup {
         });
   }
 
-  /** Answers the queries of missing partitions, and returns the others. */
-  private static List<ResolvedQuery> resolveQueries(List<Query> queries, TopicLookup lookup) {
+  /** Answers the queries of denied topics and missing partitions, and returns the others. */
+  private static List<ResolvedQuery> resolveQueries(
+      Request request, List<Query> queries, TopicLookup lookup) {
     List<ResolvedQuery> resolved = new ArrayList<>();
     for (Query query : queries) {
       int partitionId = query.findPartitionId(lookup);
-      if (partitionId == TopicLookup.NO_PARTITION) {
+      if (!request.isTopicAllowed(Permission.DESCRIBE, query.topicName())) {
+        query.consumer().acceptResult(Errors.TOPIC_AUTHORIZATION_FAILED, NO_OFFSETS);
+      } else if (partitionId == TopicLookup.NO_PARTITION) {
         query.consumer().acceptResult(lookup.getMissingPartitionError(), NO_OFFSETS);
       } else {
         resolved.add(new ResolvedQuery(partitionId, query));

@@ -3,6 +3,7 @@ package io.flotilla.kafka.api;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.network.Connection;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,6 +38,9 @@ final class ProduceHandler implements ApiHandler {
     if (operation.acks != 0 && operation.timeoutMillis > 0) {
       connection.setResponseTimeout(operation, operation.timeoutMillis);
     }
+    if (request.client().authenticator != null) {
+      refuseUnauthorizedAppends(request, operation);
+    }
     if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
       validator.validateAndSubmit(operation);
       return;
@@ -49,6 +53,15 @@ final class ProduceHandler implements ApiHandler {
           validator.validateAndSubmit(operation);
           connection.resumeProcessing();
         });
+  }
+
+  private static void refuseUnauthorizedAppends(Request request, ProduceOperation operation) {
+    for (int i = 0; i < operation.appends.size(); i++) {
+      PartitionAppend append = operation.appends.get(i);
+      if (!request.isTopicAllowed(Permission.WRITE, append.topicName)) {
+        append.refuse(Errors.TOPIC_AUTHORIZATION_FAILED, null);
+      }
+    }
   }
 
   /** Returns whether the whole request was refused. */
@@ -92,7 +105,8 @@ final class ProduceHandler implements ApiHandler {
       return;
     }
     for (PartitionAppend append : operation.appends) {
-      if (append.partitionId == TopicLookup.NO_PARTITION) {
+      if (append.partitionId == TopicLookup.NO_PARTITION
+          && append.error != Errors.TOPIC_AUTHORIZATION_FAILED) {
         append.refuse(lookup.getMissingPartitionError(), null);
       }
     }

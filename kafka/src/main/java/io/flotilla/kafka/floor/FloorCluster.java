@@ -66,6 +66,7 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
                 /* consumerGroups= */ null,
                 () -> cluster.view,
                 broker.nodeId(),
+                /* tls= */ null,
                 options));
       }
     } catch (IOException exception) {

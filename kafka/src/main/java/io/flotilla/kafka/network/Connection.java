@@ -76,6 +76,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     scheduleService();
   }
 
+  public Channel getChannel() {
+    return channel;
+  }
+
   public ByteBuf allocateBuffer(int initialCapacity) {
     return channel.alloc().ioBuffer(initialCapacity);
   }

@@ -1,5 +1,7 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.security.AuditLog;
+import io.flotilla.security.NodeTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.util.concurrent.EventExecutor;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the pipeline of each accepted channel. */
 public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
@@ -17,8 +20,10 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
 
   private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
   private final ConnectionCounter connections;
+  private final @Nullable NodeTls tls;
 
-  public ConnectionAcceptor(ConnectionLimits limits) {
+  public ConnectionAcceptor(ConnectionLimits limits, @Nullable NodeTls tls) {
+    this.tls = tls;
     connections = new ConnectionCounter(limits);
   }
 
@@ -39,6 +44,9 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
       return;
     }
     var _ = channel.closeFuture().addListener(_ -> connections.removeConnection(address));
+    if (tls != null) {
+      tls.secureAcceptedChannel(channel, AuditLog.Port.CLIENT);
+    }
     channel.pipeline().addLast(new Connection(channel, target.group(), target.processorFactory()));
   }
 }

@@ -133,7 +133,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         Map.of(name, value));
   }
 
-  private static void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+  static void sendResponse(ChannelHandlerContext context, AdminResponse response) {
     sendJson(
         context,
         response instanceof Failure failure ? getHttpStatus(failure) : HttpResponseStatus.OK,

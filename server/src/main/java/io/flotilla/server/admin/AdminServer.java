@@ -2,11 +2,14 @@ package io.flotilla.server.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The admin port. It has its own thread, so JSON work never delays appends. */
 public final class AdminServer implements AutoCloseable {
@@ -37,6 +41,16 @@ public final class AdminServer implements AutoCloseable {
 
     /** Returns whether the node has joined an initialized cluster and serves clients. */
     boolean isReady();
+
+    /** Returns null for a port without TLS, which also has no authentication. */
+    default @Nullable NodeTls findTls() {
+      return null;
+    }
+
+    /** Returns null until the node has received the users from the catalog. */
+    default @Nullable AccessPolicy findAccessPolicy() {
+      return null;
+    }
 
     /** See {@link io.flotilla.server.monitoring.MonitoringDocuments#loadDocument}. */
     default Optional<CompletableFuture<Document>> loadDocument(
@@ -110,13 +124,17 @@ public final class AdminServer implements AutoCloseable {
       }
       connectionCount++;
       channel.closeFuture().addListener(_ -> connectionCount--);
-      channel
-          .pipeline()
-          .addLast(
-              new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
-              new HttpServerCodec(),
-              new HttpObjectAggregator(MAX_BODY_BYTES),
-              new AdminHandler(backend, parser));
+      ChannelPipeline pipeline = channel.pipeline();
+      pipeline.addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), new HttpServerCodec());
+      NodeTls tls = backend.findTls();
+      if (tls != null) {
+        pipeline.addFirst(new TlsDetector(tls));
+        pipeline.addLast(new AdminAccessHandler(backend::findAccessPolicy));
+      }
+      pipeline.addLast(
+          new HttpObjectAggregator(MAX_BODY_BYTES),
+          new AdminAuditHandler(),
+          new AdminHandler(backend, parser));
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.flotilla.server.transport;
 
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.security.NodeTls;
 import io.flotilla.server.runtime.NodeThread;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -17,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Opens peer connections without blocking the node thread. */
 final class Connector implements AutoCloseable {
@@ -31,14 +34,16 @@ final class Connector implements AutoCloseable {
   }
 
   private final NodeThread nodeThread;
+  private final @Nullable NodeTls tls;
   private final TransportOptions options;
 
   /** A connection has at most one lookup in progress, and a slow one delays no other. */
   private final ExecutorService resolverExecutor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", /* daemon= */ true));
 
-  Connector(NodeThread nodeThread, TransportOptions options) {
+  Connector(NodeThread nodeThread, @Nullable NodeTls tls, TransportOptions options) {
     this.nodeThread = nodeThread;
+    this.tls = tls;
     this.options = options;
   }
 
@@ -47,7 +52,7 @@ final class Connector implements AutoCloseable {
   }
 
   void connect(HostAndPort address, Lane lane, ChannelHandler handler, Callback callback) {
-    Bootstrap bootstrap = createBootstrap(lane).handler(handler);
+    Bootstrap bootstrap = createBootstrap(lane).handler(createInitializer(address, handler));
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
       connectResolved(bootstrap, new InetSocketAddress(literal, address.port()), callback);
@@ -63,6 +68,18 @@ final class Connector implements AutoCloseable {
   @Override
   public void close() {
     resolverExecutor.shutdown();
+  }
+
+  private ChannelHandler createInitializer(HostAndPort address, ChannelHandler handler) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (tls != null) {
+          tls.securePeerChannel(channel, address.host(), address.port());
+        }
+        channel.pipeline().addLast(handler);
+      }
+    };
   }
 
   private void connectResolved(Bootstrap bootstrap, InetSocketAddress address, Callback callback) {

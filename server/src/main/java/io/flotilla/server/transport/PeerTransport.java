@@ -3,6 +3,8 @@ package io.flotilla.server.transport;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Transport;
+import io.flotilla.security.AuditLog;
+import io.flotilla.security.NodeTls;
 import io.flotilla.server.runtime.NodeThread;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -32,18 +34,24 @@ public final class PeerTransport implements Transport, AutoCloseable {
   private static final int INBOUND_IDLE_TIMEOUT_FACTOR = 3;
 
   private final NodeThread nodeThread;
+  private final @Nullable NodeTls tls;
   private final OutboundConnection.Context context;
   private final Map<Lane, Map<String, OutboundConnection>> connections = new EnumMap<>(Lane.class);
   private @Nullable Listener listener;
   private long droppedFrameCount;
 
-  private PeerTransport(NodeThread nodeThread, String advertisedAddress, TransportOptions options) {
+  private PeerTransport(
+      NodeThread nodeThread,
+      String advertisedAddress,
+      @Nullable NodeTls tls,
+      TransportOptions options) {
     this.nodeThread = nodeThread;
+    this.tls = tls;
     this.context =
         new OutboundConnection.Context(
             nodeThread,
             options,
-            new Connector(nodeThread, options),
+            new Connector(nodeThread, tls, options),
             Handshake.encodeFrame(advertisedAddress));
   }
 
@@ -52,9 +60,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
       NodeThread nodeThread,
       InetSocketAddress listenAddress,
       String advertisedAddress,
+      @Nullable NodeTls tls,
       TransportOptions options)
       throws IOException {
-    PeerTransport transport = new PeerTransport(nodeThread, advertisedAddress, options);
+    PeerTransport transport = new PeerTransport(nodeThread, advertisedAddress, tls, options);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(nodeThread.getEventLoop())
@@ -138,6 +147,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
   private final class InboundInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
+      if (tls != null) {
+        tls.secureAcceptedChannel(channel, AuditLog.Port.PEER);
+        channel.pipeline().addLast(new PeerAuthenticator());
+      }
       long timeoutNanos = INBOUND_IDLE_TIMEOUT_FACTOR * context.options().idleTimeout().toNanos();
       channel
           .pipeline()

@@ -34,6 +34,7 @@ final class TestPeer implements Transport.Listener, AutoCloseable {
               nodeThread,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
               address,
+              /* tls= */ null,
               options);
     } catch (IOException e) {
       nodeThread.close();

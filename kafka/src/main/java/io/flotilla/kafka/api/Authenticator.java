@@ -1,0 +1,208 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.User;
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.protocol.Api;
+import io.flotilla.security.AuditLog;
+import io.flotilla.security.CertificateIdentity;
+import io.flotilla.security.Passwords;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Establishes the principal of one TLS connection, from SCRAM or else from its certificate, and
+ * keeps every request except ApiVersions from the handlers until then. A change of the policy takes
+ * effect at the connection's next request.
+ */
+final class Authenticator {
+  private static final String NO_CREDENTIALS =
+      "The client sent no credentials; configure SASL_SSL with SCRAM, or a client certificate";
+
+  /** Lets the refusal reach the client, and slows the guessing of passwords. */
+  private static final long FAILURE_CLOSE_DELAY_MILLIS = 250;
+
+  private final Client client;
+  private final Connection connection;
+  private final Channel channel;
+  private final Backend backend;
+  private @Nullable CertificateIdentity certificate;
+  private @Nullable ScramExchange exchange;
+  private @Nullable UserAuthorizer authorizer;
+
+  /** The policy from which {@code authorizer} was derived. */
+  private @Nullable AccessPolicy appliedPolicy;
+
+  private boolean refusalRecorded;
+
+  private Authenticator(Client client, Backend backend) {
+    this.client = client;
+    this.connection = client.connection;
+    this.channel = connection.getChannel();
+    this.backend = backend;
+  }
+
+  /** Returns {@code client}, with an authenticator if its connection has TLS. */
+  static Client attachIfSecure(Client client, Backend backend) {
+    Channel channel = client.connection.getChannel();
+    if (channel.pipeline().get(SslHandler.class) != null) {
+      var authenticator = new Authenticator(client, backend);
+      client.authenticator = authenticator;
+      client.authorizer = (_, _, _) -> false;
+      channel
+          .pipeline()
+          .addLast(new UnauthenticatedLimits(client.connection, authenticator::readCertificate));
+    }
+    return client;
+  }
+
+  /** Returns whether {@code frame} was a SASL token without a request header. */
+  boolean tryHandleRawToken(ByteBuf frame) {
+    if (exchange == null || !exchange.usesRawTokens || exchange.isComplete()) {
+      return false;
+    }
+    byte[] reply = evaluateToken(exchange, ByteBufUtil.getBytes(frame));
+    if (reply != null) {
+      ByteBuf output = connection.allocateBuffer(Integer.BYTES + reply.length);
+      connection.sendResponse(output.writeInt(reply.length).writeBytes(reply));
+    }
+    return true;
+  }
+
+  /** Returns whether {@code request} goes to its handler. Otherwise it has been dealt with. */
+  boolean admitRequest(Request request) {
+    if (request.api() == Api.API_VERSIONS) {
+      return true;
+    }
+    AccessPolicy policy = backend.getView().findAccessPolicy();
+    if (policy == null) {
+      // Clients treat a refusal as fatal, but try another node after a disconnection.
+      connection.closeWithReason("This node has not received the users from the catalog yet");
+    } else if (exchange == null && request.api() == Api.SASL_HANDSHAKE) {
+      startExchange(request, policy);
+    } else if (exchange != null && !exchange.isComplete()) {
+      continueExchange(request, exchange);
+    } else {
+      applyPolicy(policy);
+      if (authorizer != null) {
+        authorizer.startRequest(request.api());
+        return true;
+      }
+      refuseRequest(request);
+    }
+    return false;
+  }
+
+  private void readCertificate() {
+    certificate = CertificateIdentity.findRemoteIdentity(channel);
+    AccessPolicy policy = backend.getView().findAccessPolicy();
+    if (policy != null) {
+      applyPolicy(policy);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Policies are immutable, and comparing them is expensive.
+  private void applyPolicy(AccessPolicy policy) {
+    if (policy == appliedPolicy) {
+      return;
+    }
+    appliedPolicy = policy;
+    User user = findUser(policy);
+    if (user == null) {
+      authorizer = null;
+    } else if (authorizer == null || !authorizer.user.equals(user)) {
+      authorizer = new UserAuthorizer(user, channel);
+      client.authorizer = authorizer;
+      // An incremental fetch does not name its topics again, so they would escape the new ACL.
+      client.fetchState.closeSession();
+      if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
+        channel.pipeline().remove(UnauthenticatedLimits.class);
+      }
+    }
+  }
+
+  private @Nullable User findUser(AccessPolicy policy) {
+    if (exchange != null) {
+      return exchange.findUser(policy);
+    }
+    return certificate == null ? null : certificate.findUser(policy);
+  }
+
+  private void startExchange(Request request, AccessPolicy policy) {
+    String name = request.parseBody(SaslHandshakeRequestData::new).mechanism();
+    var response =
+        new SaslHandshakeResponseData().setMechanisms(List.copyOf(ScramMechanism.mechanismNames()));
+    if (ScramMechanism.isScram(name)) {
+      exchange =
+          new ScramExchange(ScramMechanism.forMechanismName(name), policy, request.version() == 0);
+    } else {
+      response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
+      failAuthentication(AuditLog.NO_PRINCIPAL, "Unsupported SASL mechanism: " + name);
+    }
+    request.sendResponse(response);
+  }
+
+  private void continueExchange(Request request, ScramExchange current) {
+    if (request.api() != Api.SASL_AUTHENTICATE) {
+      failAuthentication(current.getUserName(), "Unexpected request during SASL: " + request.api());
+      return;
+    }
+    byte[] reply =
+        evaluateToken(current, request.parseBody(SaslAuthenticateRequestData::new).authBytes());
+    var response = new SaslAuthenticateResponseData();
+    request.sendResponse(
+        reply != null
+            ? response.setAuthBytes(reply)
+            : response
+                .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+                .setErrorMessage(Passwords.FAILURE_MESSAGE));
+  }
+
+  private byte @Nullable [] evaluateToken(ScramExchange current, byte[] token) {
+    byte[] reply = current.evaluateToken(token);
+    AccessPolicy policy = backend.getView().findAccessPolicy();
+    if (reply == null) {
+      failAuthentication(current.getUserName(), Passwords.FAILURE_MESSAGE);
+    } else if (current.isComplete() && policy != null) {
+      appliedPolicy = null;
+      applyPolicy(policy);
+    }
+    return reply;
+  }
+
+  private void failAuthentication(String principal, String reason) {
+    AuditLog.recordFailedAuthentication(AuditLog.Port.CLIENT, channel, principal, reason);
+    connection.suspendProcessing();
+    Runnable closeTask = () -> connection.closeWithReason("The client failed to authenticate");
+    var _ =
+        channel.eventLoop().schedule(closeTask, FAILURE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void refuseRequest(Request request) {
+    if (channel.pipeline().get(UnauthenticatedLimits.class) == null || exchange != null) {
+      connection.closeWithReason("The user was deleted, or its password has changed");
+      return;
+    }
+    String reason = certificate == null ? NO_CREDENTIALS : certificate.formatRefusal();
+    if (!refusalRecorded) {
+      refusalRecorded = true;
+      AuditLog.recordFailedAuthentication(
+          AuditLog.Port.CLIENT,
+          channel,
+          certificate == null ? AuditLog.NO_PRINCIPAL : certificate.commonName(),
+          reason);
+    }
+    UnauthenticatedResponses.refuseRequest(request, backend, reason);
+  }
+}

@@ -1,0 +1,224 @@
+package io.flotilla.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.Role;
+import io.flotilla.common.security.User;
+import io.flotilla.kafka.protocol.Api;
+import io.flotilla.security.CertificateAuthority;
+import io.flotilla.security.CertificateKind;
+import io.flotilla.security.NodeTls;
+import io.flotilla.security.Passwords;
+import io.flotilla.security.TlsFiles;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AuthorizationTest {
+  private static final String TOPIC = AuthorizationCases.TOPIC;
+  private static final String DENIAL_PATTERN = "(?s).*[eE]rrorCode=(29|30|31)\\b.*";
+
+  private static NodeTls tls;
+  private static TlsFiles userFiles;
+  private static TestServers servers;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    List<String> hosts = List.of("127.0.0.1");
+    tls =
+        NodeTls.start(
+            authority.issueCertificate("n", CertificateKind.NODE, hosts, 90), "127.0.0.1");
+    userFiles = authority.issueCertificate("alice", CertificateKind.USER, List.of(), 90);
+    KafkaServerOptions options = TestServers.DEFAULT_OPTIONS;
+    servers = new TestServers(options.connectionLimits(), options.apiLimits(), tls);
+    servers.cluster.createTopic(TOPIC, 1);
+    commitFirstOffset();
+  }
+
+  /** Creates the consumer group, so that there is something to deny and to omit. */
+  private static void commitFirstOffset() throws IOException {
+    setGrants(AuthorizationCases.listRequiredGrants(Api.OFFSET_COMMIT));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      callApi(client, Api.FIND_COORDINATOR);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> callApi(client, Api.OFFSET_COMMIT).contains("errorCode=0"));
+    }
+  }
+
+  private static String callApi(RawClient client, Api api) throws IOException {
+    client.sendRequest(AuthorizationCases.createBody(api), AuthorizationCases.getVersion(api));
+    return client.receiveResponse(ApiMessage.class).toString();
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    servers.close();
+    tls.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Api.class)
+  void everyApiRequiresItsPermissions(Api api) throws IOException {
+    for (Grant missing : AuthorizationCases.listRequiredGrants(api)) {
+      setGrants(AuthorizationCases.listGrantsWithout(missing));
+      try (RawClient client = connectClient(/* withCertificate= */ true)) {
+        String response = callApi(client, api);
+        if (api == Api.LIST_GROUPS || api == Api.DESCRIBE_LOG_DIRS) {
+          assertThat(response).doesNotContain(missing.pattern());
+          setGrants(List.of(missing));
+          assertThat(callApi(client, api)).contains(missing.pattern());
+        } else {
+          assertThat(response).as("without %s", missing).matches(DENIAL_PATTERN);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "API_VERSIONS|SASL_.*")
+  void everyApiRequiresAuthentication(Api api) throws IOException {
+    setGrants(List.of());
+    ApiMessage body = AuthorizationCases.createBody(api);
+    try (RawClient client = connectClient(/* withCertificate= */ false)) {
+      client.sendRequest(body, AuthorizationCases.getVersion(api));
+      if (api == Api.PRODUCE || api == Api.FETCH) {
+        assertThatThrownBy(client::receiveFrame).isInstanceOf(IOException.class);
+      } else {
+        assertThat(client.receiveResponse(ApiMessage.class).toString()).matches(DENIAL_PATTERN);
+      }
+    }
+  }
+
+  @Test
+  void revocationAppliesToOpenConnectionsAndFetchSessions() throws IOException {
+    setGrants(List.of(createGrant("secr*", Permission.WRITE), createGrant("*", Permission.READ)));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      assertThat(client.appendBatch(TOPIC, 0, AuthorizationCases.createBatch()).errorCode())
+          .isZero();
+      var fetch = (FetchRequestData) AuthorizationCases.createBody(Api.FETCH);
+      int sessionId =
+          client.call(fetch.setSessionEpoch(0), 12, FetchResponseData.class).sessionId();
+      assertThat(sessionId).isPositive();
+
+      setGrants(List.of(createGrant("other*", Permission.WRITE)));
+      assertThat(client.appendBatch(TOPIC, 0, AuthorizationCases.createBatch()).errorCode())
+          .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+      var incremental = new FetchRequestData().setSessionId(sessionId).setSessionEpoch(1);
+      assertThat(client.call(incremental, 12, FetchResponseData.class).errorCode())
+          .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+      assertThat(listTopics(client)).isEmpty();
+    }
+  }
+
+  @Test
+  void rawScramTokensAuthenticateUntilThePasswordChanges() throws Exception {
+    setPassword("first");
+    try (RawClient client = connectClient(/* withCertificate= */ false)) {
+      client.call(
+          new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), 0, ApiMessage.class);
+      var scram = new ScramSaslClient(ScramMechanism.SCRAM_SHA_512, AuthorizationTest::supplyLogin);
+      for (byte[] token = scram.evaluateChallenge(new byte[0]); !scram.isComplete(); ) {
+        client.sendBytes(
+            ByteBuffer.allocate(4 + token.length).putInt(token.length).put(token).array());
+        token = scram.evaluateChallenge(client.receiveFrame().array());
+      }
+      assertThat(listTopics(client)).contains(TOPIC);
+
+      setPassword("second");
+      assertThatThrownBy(() -> listTopics(client)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void unauthenticatedClientCannotSendMuch() throws IOException {
+    try (RawClient client = connectClient(/* withCertificate= */ false)) {
+      assertThatThrownBy(
+              () -> {
+                client.sendBytes(ByteBuffer.allocate(40_000).putInt(1 << 20).array());
+                client.receiveFrame();
+              })
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  private static void supplyLogin(Callback[] callbacks) {
+    for (Callback callback : callbacks) {
+      if (callback instanceof NameCallback name) {
+        name.setName("alice");
+      } else if (callback instanceof PasswordCallback password) {
+        password.setPassword("first".toCharArray());
+      }
+    }
+  }
+
+  private static List<String> listTopics(RawClient client) throws IOException {
+    return client
+        .call(new MetadataRequestData().setTopics(null), 12, MetadataResponseData.class)
+        .topics()
+        .stream()
+        .map(MetadataResponseData.MetadataResponseTopic::name)
+        .toList();
+  }
+
+  private static Grant createGrant(String pattern, Permission permission) {
+    return new Grant(ResourceType.TOPIC, pattern, permission);
+  }
+
+  private static void setGrants(List<Grant> grants) {
+    setUser(new User("alice", Role.NONE, List.of(), grants));
+  }
+
+  private static void setPassword(String password) {
+    setUser(new User("alice", Role.READ_ONLY, Passwords.createVerifiers(password), List.of()));
+  }
+
+  private static void setUser(User user) {
+    servers.cluster.setAccessPolicy(new AccessPolicy(Map.of(user.name(), user)));
+  }
+
+  private static RawClient connectClient(boolean withCertificate) throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(userFiles.caFile().toFile());
+    if (withCertificate) {
+      builder.keyManager(userFiles.certificateFile().toFile(), userFiles.keyFile().toFile());
+    }
+    var context = (JdkSslContext) builder.build();
+    return new RawClient(servers.getPort(1), context.context().getSocketFactory().createSocket());
+  }
+}

@@ -1,0 +1,108 @@
+package io.flotilla.security;
+
+import io.netty.channel.Channel;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records administrative calls and refused access, one line each. Thread-safe.
+ *
+ * <p>Anyone who reaches a port can cause a refusal, so their rate is limited, and a later line
+ * counts the omitted ones. Administrative calls are never omitted.
+ */
+public final class AuditLog {
+  /** The port at which an event occurred. */
+  public enum Port {
+    CLIENT,
+    ADMIN,
+    PEER
+  }
+
+  public static final String NO_PRINCIPAL = "";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger("io.flotilla.audit");
+  private static final int MAX_VALUE_LENGTH = 2000;
+  private static final int MAX_REFUSALS_PER_SECOND = 50;
+  private static final long PEER_REPETITION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Pattern ESCAPED_CHARACTERS = Pattern.compile("[\"\\\\\\p{C}\\p{Zl}\\p{Zp}]");
+
+  private static long windowStartNanos = System.nanoTime();
+  private static int windowCount;
+  private static long omittedCount;
+  private static String lastPeerRefusal = "";
+  private static long lastPeerNanos;
+
+  private AuditLog() {}
+
+  public static void recordAdminCall(Port port, Channel channel, String principal, String call) {
+    writeLine("admin_call", port, channel, principal, call);
+  }
+
+  public static void recordFailedAuthentication(
+      Port port, Channel channel, String principal, String reason) {
+    if (!(port == Port.PEER && isRepeatedPeerRefusal(principal + reason)) && tryAdmitRefusal()) {
+      writeLine("authentication_failed", port, channel, principal, reason);
+    }
+  }
+
+  public static void recordDenial(Port port, Channel channel, String principal, String access) {
+    if (tryAdmitRefusal()) {
+      writeLine("access_denied", port, channel, principal, access);
+    }
+  }
+
+  /** A misconfigured node reconnects many times a second, for as long as it runs. */
+  private static synchronized boolean isRepeatedPeerRefusal(String refusal) {
+    long nowNanos = System.nanoTime();
+    if (refusal.equals(lastPeerRefusal) && nowNanos - lastPeerNanos < PEER_REPETITION_NANOS) {
+      omittedCount++;
+      return true;
+    }
+    lastPeerRefusal = refusal;
+    lastPeerNanos = nowNanos;
+    return false;
+  }
+
+  private static synchronized boolean tryAdmitRefusal() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - windowStartNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      if (omittedCount > 0) {
+        LOGGER.info("event=refusals_omitted count={}", omittedCount);
+      }
+      windowStartNanos = nowNanos;
+      windowCount = 0;
+      omittedCount = 0;
+    }
+    if (windowCount == MAX_REFUSALS_PER_SECOND) {
+      omittedCount++;
+      return false;
+    }
+    windowCount++;
+    return true;
+  }
+
+  private static void writeLine(
+      String event, Port port, Channel channel, String principal, String detail) {
+    LOGGER.info(
+        "event={} port={} remoteAddress={} principal={} detail={}",
+        event,
+        port.name().toLowerCase(Locale.ROOT),
+        channel.remoteAddress(),
+        quoteValue(principal),
+        quoteValue(detail));
+  }
+
+  /** Clients choose these values, so they must not be able to end a field or a line. */
+  static String quoteValue(String value) {
+    String shortened =
+        value.length() > MAX_VALUE_LENGTH ? value.substring(0, MAX_VALUE_LENGTH) + "..." : value;
+    return '"'
+        + ESCAPED_CHARACTERS
+            .matcher(shortened)
+            .replaceAll(match -> "\"\\".contains(match.group()) ? "\\\\$0" : "?")
+        + '"';
+  }
+}

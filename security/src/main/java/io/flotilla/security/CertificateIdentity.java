@@ -1,0 +1,74 @@
+package io.flotilla.security;
+
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Role;
+import io.flotilla.common.security.User;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** The subject of a verified certificate. {@code commonName} is empty unless it has exactly one. */
+public record CertificateIdentity(String commonName, CertificateKind kind) {
+  /** Returns null if the remote end of {@code channel} has presented no certificate. */
+  public static @Nullable CertificateIdentity findRemoteIdentity(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null
+          ? null
+          : parseSubject((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException _) {
+      return null;
+    }
+  }
+
+  static CertificateIdentity parseSubject(X509Certificate certificate) {
+    List<Rdn> subject;
+    try {
+      subject = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
+    } catch (InvalidNameException _) {
+      subject = List.of();
+    }
+    List<String> commonNames = listValues(subject, "CN");
+    List<String> units = listValues(subject, "OU");
+    return new CertificateIdentity(
+        commonNames.size() == 1 ? commonNames.getFirst() : "",
+        Stream.of(CertificateKind.values())
+            .filter(kind -> units.contains(kind.getOrganizationalUnit()))
+            .findFirst()
+            .orElse(CertificateKind.USER));
+  }
+
+  /** Returns the principal that the certificate authenticates to the client and admin ports. */
+  public @Nullable User findUser(AccessPolicy policy) {
+    User user = policy.findUser(commonName);
+    return switch (kind) {
+      case NODE -> null;
+      case USER -> user;
+      case OPERATOR ->
+          new User(commonName, Role.OPERATOR, List.of(), user == null ? List.of() : user.grants());
+    };
+  }
+
+  /** Explains a null result of {@link #findUser}. */
+  public String formatRefusal() {
+    return kind == CertificateKind.NODE
+        ? "The node certificate '%s' is valid only between nodes; use a user's certificate"
+            .formatted(commonName)
+        : "The certificate names the user '%s', who does not exist; see 'flotilla user create'"
+            .formatted(commonName);
+  }
+
+  private static List<String> listValues(List<Rdn> subject, String type) {
+    return subject.stream()
+        .filter(rdn -> rdn.getType().equals(type))
+        .map(rdn -> String.valueOf(rdn.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,193 @@
+package io.flotilla.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flotilla.catalog.admin.AdminResponse.Failure;
+import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Role;
+import io.flotilla.common.security.User;
+import io.flotilla.security.AuditLog;
+import io.flotilla.security.CertificateIdentity;
+import io.flotilla.security.Passwords;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates and authorizes each request before its body is buffered. The required role follows
+ * from the HTTP method and not from a list of routes, so a new route is protected by default.
+ */
+final class AdminAccessHandler extends ChannelDuplexHandler {
+  /** The name of the principal whose request was admitted. */
+  static final AttributeKey<String> PRINCIPAL = AttributeKey.valueOf("admin-principal");
+
+  private static final String BASIC_PREFIX = "Basic ";
+
+  private final Supplier<@Nullable AccessPolicy> policies;
+  private @Nullable Failure refusal;
+
+  AdminAccessHandler(Supplier<@Nullable AccessPolicy> policies) {
+    this.policies = policies;
+  }
+
+  static Role getRequiredRole(HttpMethod method, String path) {
+    if (!method.equals(HttpMethod.GET)) {
+      return Role.OPERATOR;
+    }
+    return path.equals(AdminCall.LIVENESS_PATH) || path.equals(AdminCall.READINESS_PATH)
+        ? Role.NONE
+        : Role.READ_ONLY;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (refusal == null && message instanceof HttpRequest request) {
+      refusal = findRefusal(context.channel(), request);
+    }
+    if (refusal == null) {
+      context.fireChannelRead(message);
+      return;
+    }
+    // Closing with unread input would reset the connection and discard the response.
+    if (message instanceof LastHttpContent) {
+      AdminHandler.sendResponse(context.pipeline().lastContext(), refusal);
+    }
+    ReferenceCountUtil.release(message);
+  }
+
+  /** Makes a browser ask for a password, but never for a connection without TLS. */
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof HttpResponse response
+        && response.status().equals(HttpResponseStatus.UNAUTHORIZED)
+        && hasTls(context.channel())) {
+      response
+          .headers()
+          .set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Flotilla\", charset=\"UTF-8\"");
+    }
+    var _ = context.write(message, promise);
+  }
+
+  private @Nullable Failure findRefusal(Channel channel, HttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    Role requiredRole = getRequiredRole(request.method(), path);
+    if (requiredRole == Role.NONE) {
+      return null;
+    }
+    AccessPolicy policy = policies.get();
+    User user;
+    try {
+      user = authenticate(channel, request, Objects.requireNonNullElse(policy, AccessPolicy.EMPTY));
+    } catch (AuthenticationException e) {
+      if (policy == null && !e.principal.equals(AuditLog.NO_PRINCIPAL)) {
+        return new Failure(
+            FailureKind.NOT_INITIALIZED,
+            "This node has not received the users from the catalog, so it accepts only an operator certificate");
+      }
+      String reason = String.valueOf(e.getMessage());
+      AuditLog.recordFailedAuthentication(AuditLog.Port.ADMIN, channel, e.principal, reason);
+      return new Failure(FailureKind.UNAUTHENTICATED, reason);
+    }
+    String denial = findDenial(user, requiredRole, request, path);
+    if (denial != null) {
+      AuditLog.recordDenial(AuditLog.Port.ADMIN, channel, user.name(), denial);
+      return new Failure(FailureKind.FORBIDDEN, denial);
+    }
+    channel.attr(PRINCIPAL).set(user.name());
+    return null;
+  }
+
+  private static @Nullable String findDenial(
+      User user, Role requiredRole, HttpRequest request, String path) {
+    if (!user.role().includes(requiredRole)) {
+      return "User '%s' has the role %s, but %s %s requires %s"
+          .formatted(user.name(), user.role(), request.method(), path, requiredRole);
+    }
+    // A browser adds its stored credentials to a request that any web page can cause.
+    return requiredRole == Role.OPERATOR && request.headers().contains(HttpHeaderNames.ORIGIN)
+        ? "%s %s is not accepted from a web page".formatted(request.method(), path)
+        : null;
+  }
+
+  private static User authenticate(Channel channel, HttpRequest request, AccessPolicy policy)
+      throws AuthenticationException {
+    if (!hasTls(channel)) {
+      throw new AuthenticationException(
+          AuditLog.NO_PRINCIPAL,
+          "This cluster requires TLS; give --tls-ca, with --tls-cert and --tls-key or with --user");
+    }
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (authorization != null) {
+      return checkPassword(authorization, policy);
+    }
+    CertificateIdentity certificate = CertificateIdentity.findRemoteIdentity(channel);
+    if (certificate == null) {
+      throw new AuthenticationException(
+          AuditLog.NO_PRINCIPAL,
+          "The request has no credentials; give --tls-cert and --tls-key, or --user and a password");
+    }
+    User user = certificate.findUser(policy);
+    if (user == null) {
+      throw new AuthenticationException(certificate.commonName(), certificate.formatRefusal());
+    }
+    return user;
+  }
+
+  private static User checkPassword(String authorization, AccessPolicy policy)
+      throws AuthenticationException {
+    String[] parts = decodeBasicCredentials(authorization).split(":", 2);
+    if (parts.length != 2) {
+      throw new AuthenticationException(
+          AuditLog.NO_PRINCIPAL, "The Authorization header is not of the scheme Basic");
+    }
+    User user = policy.findUser(parts[0]);
+    if (user == null
+        || user.verifiers().isEmpty()
+        || parts[1].isEmpty()
+        || !Passwords.isMatch(user.verifiers().getFirst(), parts[1])) {
+      throw new AuthenticationException(parts[0], Passwords.FAILURE_MESSAGE);
+    }
+    return user;
+  }
+
+  /** Returns an empty string for a malformed header. */
+  private static String decodeBasicCredentials(String authorization) {
+    try {
+      return authorization.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())
+          ? new String(
+              Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length())), UTF_8)
+          : "";
+    } catch (IllegalArgumentException _) {
+      return "";
+    }
+  }
+
+  private static boolean hasTls(Channel channel) {
+    return channel.pipeline().get(SslHandler.class) != null;
+  }
+
+  private static final class AuthenticationException extends Exception {
+    final String principal;
+
+    AuthenticationException(String principal, String reason) {
+      super(reason);
+      this.principal = principal;
+    }
+  }
+}

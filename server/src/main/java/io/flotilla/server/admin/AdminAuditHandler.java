@@ -1,0 +1,65 @@
+package io.flotilla.server.admin;
+
+import io.flotilla.security.AuditLog;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Audits each request that can change the cluster: once before it is executed, so that a crash or a
+ * disconnection cannot hide it, and once with its status.
+ */
+final class AdminAuditHandler extends ChannelDuplexHandler {
+  private static final String SECRET_FIELD = "verifiers";
+
+  private @Nullable String endpoint;
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (endpoint == null
+        && message instanceof FullHttpRequest request
+        && !request.method().equals(HttpMethod.GET)) {
+      endpoint = request.method() + " " + request.uri();
+      recordCall(context, endpoint + " " + formatBody(ByteBufUtil.getBytes(request.content())));
+    }
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (endpoint != null && message instanceof HttpResponse response) {
+      recordCall(context, endpoint + " returned " + response.status());
+    }
+    var _ = context.write(message, promise);
+  }
+
+  private static void recordCall(ChannelHandlerContext context, String call) {
+    String principal = context.channel().attr(AdminAccessHandler.PRINCIPAL).get();
+    AuditLog.recordAdminCall(
+        AuditLog.Port.ADMIN,
+        context.channel(),
+        Objects.requireNonNullElse(principal, AuditLog.NO_PRINCIPAL),
+        call);
+  }
+
+  private static String formatBody(byte[] body) {
+    try {
+      JsonNode document = AdminJson.MAPPER.readTree(body);
+      for (JsonNode parent : document.findParents(SECRET_FIELD)) {
+        ((ObjectNode) parent).put(SECRET_FIELD, "omitted");
+      }
+      return document.toString();
+    } catch (JacksonException _) {
+      return "(not JSON)";
+    }
+  }
+}

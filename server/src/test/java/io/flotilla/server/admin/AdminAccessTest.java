@@ -1,0 +1,72 @@
+package io.flotilla.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.common.security.Role;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class AdminAccessTest {
+  /** Fails for a new request that changes the cluster and is sent as a GET. */
+  @ParameterizedTest
+  @MethodSource("listRequestTypes")
+  void onlyQueriesAreOpenToTheReadOnlyRole(Class<?> type) throws ReflectiveOperationException {
+    AdminCall call = AdminCall.encodeRequest(createRequest(type));
+    Role role = AdminAccessHandler.getRequiredRole(HttpMethod.valueOf(call.method()), call.path());
+    boolean isQuery = type.getSimpleName().matches("(Get|List|Describe)[A-Z].*");
+    assertThat(role).isGreaterThanOrEqualTo(isQuery ? Role.READ_ONLY : Role.OPERATOR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /",
+    "GET, /metrics",
+    "GET, /v1/future-route",
+    "GET, /health/live/../../v1/status",
+    "POST, /health/live",
+    "DELETE, /v1/topics"
+  })
+  void requestWithoutCredentialsReachesNoHandler(String method, String path) {
+    var channel = new EmbeddedChannel(new AdminAccessHandler(() -> null));
+    channel.writeInbound(
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), path));
+    assertThat(channel.inboundMessages()).isEmpty();
+    assertThat(channel.<FullHttpResponse>readOutbound().status())
+        .isEqualTo(HttpResponseStatus.UNAUTHORIZED);
+  }
+
+  static Stream<Class<?>> listRequestTypes() {
+    return listRecords(AdminRequest.class);
+  }
+
+  private static Stream<Class<?>> listRecords(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(AdminAccessTest::listRecords)
+        : Stream.of(type);
+  }
+
+  private static AdminRequest createRequest(Class<?> type) throws ReflectiveOperationException {
+    Class<?>[] parameterTypes =
+        Stream.of(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class[]::new);
+    Object[] arguments = Stream.of(parameterTypes).map(AdminAccessTest::createValue).toArray();
+    return (AdminRequest) type.getConstructor(parameterTypes).newInstance(arguments);
+  }
+
+  private static Object createValue(Class<?> type) {
+    if (type.isEnum()) {
+      return type.getEnumConstants()[0];
+    }
+    return type == String.class ? "x" : Array.get(Array.newInstance(type, 1), 0);
+  }
+}
