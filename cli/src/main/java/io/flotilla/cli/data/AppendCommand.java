@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.client.AppendResult;
-import io.flotilla.client.ClientException;
 import io.flotilla.client.FlotillaClient;
 import io.flotilla.client.Partition;
 import io.flotilla.client.Producer;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -26,17 +26,19 @@ import picocli.CommandLine.Option;
     name = "append",
     description = "Append each line of standard input as a record, and print its offset.")
 public final class AppendCommand implements Callable<Integer> {
-  private static final int MAX_PENDING_COUNT = 8192;
+  /** A block has the lines of one read of the input, so this bounds the bytes in flight. */
+  private static final int MAX_PENDING_BLOCK_COUNT = 64;
 
   private sealed interface InputEvent {
-    record LineSent(CompletableFuture<AppendResult> result) implements InputEvent {}
+    record BlockSent(AppendResult[] results, CountDownLatch pendingResults) implements InputEvent {}
 
     record Ended() implements InputEvent {}
 
     record Failed(Exception cause) implements InputEvent {}
   }
 
-  private final BlockingQueue<InputEvent> events = new ArrayBlockingQueue<>(MAX_PENDING_COUNT);
+  private final BlockingQueue<InputEvent> events =
+      new ArrayBlockingQueue<>(MAX_PENDING_BLOCK_COUNT);
 
   @Mixin private final PartitionOptions target = new PartitionOptions();
 
@@ -60,8 +62,8 @@ public final class AppendCommand implements Callable<Integer> {
     var lines = new LineReader(System.in, Producer.MAX_VALUE_BYTES);
     try {
       try {
-        for (byte[] line = lines.readLine(); line != null; line = lines.readLine()) {
-          events.put(new InputEvent.LineSent(producer.append(partition, line)));
+        for (List<byte[]> block = lines.readBlock(); !block.isEmpty(); block = lines.readBlock()) {
+          events.put(sendBlock(producer, partition, block));
         }
         events.put(new InputEvent.Ended());
       } catch (IOException | RuntimeException e) {
@@ -72,18 +74,38 @@ public final class AppendCommand implements Callable<Integer> {
     }
   }
 
+  /** The threads meet once per block: a handoff per line would cost more than the append. */
+  private static InputEvent sendBlock(Producer producer, Partition partition, List<byte[]> lines) {
+    var results = new AppendResult[lines.size()];
+    var pendingResults = new CountDownLatch(results.length);
+    for (int index = 0; index < results.length; index++) {
+      int lineIndex = index;
+      producer.append(
+          partition,
+          lines.get(index),
+          result -> {
+            results[lineIndex] = result;
+            pendingResults.countDown();
+          });
+    }
+    return new InputEvent.BlockSent(results, pendingResults);
+  }
+
   private void printOffsets(ItemWriter output) throws Exception {
-    for (long lineNumber = 1; ; lineNumber++) {
+    long lineNumber = 1;
+    while (true) {
       if (events.isEmpty()) {
         output.flushItems();
       }
       switch (events.take()) {
-        case InputEvent.LineSent(CompletableFuture<AppendResult> result) -> {
-          if (!result.isDone()) {
+        case InputEvent.BlockSent(AppendResult[] results, CountDownLatch pendingResults) -> {
+          if (pendingResults.getCount() > 0) {
             output.flushItems();
           }
-          long offset = getOffset(ClientException.awaitResult(result), lineNumber);
-          output.writeItem(Long.toString(offset).getBytes(UTF_8));
+          pendingResults.await();
+          for (AppendResult result : results) {
+            output.writeItem(Long.toString(getOffset(result, lineNumber++)).getBytes(UTF_8));
+          }
         }
         case InputEvent.Ended _ -> {
           return;

@@ -4,7 +4,10 @@ import io.flotilla.cli.console.CommandException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +30,30 @@ final class LineReader {
     this.maxLineBytes = maxLineBytes;
   }
 
+  /**
+   * Returns the next line, and those after it that are already buffered, so it waits for one line
+   * at most. Only the first can be too long. The list is empty at the end of the stream.
+   */
+  List<byte[]> readBlock() throws IOException {
+    List<byte[]> block = new ArrayList<>();
+    Stream.ofNullable(readLine()).forEach(block::add);
+    for (int end = findLineEnd();
+        end < limit && end - position <= maxLineBytes;
+        end = findLineEnd()) {
+      lineNumber++;
+      block.add(trimLine(Arrays.copyOfRange(buffer, position, end)));
+      position = end + 1;
+    }
+    return block;
+  }
+
   /** Returns null at the end of the stream. */
-  byte @Nullable [] readLine() throws IOException {
+  private byte @Nullable [] readLine() throws IOException {
     lineNumber++;
     line.reset();
     while (fillBuffer()) {
       int start = position;
-      while (position < limit && buffer[position] != '\n') {
-        position++;
-      }
+      position = findLineEnd();
       line.write(buffer, start, position - start);
       checkLength(line.size() - BYTE_ORDER_MARK.length - 1);
       if (position < limit) {
@@ -44,6 +62,15 @@ final class LineReader {
       }
     }
     return line.size() == 0 ? null : trimLine(line.toByteArray());
+  }
+
+  /** Returns the position of the next line feed, or else the limit. */
+  private int findLineEnd() {
+    int end = position;
+    while (end < limit && buffer[end] != '\n') {
+      end++;
+    }
+    return end;
   }
 
   private boolean fillBuffer() throws IOException {

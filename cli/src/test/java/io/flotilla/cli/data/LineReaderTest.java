@@ -43,15 +43,15 @@ class LineReaderTest {
           }
         };
 
-    assertThatThrownBy(new LineReader(endlessInput, 1 << 20)::readLine)
+    assertThatThrownBy(new LineReader(endlessInput, 1 << 20)::readBlock)
         .hasMessageContaining("line 1");
   }
 
   private static List<String> readLines(String input, int maxLineBytes) throws IOException {
     var reader = new LineReader(new ByteArrayInputStream(input.getBytes(ISO_8859_1)), maxLineBytes);
     List<String> lines = new ArrayList<>();
-    for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
-      lines.add(new String(line, ISO_8859_1));
+    for (List<byte[]> block = reader.readBlock(); !block.isEmpty(); block = reader.readBlock()) {
+      block.forEach(line -> lines.add(new String(line, ISO_8859_1)));
     }
     return lines;
   }

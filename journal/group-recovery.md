@@ -1,0 +1,37 @@
+# Recovering a group that has lost its majority
+
+## Problem
+
+Forcing a configuration onto a survivor is not enough here. The survivor can be behind by whole moves, so it can own a
+partition that another group serves, or lack one that the catalog assigns to it. A segment's ID names one byte string,
+which stops being true when lost offsets are assigned again. And the lost members can return as a majority.
+
+## Decisions
+
+All options were compared by reasoning; only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Fencing | A new replica ID, and a jump of the log index by 2^40 and of the term by 2^20. The existing comparisons of configurations, leaders, routes and topologies then prefer the new generation | Keeping the replica ID: the survivor's stale-term notice would hand its term to the old majority, which could outvote it |
+| First configuration | One voter, and promotion without demotion | Three voters, two of them empty: nothing is readable until a full copy ends, and a cluster with one node left cannot recover |
+| Uncommitted entries | Applied, because the lost leader can have acknowledged them | |
+| The survivor's undelivered seals | Dropped; the partition is rebuilt from the held copy | Delivering them: an overwritten seal can meet a later Prepare, which stops the destination |
+| Other groups' moves | Two fences: first no seals, then, when none is undelivered, no activations | One fence: unrelated partitions between seal and activation would lose their producer state |
+| Serving | Nothing until ownership is reconciled | Read-only at once: a stale owner's route would win by its new term |
+| The catalog's lost entries | The topology supplies topics, nodes and groups; leaders supply members; inventories supply owners. No replica is deleted until its group's leader confirms the members | Trusting the survivor: it would delete replicas that it never heard of |
+
+Every step of the reconciliation is derived from the groups' current inventories, so a new controller just starts again.
+
+Lost bytes are removed in two places. The survivor drops what an unfinished catch-up had copied beyond its log, and a
+returning member drops retained segments that are longer than the group's. Shorter ones go through the existing
+verification and repair.
+
+## Evidence and limits
+
+`RecoveryScenarioTest` has eleven scenarios, six of them with moves, and passed 15 seeds. `MaintenanceIT` recovers the
+catalog and a group from one real process. Recovery is not among the random simulator's operations.
+
+- The store cannot truncate, so the survivor rewrites an open segment that a catch-up had extended. A power loss during that
+  rewrite makes the node discard its replicas.
+- A partition that moved twice within the lost entries keeps only the history that leads up to its end without a gap.
+- Old members are fenced by contact, not by leases.
