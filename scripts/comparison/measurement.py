@@ -21,6 +21,8 @@ PRIMING_FLAGS = (
     "--zipf 0 --record-size 32 --clients 4 --rate 8000 --warmup 0s --duration 4s"
     " --tail-readers 0 --history-readers 0 --timeout 90s --request-timeout 60s"
 )
+# The live data of 1,000 producers leaves too little of the default heap at these rates.
+BENCH_JAVA_OPTIONS = "-Xms1536m -XX:SoftMaxHeapSize=1536m"
 EVICTION_INTERVAL_SECONDS = 0.25
 
 
@@ -87,7 +89,11 @@ def run_bench(command, cluster, log_directory, measured_seconds):
     samples = []
     report_file, log_file = log_directory / "report.json", log_directory / "bench.log"
     with open(report_file, "w") as report, open(log_file, "w", buffering=1) as log:
-        process = subprocess.Popen(command, stdout=report, stderr=subprocess.PIPE, text=True)
+        java_options = f"{BENCH_JAVA_OPTIONS} {os.environ.get('FLOTILLA_JAVA_OPTIONS', '')}"
+        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": java_options}
+        process = subprocess.Popen(
+            command, stdout=report, stderr=subprocess.PIPE, text=True, env=environment
+        )
         try:
             for line in process.stderr:
                 log.write(line)
