@@ -51,6 +51,8 @@ public final class DemoCommand implements Callable<Integer> {
 
   private SeasonReport runSeason(DemoCluster demo, BenchOptions benchOptions, Progress progress)
       throws IOException, InterruptedException {
+    var nodePool = new NodePool(demo.cluster, progress, options.prestartsNodes);
+    nodePool.prestartNodes(options.getAddedNodeCount() + 1);
     progress.printMessage(
         "Warming up: %,d appends/s from %,d clients to %,d partitions, with readers attached"
             .formatted(benchOptions.rate, benchOptions.clientCount, benchOptions.partitionCount));
@@ -61,13 +63,14 @@ public final class DemoCommand implements Callable<Integer> {
     BenchRun load = BenchRun.start(getBootstrapServers(demo), benchOptions);
     load.findDescriptorShortage()
         .ifPresent(message -> progress.printMessage("warning: " + message));
-    var season = new Season(options, demo.cluster, load, progress);
+    var season = new Season(options, demo.cluster, nodePool, load, progress);
     try {
       season.runPhases();
     } finally {
       load.stop();
     }
     BenchReport benchReport = load.awaitReport();
+    nodePool.deleteRetiredNodes();
     progress.printMessage("Verifying every append and every read against the stored log");
     VerificationReport verification =
         Verifier.verifyHistories(

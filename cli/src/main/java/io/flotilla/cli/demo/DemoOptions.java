@@ -32,6 +32,9 @@ final class DemoOptions {
 
   private static final int LIGHT_RATE_PER_CORE = 300;
 
+  /** Leaves the clients' event loops room for the retries and connections after a move. */
+  private static final int RATE_PER_THREAD = 5000;
+
   private static final int MAX_SMALL_MACHINE_CORE_COUNT = 4;
 
   /** The run ends when the season does; this only bounds a season that is stuck. */
@@ -96,6 +99,12 @@ final class DemoOptions {
       paramLabel = "TIME",
       description = "Fail unless every append is acknowledged in this time (default: 30s).")
   Duration maxLatency = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--prestart-nodes",
+      description =
+          "Start the added nodes before the load and delete the retired ones after it, so that neither takes CPU or disk time from it.")
+  boolean prestartsNodes;
 
   @Option(
       names = "--base-port",
@@ -165,6 +174,8 @@ final class DemoOptions {
         requireNonNullElse(rate, scale * (stock ? STOCK_RATE_PER_CORE : LIGHT_RATE_PER_CORE));
     options.clientCount = requireNonNullElse(clientCount, stock ? 2 : 16 * scale);
     options.probeRate = Math.clamp(options.rate / 100, 10, options.probeRate);
+    options.threadCount =
+        Math.clamp(Math.ceilDiv(options.rate, RATE_PER_THREAD), 1, Math.ceilDiv(coreCount, 2));
     options.partitionCount = partitionCount;
     options.warmup = warmup;
     options.duration = MAX_RUN_DURATION;

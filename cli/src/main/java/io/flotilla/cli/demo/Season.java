@@ -4,6 +4,7 @@ import io.flotilla.bench.load.BenchProgress;
 import io.flotilla.bench.load.BenchRun;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse.GroupStatus;
+import io.flotilla.catalog.admin.AdminResponse.NodeStatus;
 import io.flotilla.catalog.admin.AdminResponse.Operation;
 import io.flotilla.catalog.admin.AdminResponse.PartitionStatus;
 import io.flotilla.catalog.admin.AdminResponse.Status;
@@ -16,11 +17,11 @@ import io.flotilla.cli.console.Deadline;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.Progress;
 import io.flotilla.cli.local.LocalCluster;
-import io.flotilla.cli.local.LocalFiles;
 import io.flotilla.cli.local.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ final class Season {
 
   private final DemoOptions options;
   private final LocalCluster cluster;
+  private final NodePool nodePool;
   private final BenchRun load;
   private final Progress progress;
   private final AdminConnection admin;
@@ -46,11 +48,15 @@ final class Season {
   /** The nodes that the shrink retires. */
   private final List<LocalNode> addedNodes = new ArrayList<>();
 
-  private final List<LocalNode> retiredNodes = new ArrayList<>();
-
-  Season(DemoOptions options, LocalCluster cluster, BenchRun load, Progress progress) {
+  Season(
+      DemoOptions options,
+      LocalCluster cluster,
+      NodePool nodePool,
+      BenchRun load,
+      Progress progress) {
     this.options = options;
     this.cluster = cluster;
+    this.nodePool = nodePool;
     this.load = load;
     this.progress = progress;
     admin = cluster.createAdminConnection();
@@ -101,7 +107,7 @@ final class Season {
         "to %d nodes and %d groups"
             .formatted(
                 options.nodeCount + options.getAddedNodeCount(), options.getGrownGroupCount()));
-    addedNodes.addAll(cluster.addNodes(options.getAddedNodeCount(), progress));
+    nodePool.provideNodes(options.getAddedNodeCount());
     runOperation(new OperationSpec.Resize(options.getGrownGroupCount(), List.of()));
   }
 
@@ -112,7 +118,8 @@ final class Season {
 
   private void replaceLeaderNode() throws IOException, InterruptedException {
     announcePhase("the node of a group's leader, by a spare node");
-    LocalNode spareNode = cluster.addNodes(1, progress).getFirst();
+    nodePool.provideNodes(1);
+    LocalNode spareNode = findSpareNode();
     int leaderId =
         fetchGroups().stream()
             .filter(group -> group.leader() != null)
@@ -120,8 +127,24 @@ final class Season {
             .findFirst()
             .orElseThrow(() -> new CommandException("no group has a leader"));
     runOperation(new OperationSpec.ReplaceNode(leaderId, spareNode.id()));
-    addedNodes.replaceAll(node -> node.id() == leaderId ? spareNode : node);
+    cluster.getNodes().stream()
+        .filter(node -> node.id() > options.nodeCount)
+        .forEach(addedNodes::add);
+    // The cluster returns to its first size, so an added node stays in place of an original one.
+    addedNodes.remove(leaderId > options.nodeCount ? cluster.getNode(leaderId) : spareNode);
     destroyNodes(List.of(cluster.getNode(leaderId)));
+  }
+
+  /** Returns the newest of the added nodes with the fewest replicas. */
+  private LocalNode findSpareNode() throws InterruptedException {
+    return cluster.getNode(
+        admin.execute(new AdminRequest.GetStatus(), Status.class).nodes().stream()
+            .filter(node -> node.id() > options.nodeCount)
+            .min(
+                Comparator.comparingInt(NodeStatus::replicaCount)
+                    .thenComparingInt(node -> -node.id()))
+            .orElseThrow()
+            .id());
   }
 
   private void movePartitions() throws InterruptedException {
@@ -156,13 +179,7 @@ final class Season {
   /** Verification then proves that nothing depended on the retired {@code nodes}. */
   private void destroyNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
     cpuMeter.readTotalSeconds();
-    retiredNodes.addAll(nodes);
-    LocalCluster.killNodes(nodes);
-    for (LocalNode node : nodes) {
-      LocalFiles.deleteRecursively(node.getDirectory());
-    }
-    progress.printMessage(
-        "  killed and deleted the retired nodes " + nodes.stream().map(LocalNode::id).toList());
+    nodePool.retireNodes(nodes);
   }
 
   private void runOperation(OperationSpec spec) throws InterruptedException {
@@ -215,7 +232,7 @@ final class Season {
   /** Replication would hide the crash of one node, so the season checks for it. */
   private void checkProcesses() {
     for (LocalNode node : cluster.getNodes()) {
-      if (!retiredNodes.contains(node)) {
+      if (!nodePool.isRetired(node)) {
         node.checkRunning();
       }
     }

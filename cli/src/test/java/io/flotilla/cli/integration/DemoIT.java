@@ -38,7 +38,7 @@ class DemoIT {
 
     JsonNode report =
         cluster.runJson(
-            "demo --directory cluster --client %s --rate %d --nodes %d --groups %d --partitions %d --move-count %d --phase-duration %ds --warmup 1s --base-port %d"
+            "demo --directory cluster --client %s --rate %d --nodes %d --groups %d --partitions %d --move-count %d --phase-duration %ds --warmup 1s --base-port %d --prestart-nodes=%b"
                 .formatted(
                     client,
                     rate,
@@ -47,7 +47,8 @@ class DemoIT {
                     SIZE.partitionCount(),
                     SIZE.moveCount(),
                     SIZE.phaseSeconds(),
-                    cluster.basePort));
+                    cluster.basePort,
+                    client.equals("stock")));
 
     assertThat(report.at("/verification/passed").asBoolean()).isTrue();
     assertThat(report.at("/verification/read_record_count").asLong()).isPositive();
