@@ -1,5 +1,7 @@
 package io.flotilla.cli.server;
 
+import io.flotilla.security.NodeTls;
+import io.flotilla.security.TlsFiles;
 import io.flotilla.server.Server;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
@@ -39,11 +41,15 @@ public final class ServerCommand implements Callable<Integer> {
     if (configFile != null) {
       flags.applyConfigFile(configFile, spec.commandLine().getParseResult()::hasMatchedOption);
     }
+    ServerOptions options = flags.createOptions();
     if (checkOnly) {
-      System.out.println("The settings are valid: " + flags.createOptions());
+      TlsFiles tlsFiles = options.tlsFiles();
+      if (tlsFiles != null) {
+        NodeTls.start(tlsFiles, options.advertisedHost()).close();
+      }
+      System.out.println("The settings are valid: " + options);
       return ExitCode.OK;
     }
-    ServerOptions options = flags.createOptions();
     ClassPreloader.initializeClasses();
     Server server = Server.start(options);
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));

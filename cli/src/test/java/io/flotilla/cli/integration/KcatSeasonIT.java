@@ -170,7 +170,7 @@ class KcatSeasonIT {
     Thread.sleep(Duration.ofSeconds(SIZE.phaseSeconds()));
   }
 
-  private static boolean isKcatInstalled() {
+  static boolean isKcatInstalled() {
     return Arrays.stream(System.getenv("PATH").split(":", -1))
         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "kcat")));
   }

@@ -4,52 +4,57 @@ import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.User;
 import io.flotilla.security.AuditLog;
-import java.security.NoSuchAlgorithmException;
-import java.util.Map;
-import java.util.Objects;
-import javax.security.auth.callback.Callback;
-import javax.security.auth.callback.NameCallback;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import javax.security.sasl.SaslException;
-import org.apache.kafka.common.security.scram.ScramCredential;
-import org.apache.kafka.common.security.scram.ScramCredentialCallback;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFinalMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirstMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFinalMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
 import org.jspecify.annotations.Nullable;
 
-/** The server's side of one SCRAM authentication. */
+/**
+ * The server's side of one SCRAM authentication (RFC 5802). Kafka's own {@code ScramSaslServer} is
+ * not used, because it refuses the nonce that older versions of librdkafka send.
+ */
 final class ScramExchange {
+  private record Challenge(
+      ScramFormatter formatter,
+      PasswordVerifier verifier,
+      ClientFirstMessage request,
+      ServerFirstMessage reply) {}
+
   /** Whether the tokens are frames of their own, as after SaslHandshake version 0. */
   final boolean usesRawTokens;
 
+  private final ScramMechanism mechanism;
   private final AccessPolicy policy;
-  private final ScramSaslServer server;
   private String userName = AuditLog.NO_PRINCIPAL;
-  private @Nullable PasswordVerifier verifier;
+  private @Nullable Challenge challenge;
+  private @Nullable PasswordVerifier provenVerifier;
 
   ScramExchange(ScramMechanism mechanism, AccessPolicy policy, boolean usesRawTokens) {
+    this.mechanism = mechanism;
     this.policy = policy;
     this.usesRawTokens = usesRawTokens;
-    try {
-      server =
-          new ScramSaslServer(
-              mechanism, Map.of(), callbacks -> supplyCredential(mechanism, callbacks));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK does not support mechanism=" + mechanism, e);
-    }
   }
 
-  /** Returns the reply to {@code token}, or null if the authentication has failed. */
+  /** Returns the reply to {@code token}, or null after a failure, which must end the exchange. */
   byte @Nullable [] evaluateToken(byte[] token) {
     try {
-      return server.evaluateResponse(token);
-    } catch (SaslException | RuntimeException _) {
+      return challenge == null
+          ? createChallenge(new ClientFirstMessage(token))
+          : checkProof(challenge, new ClientFinalMessage(token));
+    } catch (SaslException | GeneralSecurityException | IllegalArgumentException _) {
       // The exception's message can quote the token, so it is neither logged nor returned.
       return null;
     }
   }
 
   boolean isComplete() {
-    return server.isComplete();
+    return provenVerifier != null;
   }
 
   /** Returns the name that the client has claimed, which is proven only after completion. */
@@ -60,27 +65,49 @@ final class ScramExchange {
   /** Returns the authenticated user in {@code currentPolicy}, unless its password has changed. */
   @Nullable User findUser(AccessPolicy currentPolicy) {
     User user = currentPolicy.findUser(userName);
-    return user != null && user.verifiers().contains(Objects.requireNonNull(verifier))
+    return user != null && provenVerifier != null && user.verifiers().contains(provenVerifier)
         ? user
         : null;
   }
 
-  /** Ignores the subclass for delegation tokens, which therefore fail as unknown users. */
-  private void supplyCredential(ScramMechanism mechanism, Callback[] callbacks) {
-    for (Callback callback : callbacks) {
-      if (callback instanceof NameCallback name) {
-        userName = name.getDefaultName();
-        User user = policy.findUser(userName);
-        verifier = user == null ? null : user.findVerifier(mechanism.mechanismName());
-      } else if (verifier != null && callback.getClass() == ScramCredentialCallback.class) {
-        ((ScramCredentialCallback) callback)
-            .scramCredential(
-                new ScramCredential(
-                    verifier.salt(),
-                    verifier.storedKey(),
-                    verifier.serverKey(),
-                    verifier.iterationCount()));
-      }
+  private byte @Nullable [] createChallenge(ClientFirstMessage request)
+      throws GeneralSecurityException {
+    userName = ScramFormatter.username(request.saslName());
+    User user = policy.findUser(userName);
+    PasswordVerifier verifier = user == null ? null : user.findVerifier(mechanism.mechanismName());
+    boolean actsAsOtherUser =
+        !request.authorizationId().isEmpty() && !request.authorizationId().equals(userName);
+    if (verifier == null || actsAsOtherUser) {
+      return null;
     }
+    var formatter = new ScramFormatter(mechanism);
+    var reply =
+        new ServerFirstMessage(
+            request.nonce(),
+            formatter.secureRandomString(),
+            verifier.salt(),
+            verifier.iterationCount());
+    challenge = new Challenge(formatter, verifier, request, reply);
+    return reply.toBytes();
+  }
+
+  private byte @Nullable [] checkProof(Challenge sent, ClientFinalMessage message)
+      throws GeneralSecurityException {
+    ScramFormatter formatter = sent.formatter();
+    PasswordVerifier verifier = sent.verifier();
+    byte[] signature =
+        formatter.clientSignature(verifier.storedKey(), sent.request(), sent.reply(), message);
+    // Older versions of librdkafka repeat their own nonce in front. The proof covers the server's
+    // nonce in either form, so it cannot be replayed.
+    if (!message.nonce().endsWith(sent.reply().nonce())
+        || !MessageDigest.isEqual(
+            formatter.storedKey(signature, message.proof()), verifier.storedKey())) {
+      return null;
+    }
+    provenVerifier = verifier;
+    return new ServerFinalMessage(
+            null,
+            formatter.serverSignature(verifier.serverKey(), sent.request(), sent.reply(), message))
+        .toBytes();
   }
 }

@@ -140,7 +140,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     if (certificate == null) {
       throw new AuthenticationException(
           AuditLog.NO_PRINCIPAL,
-          "The request has no credentials; give --tls-cert and --tls-key, or --user and a password");
+          "The request has no credentials; give --tls-cert and --tls-key from this cluster's authority, or --user and a password");
     }
     User user = certificate.findUser(policy);
     if (user == null) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,7 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
  * disconnection cannot hide it, and once with its status.
  */
 final class AdminAuditHandler extends ChannelDuplexHandler {
-  private static final String SECRET_FIELD = "verifiers";
+  /** No request has a password field, but a caller may send one by mistake. */
+  private static final List<String> SECRET_FIELDS = List.of("verifiers", "password");
 
   private @Nullable String endpoint;
 
@@ -54,8 +56,8 @@ final class AdminAuditHandler extends ChannelDuplexHandler {
   private static String formatBody(byte[] body) {
     try {
       JsonNode document = AdminJson.MAPPER.readTree(body);
-      for (JsonNode parent : document.findParents(SECRET_FIELD)) {
-        ((ObjectNode) parent).put(SECRET_FIELD, "omitted");
+      for (String field : SECRET_FIELDS) {
+        document.findParents(field).forEach(parent -> ((ObjectNode) parent).put(field, "omitted"));
       }
       return document.toString();
     } catch (JacksonException _) {
