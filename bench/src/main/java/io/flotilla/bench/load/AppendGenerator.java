@@ -2,6 +2,7 @@ package io.flotilla.bench.load;
 
 import io.flotilla.bench.history.HistoryEvent;
 import io.flotilla.bench.history.Payload;
+import io.flotilla.bench.report.LatencyStatistics;
 import io.flotilla.client.AppendResult;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 final class AppendGenerator {
   private final RunContext context;
   private final Driver driver;
-  private final Consumer<HistoryEvent.Append> results;
+  private final Consumer<ResultCollector.AppendOutcome> results;
   private final int generatorIndex;
   private final int generatorCount;
   private final int clientCount;
@@ -27,7 +28,7 @@ final class AppendGenerator {
   AppendGenerator(
       RunContext context,
       Driver driver,
-      Consumer<HistoryEvent.Append> results,
+      Consumer<ResultCollector.AppendOutcome> results,
       int generatorIndex,
       int generatorCount) {
     this.context = context;
@@ -65,20 +66,23 @@ final class AppendGenerator {
     int partitionIndex = context.partitionDistribution.drawIndex(random);
     long sequence = nextSequence;
     long scheduledMicros = getNextScheduledMicros();
-    context.timeline.getStatistics(scheduledMicros).recordScheduled();
+    LatencyStatistics statistics = context.timeline.getStatistics(scheduledMicros);
+    statistics.recordScheduled();
     context.pendingCount.increment();
     long sentMicros = context.timeline.getNowMicros();
     Consumer<AppendResult> callback =
         result ->
             results.accept(
-                new HistoryEvent.Append(
-                    partitionIndex,
-                    classifyResult(result),
-                    sequence,
-                    scheduledMicros,
-                    sentMicros,
-                    context.timeline.getNowMicros(),
-                    result instanceof AppendResult.Acknowledged(long offset) ? offset : 0));
+                new ResultCollector.AppendOutcome(
+                    new HistoryEvent.Append(
+                        partitionIndex,
+                        classifyResult(result),
+                        sequence,
+                        scheduledMicros,
+                        sentMicros,
+                        context.timeline.getNowMicros(),
+                        result instanceof AppendResult.Acknowledged(long offset) ? offset : 0),
+                    statistics));
     if (isNextAppendExpired(sentMicros)) {
       callback.accept(
           new AppendResult.Refused(

@@ -11,6 +11,12 @@ import java.util.function.Consumer;
  * which one thread empties periodically, so the threads that take times share no lock.
  */
 final class ResultCollector implements AutoCloseable {
+  /**
+   * {@code statistics} counted the append as scheduled. A second lookup could find those of a phase
+   * that began at the same moment, and leave the append unanswered in the first.
+   */
+  record AppendOutcome(HistoryEvent.Append append, LatencyStatistics statistics) {}
+
   /** A tail reader's receipt of a record of this process. */
   record Delivery(long sequence, long scheduledMicros, long receivedMicros) {}
 
@@ -29,7 +35,7 @@ final class ResultCollector implements AutoCloseable {
   }
 
   private final RunContext context;
-  private final List<Buffer<HistoryEvent.Append>> appendBuffers = new ArrayList<>();
+  private final List<Buffer<AppendOutcome>> appendBuffers = new ArrayList<>();
   private final List<Buffer<Delivery>> deliveryBuffers = new ArrayList<>();
   private final AcknowledgmentTimes acknowledgmentTimes = new AcknowledgmentTimes();
 
@@ -37,7 +43,7 @@ final class ResultCollector implements AutoCloseable {
     this.context = context;
   }
 
-  synchronized Consumer<HistoryEvent.Append> createAppendBuffer() {
+  synchronized Consumer<AppendOutcome> createAppendBuffer() {
     appendBuffers.add(new Buffer<>());
     return appendBuffers.getLast()::addItem;
   }
@@ -59,8 +65,9 @@ final class ResultCollector implements AutoCloseable {
     collectResults();
   }
 
-  private void recordAppend(HistoryEvent.Append append) {
-    LatencyStatistics statistics = context.timeline.getStatistics(append.scheduledMicros());
+  private void recordAppend(AppendOutcome outcome) {
+    HistoryEvent.Append append = outcome.append;
+    LatencyStatistics statistics = outcome.statistics;
     if (append.outcome() == HistoryEvent.Outcome.ACKNOWLEDGED) {
       long latencyMicros = append.completedMicros() - append.scheduledMicros();
       statistics.recordAcknowledgment(latencyMicros);

@@ -33,7 +33,7 @@ final class DemoCluster implements AutoCloseable {
     temporary = chosenDirectory == null;
     directory =
         chosenDirectory == null ? Files.createTempDirectory("flotilla-demo-") : chosenDirectory;
-    cluster = new LocalCluster(directory, settings, options.getNodeJavaOptions());
+    cluster = LocalCluster.createAttached(directory, settings, options.getNodeJavaOptions());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 

@@ -22,21 +22,43 @@ import java.util.stream.IntStream;
  */
 public final class LocalCluster {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  /** A node in its own session outlives the command and its terminal. */
+  private static final List<String> DETACHED_PREFIX = List.of("setsid");
+
+  /** Ctrl-C reaches only the caller, which then ends the nodes. */
+  private static final List<String> ATTACHED_PREFIX =
+      List.of("sh", "-c", "trap '' INT; exec \"$@\"", "sh");
+
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final String SETTINGS_FILE_NAME = "cluster.json";
   private static final int SEED_COUNT = 5;
 
   private final Path directory;
+  private final List<String> commandPrefix;
   private final List<String> extraJavaOptions;
   private volatile LocalSettings settings;
   private boolean terminated;
 
   LocalCluster(Path directory, LocalSettings settings) {
-    this(directory, settings, List.of());
+    this(directory, settings, DETACHED_PREFIX, List.of());
   }
 
-  /** Touches no file. {@code extraJavaOptions} apply to the nodes that this instance starts. */
-  public LocalCluster(Path directory, LocalSettings settings, List<String> extraJavaOptions) {
+  /**
+   * Touches no file. Returns a cluster whose nodes stay in the caller's session. Linux divides the
+   * CPU by session, so a load generator in the caller would otherwise get the share of one node.
+   */
+  public static LocalCluster createAttached(
+      Path directory, LocalSettings settings, List<String> extraJavaOptions) {
+    return new LocalCluster(directory, settings, ATTACHED_PREFIX, extraJavaOptions);
+  }
+
+  private LocalCluster(
+      Path directory,
+      LocalSettings settings,
+      List<String> commandPrefix,
+      List<String> extraJavaOptions) {
+    this.commandPrefix = commandPrefix;
     this.extraJavaOptions = extraJavaOptions;
     this.directory = directory.toAbsolutePath().normalize();
     this.settings = settings;
@@ -220,7 +242,7 @@ public final class LocalCluster {
                 compilesEagerly ? "+" : "-",
                 String.join(" ", extraJavaOptions));
     for (LocalNode node : nodes) {
-      node.startProcess(javaOptions, seeds);
+      node.startProcess(commandPrefix, javaOptions, seeds);
     }
   }
 

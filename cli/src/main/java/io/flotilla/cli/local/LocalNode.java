@@ -77,12 +77,13 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     return Optional.empty();
   }
 
-  /** Starts the process in its own session, so that it outlives the command and its terminal. */
-  void startProcess(String javaOptions, List<LocalNode> seeds) throws IOException {
+  /** {@code commandPrefix} is a program that replaces itself with the command after it. */
+  void startProcess(List<String> commandPrefix, String javaOptions, List<LocalNode> seeds)
+      throws IOException {
     Files.createDirectories(getDirectory());
     Files.createDirectories(clusterDirectory.resolve("logs"));
     var builder =
-        new ProcessBuilder(createCommand(seeds))
+        new ProcessBuilder(createCommand(commandPrefix, seeds))
             .directory(clusterDirectory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
@@ -94,7 +95,7 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
             JAVA_OPTIONS_VARIABLE,
             javaOptions,
             (userOptions, nodeOptions) -> nodeOptions + " " + userOptions);
-    // setsid and the launcher both call exec, so the JVM keeps this PID.
+    // The prefix and the launcher both call exec, so the JVM keeps this PID.
     ProcessIdentity identity =
         ProcessIdentity.findProcess(builder.start().pid())
             .orElseThrow(() -> createProcessError("exited during start-up"));
@@ -130,7 +131,8 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
     return true;
   }
 
-  private List<String> createCommand(List<LocalNode> seeds) throws IOException {
+  private List<String> createCommand(List<String> commandPrefix, List<LocalNode> seeds)
+      throws IOException {
     String launcher = System.getProperty("flotilla.launcher");
     if (launcher == null) {
       throw new CommandException("local clusters must be started through bin/flotilla");
@@ -139,7 +141,8 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
         seeds.stream()
             .map(seed -> seed.getPeerAddress().toString())
             .collect(Collectors.joining(","));
-    List<String> command = new ArrayList<>(List.of("setsid", launcher, "server"));
+    List<String> command = new ArrayList<>(commandPrefix);
+    command.addAll(List.of(launcher, "server"));
     command.addAll(List.of("--node-id", Integer.toString(id), "--host", "node-" + id));
     command.addAll(List.of("--data-directory", getDataDirectory().toString()));
     command.addAll(List.of("--state-directory", getDirectory().resolve("state").toString()));
