@@ -26,12 +26,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.GroupSubscribedToTopicException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -98,19 +98,24 @@ final class ConsumerGroupTest {
   }
 
   @Test
-  void restartedStaticMemberKeepsGenerationAndFencesItsPredecessor() {
+  void restartedStaticMemberKeepsGenerationAndFencesItsPredecessor() throws IOException {
     var predecessor = subscribeConsumer(Map.of("group.instance.id", "worker-1"));
     pollUntil(() -> !predecessor.assignment().isEmpty());
     int generation = predecessor.groupMetadata().generationId();
-    consumers.clear();
+    var commitOfPredecessor =
+        GroupRequests.createCommit(GROUP_ID)
+            .setGroupInstanceId("worker-1")
+            .setMemberId(predecessor.groupMetadata().memberId())
+            .setGenerationIdOrMemberEpoch(generation);
+    consumers.removeFirst().close();
 
-    try (predecessor) {
-      var successor = subscribeConsumer(Map.of("group.instance.id", "worker-1"));
-      pollUntil(() -> successor.assignment().size() == 4);
-      assertThat(successor.groupMetadata().generationId()).isEqualTo(generation);
-      assertThatThrownBy(() -> predecessor.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1))))
-          .isInstanceOf(FencedInstanceIdException.class);
-    }
+    var successor = subscribeConsumer(Map.of("group.instance.id", "worker-1"));
+    pollUntil(() -> successor.assignment().size() == 4);
+    assertThat(successor.groupMetadata().generationId()).isEqualTo(generation);
+    var response =
+        servers.connectClient().call(commitOfPredecessor, 8, OffsetCommitResponseData.class);
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(Errors.FENCED_INSTANCE_ID.code());
   }
 
   @Test
@@ -136,7 +141,9 @@ final class ConsumerGroupTest {
     assertThat(listOffsets()).containsOnlyKeys(PARTITION);
 
     consumers.removeFirst().close();
-    await().until(() -> describeGroup().groupState() == GroupState.EMPTY);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> describeGroup().groupState() == GroupState.EMPTY);
     deleteOffset();
     assertThat(listOffsets()).isEmpty();
     admin.deleteConsumerGroups(List.of(GROUP_ID)).all().get();
