@@ -1,5 +1,6 @@
 package io.flotilla.bench;
 
+import io.flotilla.bench.verify.PartitionShare;
 import io.flotilla.bench.verify.VerificationReport;
 import io.flotilla.bench.verify.Verifier;
 import java.io.IOException;
@@ -29,11 +30,17 @@ public final class VerifyCommand extends MeasurementCommand {
       description = "Require every append to be acknowledged within this time, such as 2s.")
   @Nullable Duration maxLatency;
 
+  @Option(names = "--process-index", paramLabel = "N", description = "This process's index, from 0 (default: ${DEFAULT-VALUE}).")
+  int processIndex;
+
+  @Option(names = "--process-count", paramLabel = "N", description = "Processes that each get all histories and check a share of the partitions (default: ${DEFAULT-VALUE}).")
+  int processCount = 1;
+
   @Override
   int runCommand() throws IOException {
     VerificationReport report =
         Verifier.verifyHistories(
-            bootstrapServers, credentialFlags.createCredentials(), historyFiles, maxLatency);
+            bootstrapServers, credentialFlags.createCredentials(), historyFiles, new PartitionShare(processIndex, processCount), maxLatency);
     printResult(report, report.formatText());
     return report.passed() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }

@@ -18,6 +18,7 @@ final class ProcessLedger {
   private final BitSet refusedSequences = new BitSet();
   private final BitSet storedSequences = new BitSet();
   boolean truncated;
+  boolean hasAcknowledgment;
   long acknowledgedCount;
   long refusedCount;
   long unknownCount;

@@ -32,10 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Verifier {
   private static final int DEFAULT_SHARD_RECORD_COUNT = 250_000;
+  private static final int NO_SHARD = -1;
   private static final int MAX_THREAD_COUNT = 16;
   private static final int SHARD_BUFFER_BYTES = 32 << 10;
 
   private final StoredLog log;
+  private final PartitionShare share;
   private final @Nullable Duration maxLatency;
   private final Findings findings = new Findings();
   private final List<ProcessLedger> ledgers = new ArrayList<>();
@@ -43,7 +45,8 @@ public final class Verifier {
   private final Map<TopicPartition, Integer> shardIndexes = new HashMap<>();
   private final List<List<StoredLog.Range>> shards = new ArrayList<>();
 
-  private Verifier(StoredLog log, @Nullable Duration maxLatency) {
+  private Verifier(StoredLog log, PartitionShare share, @Nullable Duration maxLatency) {
+ this.share = share;
     this.log = log;
     this.maxLatency = maxLatency;
   }
@@ -52,7 +55,7 @@ public final class Verifier {
   public static VerificationReport verifyHistories(
       String bootstrapServers,
       Credentials credentials,
-      List<Path> files,
+      List<Path> files, PartitionShare share,
       @Nullable Duration maxLatency)
       throws IOException {
     // Nothing waits for a quick failover here, and reads of cold history can be slow.
@@ -61,14 +64,14 @@ public final class Verifier {
             ClientOptions.createDefault(bootstrapServers)
                 .withCredentials(credentials)
                 .withRequestTimeout(Duration.ofSeconds(5)))) {
-      return verifyHistories(new ClusterLog(client), files, maxLatency, DEFAULT_SHARD_RECORD_COUNT);
+      return verifyHistories(new ClusterLog(client), files, share, maxLatency, DEFAULT_SHARD_RECORD_COUNT);
     }
   }
 
   static VerificationReport verifyHistories(
-      StoredLog log, List<Path> files, @Nullable Duration maxLatency, int shardRecordCount)
+      StoredLog log, List<Path> files, PartitionShare share, @Nullable Duration maxLatency, int shardRecordCount)
       throws IOException {
-    var verifier = new Verifier(log, maxLatency);
+    var verifier = new Verifier(log, share, maxLatency);
     verifier.openHistories(files);
     verifier.createShards(shardRecordCount);
     Path directory = Files.createTempDirectory("flotilla-verify");
@@ -106,7 +109,7 @@ public final class Verifier {
         log.fetchRanges(
             ledgers.stream()
                 .flatMap(ledger -> ledger.header.listPartitions().stream())
-                .distinct()
+.filter(share::containsPartition).distinct()
                 .toList())) {
       long rangeRecordCount = range.endOffset() - range.startOffset();
       if (shards.isEmpty() || recordCount + rangeRecordCount > shardRecordCount) {
@@ -123,7 +126,7 @@ public final class Verifier {
     List<TopicPartition> partitions = ledger.header.listPartitions();
     int[] partitionShards =
         partitions.stream()
-            .mapToInt(partition -> Objects.requireNonNull(shardIndexes.get(partition)))
+            .mapToInt(partition -> shardIndexes.getOrDefault(partition, NO_SHARD))
             .toArray();
     List<HistoryWriter> writers = new ArrayList<>();
     try {
@@ -138,6 +141,9 @@ public final class Verifier {
           !HistoryReader.readEvents(
               ledger.file,
               event -> {
+ ledger.hasAcknowledgment |= event instanceof HistoryEvent.Append append && append.outcome() == HistoryEvent.Outcome.ACKNOWLEDGED;
+ // A record of a skipped append that is stored in this share counts as unexpected.
+ if (partitionShards[event.partition()] == NO_SHARD) { return; }
                 if (event instanceof HistoryEvent.Append append) {
                   ledger.recordAppend(append);
                   checkLatency(ledger, partitions.get(append.partition()), append);
@@ -149,7 +155,7 @@ public final class Verifier {
         writer.close();
       }
     }
-    if (ledger.acknowledgedCount == 0) {
+    if (!ledger.hasAcknowledgment) {
       findings.addViolation(
           Violation.EMPTY_HISTORY, () -> ledger.file + " has no acknowledged append");
     }

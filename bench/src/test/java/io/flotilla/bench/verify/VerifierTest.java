@@ -38,6 +38,7 @@ final class VerifierTest {
   private final List<byte[]> records = log.getFirst();
   private final ReadRecorder reader = new ReadRecorder(0, events::add);
   private Duration maxLatency;
+  private PartitionShare share = PartitionShare.ALL;
 
   /** Append n is stored at offset n of partition 0 and runs from 100n to 100n + 50 us. */
   @BeforeEach
@@ -87,6 +88,17 @@ final class VerifierTest {
   void detectsADuplicateInAnotherPartition() throws IOException {
     log.getLast().add(records.getFirst());
     assertViolations(Violation.DUPLICATE_RECORD);
+  }
+
+  @Test
+  void dividesThePartitionsAndTheirViolationsAmongProcesses() throws IOException {
+    int firstShareIndex = Math.floorMod("bench".hashCode(), 2);
+    share = new PartitionShare(1 - firstShareIndex, 2);
+    assertViolations();
+    log.getLast().add(records.removeLast());
+    assertViolations(Violation.UNEXPECTED_RECORD);
+    share = new PartitionShare(firstShareIndex, 2);
+    assertViolations(Violation.LOST_APPEND);
   }
 
   @Test
@@ -287,7 +299,7 @@ final class VerifierTest {
 
   private VerificationReport verifyFiles(Path... files) throws IOException {
     return Verifier.verifyHistories(
-        new InMemoryLog(), List.of(files), maxLatency, /* shardRecordCount= */ 4);
+        new InMemoryLog(), List.of(files), share, maxLatency, /* shardRecordCount= */ 4);
   }
 
   private final class InMemoryLog implements StoredLog {

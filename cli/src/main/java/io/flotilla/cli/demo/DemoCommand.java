@@ -3,6 +3,7 @@ package io.flotilla.cli.demo;
 import io.flotilla.bench.load.BenchOptions;
 import io.flotilla.bench.load.BenchRun;
 import io.flotilla.bench.report.BenchReport;
+import io.flotilla.bench.verify.PartitionShare;
 import io.flotilla.bench.verify.VerificationReport;
 import io.flotilla.bench.verify.Verifier;
 import io.flotilla.cli.console.CommandException;
@@ -76,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
         Verifier.verifyHistories(
             getBootstrapServers(demo),
             benchOptions.credentials,
-            List.of(demo.getHistoryFile()),
+            List.of(demo.getHistoryFile()), PartitionShare.ALL,
             options.maxLatency);
     return new SeasonReport(
         options.coreCount,

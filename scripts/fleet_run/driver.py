@@ -1,0 +1,165 @@
+"""The operator of a run: initializes the cluster, names the phases and submits the operations."""
+
+import json
+import time
+
+from harness.admin import FINAL_STATES, AdminClient
+from harness.support import check_condition, log_event, wait_until
+
+from fleet_run import files, report, routes, servers
+
+TIMEOUT_SECONDS = 600
+# The generators poll the phases twice per second.
+PHASE_DELAY_SECONDS = 1
+
+
+class Driver:
+    def __init__(self, arguments):
+        self.arguments = arguments
+        self.directory = arguments.directory / arguments.run
+        self.admin = AdminClient(lambda: servers.list_seed_addresses(arguments, servers.ADMIN_PORT))
+        self._phases = []
+
+    def record_figures(self, **figures):
+        self._phases[-1] |= figures
+        (self.directory / "phases.json").write_text(json.dumps(self._phases))
+
+    def get_status(self):
+        start_time = time.monotonic()
+        status = self.admin.get_status()
+        if self._phases:
+            phase = self._phases[-1]
+            self.record_figures(
+                status_seconds=max(phase.get("status_seconds", 0), time.monotonic() - start_time),
+                catalog_leader=status["catalog"]["leader"],
+            )
+        return status
+
+    def list_nodes(self, state):
+        return [node for node in self.get_status()["nodes"] if node["state"] == state]
+
+    def wait_until(self, description, get_result):
+        log_event(f"waiting until {description}")
+        return wait_until(description, get_result, TIMEOUT_SECONDS, interval_seconds=0.5)
+
+    def begin_phase(self, name):
+        """Lets the current phase last for --phase-seconds, so that it holds a whole 10 s window."""
+        if self._phases:
+            end_time = self._phases[-1]["start_time"] + self.arguments.phase_seconds
+            wait_until("the phase has ended", lambda: self.get_status() and time.time() > end_time, 600, 0.5)
+            self.record_figures(end_time=time.time())
+        log_event(f"phase {name}")
+        with open(self.directory / "phases", "a") as phase_file:
+            print(name, file=phase_file)
+        if name != "end":
+            self._phases.append({"name": name, "start_time": time.time()})
+            time.sleep(PHASE_DELAY_SECONDS)
+
+    def run_operation(self, spec):
+        start_time = time.monotonic()
+        self.admin.execute_request("POST", "/v1/operations", {"spec": spec, "dry_run": True})
+        plan_seconds = time.monotonic() - start_time
+        operation_id = self.admin.submit_operation(spec)
+
+        def find_result():
+            self.get_status()
+            operation = self.admin.get_operation(operation_id)
+            return operation if operation["state"] in FINAL_STATES else None
+
+        operation = self.wait_until(f"operation {operation_id} is finished", find_result)
+        log_event(f"plan_seconds={plan_seconds:.2f} {operation}")
+        check_condition(operation["state"] == "succeeded", f"Expected success: {operation}")
+        if self._phases:
+            self.record_figures(plan_seconds=plan_seconds, operation=operation)
+
+    def start_load(self):
+        arguments = self.arguments
+        body = {"groups": arguments.groups, "expected_nodes": arguments.nodes}
+        self.admin.execute_request("POST", "/v1/init", body)
+        self.admin.wait_until_healthy(TIMEOUT_SECONDS)
+        log_event("the cluster is healthy")
+        existing_names = [topic["name"] for topic in self.admin.execute_request("GET", "/v1/topics")["topics"]]
+        for name, count in ((routes.TOPIC, arguments.groups), (arguments.run, arguments.partitions)):
+            if name not in existing_names:
+                self.admin.execute_request("POST", "/v1/topics", {"names": [name], "partition_count": count})
+        log_event("the topics exist")
+        (self.directory / "partitions").write_text(str(arguments.partitions))
+        files.map_hosts(
+            lambda host: files.wait_for_text(host, f"{arguments.run}/bench.log", "steady"),
+            arguments.generators,
+        )
+        log_event("the warm-up of the load has ended")
+
+    def grow_cluster(self):
+        """Returns the nodes of the new groups."""
+        group_count = self.arguments.groups + self.arguments.added_groups
+        old_group_ids = {group["id"] for group in self.get_status()["groups"]}
+        self.begin_phase("grow")
+        self.wait_until(f"{3 * group_count} nodes are up", lambda: len(self.list_nodes("up")) >= 3 * group_count)
+        self.run_operation({"type": "resize", "groups": group_count})
+        new_groups = [group for group in self.get_status()["groups"] if group["id"] not in old_group_ids]
+        return [node_id for group in new_groups for node_id in group["voters"]]
+
+    def wait_for_failure(self, request):
+        """The failure is the operator's, because it depends on the machines."""
+        self.begin_phase("failure")
+        return self.wait_until(f"a node is down; {request}", lambda: self.list_nodes("down"))
+
+
+def run_steady(driver):
+    driver.begin_phase("baseline")
+
+
+def run_season(driver):
+    """Needs two spare nodes beyond those of the added groups."""
+    driver.run_operation({"type": "rebalance"})
+    driver.begin_phase("baseline")
+    added_node_ids = driver.grow_cluster()
+    driver.begin_phase("grown")
+    status = driver.get_status()
+    leader_id = next(
+        group["leader"]
+        for group in status["groups"][::-1]
+        if {*status["catalog"]["voters"], *added_node_ids}.isdisjoint(group["voters"])
+    )
+    host = next(node["host"] for node in status["nodes"] if node["id"] == leader_id)
+    lost_node = driver.wait_for_failure(f"switch off {host}")[0]
+    driver.begin_phase("replace")
+    spare_node = next(node for node in driver.list_nodes("up") if node["replica_count"] == 0)
+    driver.run_operation({"type": "replace_node", "node": lost_node["id"], "with_node": spare_node["id"]})
+    driver.begin_phase("retire-catalog")
+    driver.run_operation({"type": "retire_nodes", "nodes": [driver.get_status()["catalog"]["leader"]]})
+    driver.begin_phase("shrink")
+    driver.run_operation({"type": "resize", "groups": driver.arguments.groups, "retire_nodes": added_node_ids})
+    driver.begin_phase("shrunk")
+
+
+def run_mass_failure(driver):
+    driver.begin_phase("baseline")
+    driver.grow_cluster()
+    driver.begin_phase("grown")
+    groups = driver.get_status()["groups"]
+    driver.wait_for_failure("switch off a tenth of the machines, all of one zone")
+    driver.begin_phase("degraded")
+    down_ids = {node["id"] for node in driver.list_nodes("down")}
+    driver.record_figures(down_node_ids=sorted(down_ids))
+    log_event(
+        f"down_node_count={len(down_ids)} "
+        f"lost_leader_count={sum(group['leader'] in down_ids for group in groups)} "
+        f"leaderless_group_count={sum(group['leader'] is None for group in driver.get_status()['groups'])}"
+    )
+
+
+SCENARIOS = {"steady": run_steady, "season": run_season, "mass-failure": run_mass_failure}
+
+
+def run_scenario(arguments):
+    """on one machine: runs a scenario, and prints the report"""
+    driver = Driver(arguments)
+    try:
+        driver.start_load()
+        SCENARIOS[arguments.scenario](driver)
+    finally:
+        driver.begin_phase("end")
+    arguments.failure_time = None
+    report.print_report(arguments)

@@ -1,0 +1,45 @@
+"""The result files of other machines, which `fleet publish` serves."""
+
+import http.client
+import shutil
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.support import wait_until
+
+FILE_PORT = 9700
+REQUEST_TIMEOUT_SECONDS = 10
+WAIT_TIMEOUT_SECONDS = 900
+
+
+def open_file(host, path):
+    return urllib.request.urlopen(f"http://{host}:{FILE_PORT}/{path}", None, REQUEST_TIMEOUT_SECONDS)
+
+
+def fetch_text(host, path):
+    """Returns an empty string if the file does not exist or the machine does not answer."""
+    try:
+        with open_file(host, path) as response:
+            return response.read().decode()
+    except (OSError, http.client.HTTPException):
+        return ""
+
+
+def download_file(host, path, destination):
+    with open_file(host, path) as response, open(destination, "wb") as output:
+        shutil.copyfileobj(response, output, 1 << 20)
+
+
+def wait_for_text(host, path, expected=""):
+    """Returns the contents of the file when it is not empty and contains expected."""
+
+    def find_text():
+        text = fetch_text(host, path)
+        return text if expected in text else None
+
+    return wait_until(f"{path} of {host} contains '{expected}'", find_text, WAIT_TIMEOUT_SECONDS, 0.5)
+
+
+def map_hosts(function, hosts, thread_count=32):
+    with ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(function, hosts))

@@ -1,0 +1,92 @@
+"""The processes of a server machine, and the record of each machine's resource usage."""
+
+import functools
+import http.server
+import json
+import os
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from harness.support import check_condition
+
+from fleet_run import files, routes
+
+KAFKA_PORT, PEER_PORT, ADMIN_PORT = 9092, 9440, 9640
+SEED_COUNT = 3
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def list_seed_addresses(arguments, port):
+    return [f"{host}:{port}" for host in arguments.servers[:SEED_COUNT]]
+
+
+class FileServer(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+def publish_directory(arguments):
+    """on every machine: serves --directory read-only, and records the machine's CPU time"""
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=arguments.directory)
+    threading.Thread(target=FileServer(("", files.FILE_PORT), handler).serve_forever, daemon=True).start()
+    record_samples(arguments.directory / "machine.jsonl", measure_machine)
+
+
+def record_samples(path, measure_seconds):
+    """Appends the Unix time and the CPU seconds by name once per second, forever."""
+    with open(path, "w", buffering=1) as output:
+        while True:
+            print(json.dumps([time.time(), measure_seconds()]), file=output)
+            time.sleep(1 - time.time() % 1)
+
+
+def measure_machine():
+    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return {"machine": (user + nice + system + irq + soft_irq) / TICKS_PER_SECOND}
+
+
+def measure_process(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+def start_server(arguments, node_id, port_offset, zone):
+    command = [
+        arguments.launcher,
+        "server",
+        "--insecure",
+        f"--node-id={node_id}",
+        f"--data-directory={arguments.data_directory}/{node_id}",
+        "--listen-host=0.0.0.0",
+        f"--advertised-host={arguments.host}",
+        f"--zone=zone-{zone}",
+        f"--kafka-port={KAFKA_PORT + port_offset}",
+        f"--peer-port={PEER_PORT + port_offset}",
+        f"--admin-port={ADMIN_PORT + port_offset}",
+        f"--join={','.join(list_seed_addresses(arguments, PEER_PORT))}",
+    ]
+    with open(arguments.directory / f"node-{node_id}.log", "a") as log:
+        return subprocess.Popen(command, stdout=log, stderr=log)
+
+
+def run_servers(arguments):
+    """on each server machine: runs its nodes, and records their CPU time"""
+    check_condition(arguments.host in arguments.servers, f"--servers lacks --host {arguments.host}")
+    machine_index = arguments.servers.index(arguments.host)
+    if arguments.start_phase:
+        files.wait_for_text(arguments.driver, f"{arguments.run}/phases", arguments.start_phase)
+    processes = {}
+    try:
+        for offset in range(arguments.processes):
+            node_id = machine_index * arguments.processes + offset + 1
+            processes[node_id] = start_server(arguments, node_id, offset, machine_index % arguments.zones)
+            if arguments.watch_routes:
+                routes.start_watcher(arguments.directory, node_id, KAFKA_PORT + offset)
+        record_samples(
+            arguments.directory / "nodes.jsonl",
+            lambda: {node_id: measure_process(process) for node_id, process in processes.items()},
+        )
+    finally:
+        for process in processes.values():
+            process.kill()
