@@ -25,10 +25,10 @@ def parse_routes(response):
             yield index, epoch, leader
 
 
-def poll_responses(port):
+def poll_responses(address):
     while True:
         try:
-            with socket.create_connection(("127.0.0.1", port)) as connection:
+            with socket.create_connection(address) as connection:
                 stream = connection.makefile("rb")
                 while True:
                     connection.sendall(struct.pack(">i", len(REQUEST)) + REQUEST)
@@ -38,11 +38,11 @@ def poll_responses(port):
             time.sleep(1)
 
 
-def record_changes(directory, node_id, port):
+def record_changes(directory, node_id, address):
     """Writes the time, node, partition, epoch, leader and previous leader of each change."""
     known_routes, previous_response = {}, None
     with open(directory / "routes.log", "a", buffering=1) as output:
-        for response in poll_responses(port):
+        for response in poll_responses(address):
             received_time = time.time()
             if response == previous_response:
                 continue
@@ -54,5 +54,5 @@ def record_changes(directory, node_id, port):
                     output.write(f"{received_time:.3f} {node_id} {index} {epoch} {leader} {known_leader}\n")
 
 
-def start_watcher(directory, node_id, port):
-    threading.Thread(target=record_changes, args=(directory, node_id, port), daemon=True).start()
+def start_watcher(directory, node_id, address):
+    threading.Thread(target=record_changes, args=(directory, node_id, address), daemon=True).start()

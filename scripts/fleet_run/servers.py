@@ -29,7 +29,7 @@ class FileServer(http.server.ThreadingHTTPServer):
 def publish_directory(arguments):
     """on every machine: serves --directory read-only, and records the machine's CPU time"""
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=arguments.directory)
-    threading.Thread(target=FileServer(("", files.FILE_PORT), handler).serve_forever, daemon=True).start()
+    threading.Thread(target=FileServer((arguments.host, files.FILE_PORT), handler).serve_forever, daemon=True).start()
     record_samples(arguments.directory / "machine.jsonl", measure_machine)
 
 
@@ -58,8 +58,7 @@ def start_server(arguments, node_id, port_offset, zone):
         "--insecure",
         f"--node-id={node_id}",
         f"--data-directory={arguments.data_directory}/{node_id}",
-        "--listen-host=0.0.0.0",
-        f"--advertised-host={arguments.host}",
+        f"--listen-host={arguments.host}",
         f"--zone=zone-{zone}",
         f"--kafka-port={KAFKA_PORT + port_offset}",
         f"--peer-port={PEER_PORT + port_offset}",
@@ -82,7 +81,7 @@ def run_servers(arguments):
             node_id = machine_index * arguments.processes + offset + 1
             processes[node_id] = start_server(arguments, node_id, offset, machine_index % arguments.zones)
             if arguments.watch_routes:
-                routes.start_watcher(arguments.directory, node_id, KAFKA_PORT + offset)
+                routes.start_watcher(arguments.directory, node_id, (arguments.host, KAFKA_PORT + offset))
         record_samples(
             arguments.directory / "nodes.jsonl",
             lambda: {node_id: measure_process(process) for node_id, process in processes.items()},
