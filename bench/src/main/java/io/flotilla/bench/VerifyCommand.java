@@ -30,17 +30,28 @@ public final class VerifyCommand extends MeasurementCommand {
       description = "Require every append to be acknowledged within this time, such as 2s.")
   @Nullable Duration maxLatency;
 
-  @Option(names = "--process-index", paramLabel = "N", description = "This process's index, from 0 (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--process-index",
+      paramLabel = "N",
+      description = "This process's index, from 0 (default: ${DEFAULT-VALUE}).")
   int processIndex;
 
-  @Option(names = "--process-count", paramLabel = "N", description = "Processes that each get all histories and check a share of the partitions (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--process-count",
+      paramLabel = "N",
+      description =
+          "Processes that each get all histories and check a share of the partitions (default: ${DEFAULT-VALUE}).")
   int processCount = 1;
 
   @Override
   int runCommand() throws IOException {
     VerificationReport report =
         Verifier.verifyHistories(
-            bootstrapServers, credentialFlags.createCredentials(), historyFiles, new PartitionShare(processIndex, processCount), maxLatency);
+            bootstrapServers,
+            credentialFlags.createCredentials(),
+            historyFiles,
+            new PartitionShare(processIndex, processCount),
+            maxLatency);
     printResult(report, report.formatText());
     return report.passed() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }

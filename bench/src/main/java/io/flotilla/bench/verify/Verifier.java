@@ -46,7 +46,7 @@ public final class Verifier {
   private final List<List<StoredLog.Range>> shards = new ArrayList<>();
 
   private Verifier(StoredLog log, PartitionShare share, @Nullable Duration maxLatency) {
- this.share = share;
+    this.share = share;
     this.log = log;
     this.maxLatency = maxLatency;
   }
@@ -55,7 +55,8 @@ public final class Verifier {
   public static VerificationReport verifyHistories(
       String bootstrapServers,
       Credentials credentials,
-      List<Path> files, PartitionShare share,
+      List<Path> files,
+      PartitionShare share,
       @Nullable Duration maxLatency)
       throws IOException {
     // Nothing waits for a quick failover here, and reads of cold history can be slow.
@@ -64,12 +65,17 @@ public final class Verifier {
             ClientOptions.createDefault(bootstrapServers)
                 .withCredentials(credentials)
                 .withRequestTimeout(Duration.ofSeconds(5)))) {
-      return verifyHistories(new ClusterLog(client), files, share, maxLatency, DEFAULT_SHARD_RECORD_COUNT);
+      return verifyHistories(
+          new ClusterLog(client), files, share, maxLatency, DEFAULT_SHARD_RECORD_COUNT);
     }
   }
 
   static VerificationReport verifyHistories(
-      StoredLog log, List<Path> files, PartitionShare share, @Nullable Duration maxLatency, int shardRecordCount)
+      StoredLog log,
+      List<Path> files,
+      PartitionShare share,
+      @Nullable Duration maxLatency,
+      int shardRecordCount)
       throws IOException {
     var verifier = new Verifier(log, share, maxLatency);
     verifier.openHistories(files);
@@ -109,7 +115,8 @@ public final class Verifier {
         log.fetchRanges(
             ledgers.stream()
                 .flatMap(ledger -> ledger.header.listPartitions().stream())
-.filter(share::containsPartition).distinct()
+                .filter(share::containsPartition)
+                .distinct()
                 .toList())) {
       long rangeRecordCount = range.endOffset() - range.startOffset();
       if (shards.isEmpty() || recordCount + rangeRecordCount > shardRecordCount) {
@@ -141,9 +148,13 @@ public final class Verifier {
           !HistoryReader.readEvents(
               ledger.file,
               event -> {
- ledger.hasAcknowledgment |= event instanceof HistoryEvent.Append append && append.outcome() == HistoryEvent.Outcome.ACKNOWLEDGED;
- // A record of a skipped append that is stored in this share counts as unexpected.
- if (partitionShards[event.partition()] == NO_SHARD) { return; }
+                ledger.hasAcknowledgment |=
+                    event instanceof HistoryEvent.Append append
+                        && append.outcome() == HistoryEvent.Outcome.ACKNOWLEDGED;
+                // A record of a skipped append that is stored in this share counts as unexpected.
+                if (partitionShards[event.partition()] == NO_SHARD) {
+                  return;
+                }
                 if (event instanceof HistoryEvent.Append append) {
                   ledger.recordAppend(append);
                   checkLatency(ledger, partitions.get(append.partition()), append);

@@ -77,7 +77,8 @@ public final class DemoCommand implements Callable<Integer> {
         Verifier.verifyHistories(
             getBootstrapServers(demo),
             benchOptions.credentials,
-            List.of(demo.getHistoryFile()), PartitionShare.ALL,
+            List.of(demo.getHistoryFile()),
+            PartitionShare.ALL,
             options.maxLatency);
     return new SeasonReport(
         options.coreCount,
