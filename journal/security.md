@@ -43,3 +43,8 @@ that other builds kept at a load average of about 60. The latencies therefore sa
 | Run | Acknowledged | Refused or unknown | Safety violations | Longest append | Longest in `rotate` |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 306,211 | 0 | 0 | 2,276 ms in `grow`; 145 appends exceeded 2 s, so the script failed | 102 ms |
+| 2 | 318,549 | 0 | 0 | 7,315 ms in `grow`; 34,411 appends exceeded 2 s, so the script failed | 3,015 ms, in its first seconds |
+
+Run 2 had a load average of about 75. In both runs the longest appends fell into the handoff to the two new groups,
+when all clients open their first connections to JVMs that have just started. These runs do not show whether the
+handshakes or the lack of CPU caused that.

@@ -2,6 +2,7 @@ package io.flotilla.security;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -25,10 +26,11 @@ final class TlsFailureHandler extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
       outboundEstablished = context.channel().parent() == null;
     }
-    // A connection that is closed or stays silent, such as a port probe, has attempted nothing.
+    // A connection that is closed, reset or silent, such as a port probe, has not been refused.
     if (event instanceof SslHandshakeCompletionEvent completion
         && completion.cause() instanceof SSLException cause
-        && !(cause instanceof SslHandshakeTimeoutException)) {
+        && !(cause instanceof SslHandshakeTimeoutException)
+        && !(cause.getCause() instanceof NativeIoException)) {
       AuditLog.recordFailedAuthentication(
           port,
           context.channel(),
