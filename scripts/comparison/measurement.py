@@ -153,7 +153,8 @@ def measure_run(cluster, layout, workload, rate, options):
             create_bench_command(layout, flags, history_files[0]),
             cluster,
             layout.log_directory,
-            range(options.warmup, options.warmup + options.duration + 1),
+            # The line of the last second is printed after the load has ended.
+            range(options.warmup, options.warmup + options.duration),
         )
     result = summarize_run(report, samples)
     result["peak_rss_mb"] = sum_process_field(cluster.pids, "status", "VmHWM") / 1024

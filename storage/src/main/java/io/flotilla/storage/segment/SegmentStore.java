@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * can run before the call returns; other callbacks never do.
  */
 public final class SegmentStore {
+  /** Without readahead, this is the queue depth of cold reads (journal/history-reads.md). */
+  private static final int READ_THREAD_COUNT = 4;
+
   private final Map<SegmentId, StoredSegment> segments = new LinkedHashMap<>();
   private final int pageBytes;
   private final LongSupplier clusterId;
@@ -63,8 +67,9 @@ public final class SegmentStore {
             writer,
             this::removeFile);
     List<IoExecutor> readExecutors =
-        List.of(
-            runtime.createIoExecutor("segment-read-0"), runtime.createIoExecutor("segment-read-1"));
+        IntStream.range(0, READ_THREAD_COUNT)
+            .mapToObj(index -> runtime.createIoExecutor("segment-read-" + index))
+            .toList();
     reader = new SegmentReader(options, files, readExecutors);
     nextFileId = inventory.getNextFileId();
     for (Inventory.Entry entry : inventory.listEntries()) {
