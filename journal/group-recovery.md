@@ -28,7 +28,7 @@ verification and repair.
 
 ## Evidence and limits
 
-`RecoveryScenarioTest` has eleven scenarios, six of them with moves, and passed 15 seeds. `MaintenanceIT` recovers the
+`RecoveryScenarioTest` has twelve scenarios, with moves in flight and power losses during the recovery, and passed 15 seeds. `MaintenanceIT` recovers the
 catalog and a group from one real process. Recovery is not among the random simulator's operations.
 
 - The store cannot truncate, so the survivor rewrites an open segment that a catch-up had extended. A power loss during that
