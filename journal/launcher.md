@@ -59,3 +59,17 @@ A PID file is not enough: PIDs are reused, a killed process stays as a zombie wh
 reap it, and for a moment after `kill -9` it still holds its ports. The PID file therefore has the
 start time from `/proc/PID/stat`, and a process with a pending SIGKILL is reported as stopped but is
 waited for before its ports are used again.
+
+## Streaming with `append` and `read`
+
+`scripts/cli-speed`, a file of 1 GB, 6 nodes on one disk and 16 vCPUs of a machine that other work kept busy (load average
+above 60). One run per row, in MB/s. The version before the first row was not measured.
+
+| Version | `append`, 100 / 500 bytes | `read`, 100 / 500 bytes | Peak resident memory |
+| --- | --- | --- | --- |
+| The optimizing compiler, and one handoff between threads per block of lines | 81 / 113 | 102 / 133 | 720 MB |
+| With `-Xmn64m` (kept) | 81 / 124 | 104 / 134 | 323 MB |
+| With one submission to the producer per block (not kept; load average up to 118) | 82 / 124 | 111 / 80 | 320 MB |
+
+The guess that the producer's per-record queue and semaphore limit 100-byte lines was not confirmed. They miss the goal of
+100 MB/s, and the limit is not located.
