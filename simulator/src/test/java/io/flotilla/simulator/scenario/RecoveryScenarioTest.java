@@ -131,27 +131,30 @@ class RecoveryScenarioTest extends ScenarioBase {
   }
 
   @Test
-void survivesPowerLossesDuringRepeatedRecoveries() {
-  for (int round = 0; round < 2; round++) {
-    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
-    List<SimulatedNode> lost = voters.subList(1, 3);
-    crashNodes(lost);
-    lost.forEach(node -> node.getMachine().getDataDisk().erase());
-    lost.forEach(cluster::startNode);
-    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
-    for (int lossCount = 0; lossCount < 6; lossCount++) {
-      cluster.runFor(Duration.ofNanos(cluster.getSimulation().getRandom().nextLong(4_000_000L << (2 * lossCount))));
-      cluster.restartAfterPowerLoss(lossCount == 4 ? cluster.listNodes() : List.of(voters.getFirst()));
+  void survivesPowerLossesDuringRepeatedRecoveries() {
+    for (int round = 0; round < 2; round++) {
+      List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+      List<SimulatedNode> lost = voters.subList(1, 3);
+      crashNodes(lost);
+      lost.forEach(node -> node.getMachine().getDataDisk().erase());
+      lost.forEach(cluster::startNode);
+      requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+      for (int lossCount = 0; lossCount < 6; lossCount++) {
+        cluster.runFor(
+            Duration.ofNanos(
+                cluster.getSimulation().getRandom().nextLong(4_000_000L << (2 * lossCount))));
+        cluster.restartAfterPowerLoss(
+            lossCount == 4 ? cluster.listNodes() : List.of(voters.getFirst()));
+      }
+      assertThat(recoverGroups()).isNotEmpty();
+      resumePartitions();
+      client.appendBatches(5);
+      waitForVoters(SOURCE);
+      cluster.waitForFullReplication();
     }
-    assertThat(recoverGroups()).isNotEmpty();
-    resumePartitions();
-    client.appendBatches(5);
-    waitForVoters(SOURCE);
-    cluster.waitForFullReplication();
   }
-}
 
-@Test
+  @Test
   void startsEmptyWithoutSurvivor() {
     crashNodes(cluster.listVoters(SOURCE));
     assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).hasReplica())
