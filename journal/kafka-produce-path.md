@@ -42,3 +42,16 @@ not check the responses, so these are costs of this layer and no claim about the
 - Allowing Netty to use `sun.misc.Unsafe` gave 24.8 µs with two loops in one run: no clear gain.
 - A cached Metadata response for 4,000 partitions and 180 brokers took 122 µs (28 µs in user mode)
   at 2,000 requests/s, in one run.
+
+## Reusing the zstd context
+In a profile of the `compressed` workload, creating zstd's native context was 28% of the event loops' time. Kafka's
+codec class creates one per batch, so `ZstdDecoder` keeps one per thread instead. Validation of one batch of random 1 KiB
+records in a loop, three alternating runs on a busy machine:
+
+| Records | Context per batch, µs | Reused context, µs |
+| --- | --- | --- |
+| 1 | 15.2, 14.6, 17.1 | 1.8, 1.5, 3.9 |
+| 100 | 24.1, 21.5, 27.2 | 12.8, 14.1, 16.5 |
+
+The decoder streams, as a consumer does, so that it accepts no frame that a consumer would refuse. The gain of a whole
+cluster was not measured.

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyError;
 
 /**
@@ -23,6 +24,7 @@ public final class BatchValidator {
 
   private final byte[] window = new byte[WINDOW_BYTES];
   private final BufferSupplier decompressionBuffers = BufferSupplier.create();
+  private @Nullable ZstdDecoder zstdDecoder;
 
   /**
    * Throws unless {@code batch} is exactly one valid batch.
@@ -38,7 +40,8 @@ public final class BatchValidator {
         checkRecords(new RecordCursor(batch, RecordBatches.HEADER_BYTES), recordCount);
         return 0;
       }
-      try (InputStream stream = Codecs.openRecordStream(batch, decompressionBuffers)) {
+      try (InputStream stream =
+          Codecs.openRecordStream(batch, decompressionBuffers, this::getZstdDecoder)) {
         var cursor = new RecordCursor(stream, window, maxDecompressedBytes);
         checkRecords(cursor, recordCount);
         return cursor.getPosition();
@@ -52,6 +55,14 @@ public final class BatchValidator {
       throw new InvalidBatchException(
           Errors.UNKNOWN_SERVER_ERROR, "The server cannot decompress the batch: " + e);
     }
+  }
+
+  /** Created on first use, so that only zstd batches depend on the native library. */
+  private ZstdDecoder getZstdDecoder() {
+    if (zstdDecoder == null) {
+      zstdDecoder = new ZstdDecoder();
+    }
+    return zstdDecoder;
   }
 
   private static void checkEnvelope(byte[] batch) throws InvalidBatchException {

@@ -3,6 +3,7 @@ package io.flotilla.kafka.batch;
 import io.flotilla.common.log.RecordBatches;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
@@ -34,18 +35,22 @@ public final class Codecs {
     return false;
   }
 
-  static InputStream openRecordStream(byte[] batch, BufferSupplier buffers)
+  static InputStream openRecordStream(
+      byte[] batch, BufferSupplier buffers, Supplier<ZstdDecoder> zstdDecoder)
       throws InvalidBatchException {
 
     int codec = getCodec(batch, 0);
     if (codec == SNAPPY) {
       return new SnappyBlockStream(batch, RecordBatches.HEADER_BYTES);
     }
+    if (codec == ZSTD) {
+      return zstdDecoder.get().openStream(batch, RecordBatches.HEADER_BYTES);
+    }
     Compression compression =
         switch (codec) {
           case GZIP -> Compression.gzip().build();
           case LZ4 -> Compression.lz4().build();
-          case ZSTD -> Compression.zstd().build();
+
           default -> throw new InvalidBatchException("Unknown compression codec=" + codec);
         };
     ByteBuffer records = ByteBuffer.wrap(batch).position(RecordBatches.HEADER_BYTES).slice();

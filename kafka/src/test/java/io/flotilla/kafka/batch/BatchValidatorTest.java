@@ -57,6 +57,29 @@ class BatchValidatorTest {
   }
 
   @Test
+  void zstdBatchIsUnaffectedByEarlierRefusals() throws InvalidBatchException {
+    byte[] value = new byte[300_000];
+    new Random(1).nextBytes(value);
+    byte[] batch = createBatch("zstd", value);
+
+    checkRefused(
+        modifyBatch(Arrays.copyOf(batch, batch.length - 1), _ -> {}),
+        Errors.INVALID_RECORD,
+        "ends inside a zstd frame");
+    checkRefused(
+        modifyBatch(Arrays.copyOf(batch, batch.length + 8), _ -> {}),
+        Errors.INVALID_RECORD,
+        "Cannot decompress");
+    checkRefused(
+        createBatch("zstd", new byte[2 * MAX_DECOMPRESSED_BYTES]),
+        Errors.MESSAGE_TOO_LARGE,
+        "maxDecompressedBatchBytes");
+
+    assertThat(validator.validateBatch(batch, MAX_DECOMPRESSED_BYTES))
+        .isEqualTo(createBatch("none", value).length - RECORDS_POSITION);
+  }
+
+  @Test
   void invalidHeadersAreRefused() {
     byte[] batch = createBatch(10);
     checkRefused(
