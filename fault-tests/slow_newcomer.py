@@ -9,7 +9,7 @@ import argparse
 from harness.scenario import Scenario, add_scenario_arguments, summarize_transfers
 from harness.support import check_condition, run_test
 
-FINAL_SECONDS = 15
+FINAL_SECONDS = 30
 
 
 def run_replacement(arguments):

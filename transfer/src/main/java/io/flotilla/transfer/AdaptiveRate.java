@@ -41,6 +41,10 @@ final class AdaptiveRate {
     return bytesPerSecond;
   }
 
+  double getUsedBytesPerSecond() {
+    return usedBytesPerSecond;
+  }
+
   boolean hasSeenCongestion() {
     return !startingUp;
   }
@@ -63,8 +67,11 @@ final class AdaptiveRate {
     schedule.recordRequest(requestBytes, bytesPerSecond);
   }
 
-  /** Ends a probe interval. The bounds are in bytes per second. */
-  void adjustRate(boolean congested, double minRate, double maxRate) {
+  /**
+   * Ends a probe interval. A rate below {@code fairRate} grows by as much as that one would, so it
+   * recovers from reductions that unrelated delays have caused. All are in bytes per second.
+   */
+  void adjustRate(boolean congested, double minRate, double fairRate, double maxRate) {
     long intervalNanos = Math.max(1, scheduler.getNanoTime() - intervalStartNanos);
     double sample = Math.min(intervalBytes * 1e9 / intervalNanos, maxRate);
     usedBytesPerSecond += SAMPLE_WEIGHT * (sample - usedBytesPerSecond);
@@ -74,7 +81,10 @@ final class AdaptiveRate {
       bytesPerSecond = Math.min(bytesPerSecond, AVERAGE_LAG_RATIO * usedBytesPerSecond) * REDUCTION;
       startingUp = false;
     } else if (isInUse()) {
-      bytesPerSecond *= startingUp ? STARTUP_GROWTH : GROWTH;
+      bytesPerSecond +=
+          startingUp
+              ? (STARTUP_GROWTH - 1) * bytesPerSecond
+              : (GROWTH - 1) * Math.max(bytesPerSecond, fairRate);
     }
     bytesPerSecond = Math.clamp(bytesPerSecond, minRate, maxRate);
   }

@@ -4,12 +4,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * One foreground delay: its recent median, compared with its upper quartile while transfers pause.
- * A lower baseline would take the ordinary jitter of a loaded node for congestion.
+ * One foreground delay: its recent minimum, compared with its median while transfers pause. A
+ * standing queue raises every sample, and the jitter of a loaded node only some.
  */
 final class DelaySignal {
   private static final int SAMPLE_COUNT = 5;
-  private static final double BASELINE_QUANTILE = 0.75;
 
   /** One disturbed pause can raise the baseline by at most this factor. */
   private static final int MAX_BASELINE_GROWTH = 2;
@@ -37,14 +36,15 @@ final class DelaySignal {
     minDelayNanos = sampleCount == 0 ? delayNanos : Math.min(minDelayNanos, delayNanos);
     recentSamples[(int) (sampleCount++ % SAMPLE_COUNT)] = delayNanos;
     if (sampleCount == SAMPLE_COUNT && baselineNanos == 0) {
-      updateBaseline(recentSamples.clone());
+      updateBaseline(computeMedian(recentSamples.clone()));
     }
     if (paused) {
       pauseSamples.add(delayNanos);
     } else if (!pauseSamples.isEmpty()) {
       // The first samples of a pause still see the queues that transfers have left.
-      updateBaseline(
-          pauseSamples.subList(pauseSamples.size() / 4, pauseSamples.size()).toLongArray());
+      long[] samples =
+          pauseSamples.subList(pauseSamples.size() / 4, pauseSamples.size()).toLongArray();
+      updateBaseline(computeMedian(samples));
       pauseSamples.clear();
     }
   }
@@ -57,13 +57,13 @@ final class DelaySignal {
   /** Returns whether the delay exceeds the baseline by {@code targetNanos} and by a quarter. */
   boolean isElevated(long targetNanos) {
     return sampleCount >= SAMPLE_COUNT
-        && computeQuantile(recentSamples.clone(), 0.5) - baselineNanos
+        && Arrays.stream(recentSamples).min().orElseThrow() - baselineNanos
             > Math.max(targetNanos, baselineNanos / 4);
   }
 
-  private void updateBaseline(long[] samples) {
+  private void updateBaseline(long delayNanos) {
     long previousNanos = measuredNanos;
-    measuredNanos = computeQuantile(samples, BASELINE_QUANTILE);
+    measuredNanos = delayNanos;
     baselineNanos =
         previousNanos == 0
             ? measuredNanos
@@ -72,8 +72,8 @@ final class DelaySignal {
     minDelayNanos += MIN_DELAY_GROWTH_NANOS;
   }
 
-  private static long computeQuantile(long[] samples, double quantile) {
+  private static long computeMedian(long[] samples) {
     Arrays.sort(samples);
-    return samples[(int) (samples.length * quantile)];
+    return samples[samples.length / 2];
   }
 }

@@ -94,6 +94,10 @@ final class DownloadScheduler {
     return pacer.getChunkBytes(nodeId);
   }
 
+  double getUsedBytesPerSecond(int nodeId) {
+    return pacer.getUsedBytesPerSecond(nodeId);
+  }
+
   double getSourceBytesPerSecond(int nodeId) {
     return pacer.getSourceBytesPerSecond(nodeId);
   }

@@ -82,11 +82,13 @@ final class Pacer {
       sourceRates.values().forEach(AdaptiveRate::skipInterval);
       return;
     }
-    receiverRate.adjustRate(monitor.isLocalDiskCongested(), guaranteedRate, maxRate);
+    receiverRate.adjustRate(monitor.isLocalDiskCongested(), guaranteedRate, 0, maxRate);
+    double fairRate = receiverRate.getUsedBytesPerSecond() / Math.max(1, sourceRates.size());
     double minSourceRate = getMinBacklogRate() / SOURCES_PER_MIN_RATE;
     sourceRates.forEach(
         (nodeId, rate) ->
-            rate.adjustRate(monitor.findCongestion(nodeId) != null, minSourceRate, maxRate));
+            rate.adjustRate(
+                monitor.findCongestion(nodeId) != null, minSourceRate, fairRate, maxRate));
   }
 
   TransferStatus createStatus(long receivedBytes, boolean downloading) {
@@ -106,6 +108,10 @@ final class Pacer {
     return Math.min(getSourceRate(nodeId).getWaitNanos(), guaranteedSchedule.getWaitNanos());
   }
 
+  double getUsedBytesPerSecond(int nodeId) {
+    return getSourceRate(nodeId).getUsedBytesPerSecond();
+  }
+
   double getSourceBytesPerSecond(int nodeId) {
     return getSourceRate(nodeId).getBytesPerSecond();
   }
@@ -118,7 +124,7 @@ final class Pacer {
 
   /** A chunk occupies the path for about one burst. Its minimum is lower on a congested path. */
   int getChunkBytes(int nodeId) {
-    int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 16 : 8;
+    int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 32 : 8;
     return Math.clamp(
         getBytesIn(nodeId, RequestSchedule.BURST_NANOS),
         Math.max(1, options.chunkBytes() / maxToMinRatio),

@@ -6,6 +6,7 @@ import io.flotilla.transfer.TransferProtocol.RangesRequest;
 import io.flotilla.transfer.TransferProtocol.RangesResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -124,10 +125,11 @@ final class SegmentDownload implements PacedDownload {
     if (isBackpressured()) {
       return false;
     }
-    List<Integer> sources = context.health().sortByHealth(sourceNodeIds.get());
+    List<Integer> preferredNodeIds = sourceNodeIds.get();
+    List<Integer> sources = context.health().sortByHealth(preferredNodeIds);
     Set<Integer> candidates = new LinkedHashSet<>();
     listReadyAttempts(sources).forEach(attempt -> candidates.addAll(listSources(attempt, sources)));
-    for (int nodeId : candidates) {
+    for (int nodeId : sortByLoad(candidates, preferredNodeIds)) {
       List<PendingChunk> chunks =
           context.downloads().isSourceReady(nodeId) ? packChunks(nodeId, sources) : List.of();
       if (!chunks.isEmpty()) {
@@ -136,6 +138,15 @@ final class SegmentDownload implements PacedDownload {
       }
     }
     return false;
+  }
+
+  /** Evens out the queues at the sources. The last one, a group's leader, gets only overflow. */
+  private List<Integer> sortByLoad(Set<Integer> candidates, List<Integer> preferredNodeIds) {
+    return candidates.stream()
+        .sorted(
+            Comparator.comparing((Integer nodeId) -> nodeId.equals(preferredNodeIds.getLast()))
+                .thenComparingDouble(context.downloads()::getUsedBytesPerSecond))
+        .toList();
   }
 
   private boolean continueSplitRead() {

@@ -11,12 +11,12 @@ class DelaySignalTest {
   private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10));
 
   @Test
-  void jitterThatAPauseShowsTooIsNoCongestion() {
+  void onlyADelayOfAllRecentSamplesIsCongestion() {
     measurePause(2, 3, 8);
     measurePause(2, 3, 8);
-    addSamples(false, 8, 8, 8, 3, 2);
+    addSamples(false, 3, 20, 20, 20, 20);
     assertThat(signal.isElevated(TARGET_NANOS)).isFalse();
-    addSamples(false, 12, 12, 12);
+    addSamples(false, 5);
     assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
   }
 

@@ -1,9 +1,9 @@
 package io.flotilla.storage.wal;
 
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.wal.WalDirectory.SpareFile;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,8 @@ final class FilePool {
   private final WalDirectory directory;
   private final WalOptions options;
   private final IoExecutor executor;
-  private final Consumer<SpareFile> spareConsumer;
-  private final ByteBuffer zeros;
+  private final Scheduler scheduler;
+  private final SparePreparer preparer;
   private final ArrayDeque<UsedFile> usedFiles = new ArrayDeque<>();
 
   /** Includes the files that the executor is still preparing. */
@@ -33,17 +33,20 @@ final class FilePool {
 
   private long nextFileNumber;
   private long retainedBytes;
+  private long lastRollNanos;
 
   FilePool(
       WalDirectory directory,
       WalOptions options,
+      Scheduler scheduler,
       IoExecutor executor,
       Consumer<SpareFile> spareConsumer) {
     this.directory = directory;
     this.options = options;
     this.executor = executor;
-    this.spareConsumer = spareConsumer;
-    this.zeros = Blocks.allocateBuffer(options.bufferBytes());
+    this.scheduler = scheduler;
+    preparer = new SparePreparer(directory, options, scheduler, executor, spareConsumer);
+    lastRollNanos = scheduler.getNanoTime();
   }
 
   /** Takes over the files of a recovery. {@code spareFiles} has at least one element. */
@@ -52,7 +55,7 @@ final class FilePool {
     retainedBytes = recoveredFiles.stream().mapToLong(UsedFile::endPosition).sum();
     spareFiles.forEach(file -> spares.add(new Spare(file.number(), file.sizeBytes())));
     nextFileNumber = spareFiles.getLast().number() + 1;
-    allocateSpares();
+    allocateSpares(0);
   }
 
   long getRetainedBytes() {
@@ -69,7 +72,10 @@ final class FilePool {
     retainedBytes += file.endPosition();
     if (rolled) {
       spares.remove();
-      allocateSpares();
+      long nowNanos = scheduler.getNanoTime();
+      // The spare is ready long before it is needed, even if the write rate rises.
+      allocateSpares((nowNanos - lastRollNanos) / 2);
+      lastRollNanos = nowNanos;
     }
   }
 
@@ -102,14 +108,14 @@ final class FilePool {
       if (spareBytes < maxSpareBytes || spares.size() <= MIN_SPARE_COUNT) {
         spareBytes += file.sizeBytes();
         long number = addSpare(file.sizeBytes());
-        executor.submit(() -> directory.recycleFile(file.number(), number), spareConsumer);
+        preparer.recycleFile(file.number(), number);
       } else {
         IoActions.submitAction(executor, () -> directory.deleteFile(file.number()));
       }
     }
   }
 
-  private void allocateSpares() {
+  private void allocateSpares(long durationNanos) {
     long sizeBytes =
         Math.clamp(
             Blocks.alignDown(retainedBytes / GROWTH_DIVISOR),
@@ -117,7 +123,7 @@ final class FilePool {
             options.maxFileBytes());
     while (spares.size() < MIN_SPARE_COUNT) {
       long number = addSpare(sizeBytes);
-      executor.submit(() -> directory.allocateFile(number, sizeBytes, zeros), spareConsumer);
+      preparer.allocateFile(number, sizeBytes, durationNanos);
     }
   }
 

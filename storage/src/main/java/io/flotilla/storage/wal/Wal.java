@@ -75,7 +75,8 @@ public final class Wal {
     this.flushedSequence = durableSequence;
     this.nextSequence = durableSequence + 1;
     this.writer = new BatchWriter(log.buffer(), log.spareFiles().getFirst(), nextSequence);
-    this.filePool = new FilePool(log.directory(), options, backgroundExecutor, this::addSpareFile);
+    this.filePool =
+        new FilePool(log.directory(), options, scheduler, backgroundExecutor, this::addSpareFile);
     log.spareFiles().stream().skip(1).forEach(writer::addSpareFile);
     filePool.start(log.usedFiles(), log.spareFiles());
     scheduleMarkerSync();

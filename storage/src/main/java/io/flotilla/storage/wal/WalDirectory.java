@@ -84,14 +84,24 @@ final class WalDirectory {
    * journal commit for its first write.
    */
   SpareFile allocateFile(long fileNumber, long sizeBytes, ByteBuffer zeros) throws IOException {
-    DiskFile file = openFile(fileNumber);
-    for (long position = 0; position < sizeBytes; position += zeros.capacity()) {
-      file.write(
-          position, zeros.clear().limit((int) Math.min(zeros.capacity(), sizeBytes - position)));
+    SpareFile spare = new SpareFile(fileNumber, openFile(fileNumber), sizeBytes);
+    for (long position = 0; position < sizeBytes; ) {
+      position = writeZeros(spare, position, zeros);
     }
-    file.sync();
+    return syncNewFile(spare);
+  }
+
+  /** Writes one buffer of {@code zeros}, and returns the position after it. */
+  static long writeZeros(SpareFile spare, long position, ByteBuffer zeros) throws IOException {
+    int lengthBytes = (int) Math.min(zeros.capacity(), spare.sizeBytes() - position);
+    spare.file().write(position, zeros.clear().limit(lengthBytes));
+    return position + lengthBytes;
+  }
+
+  SpareFile syncNewFile(SpareFile spare) throws IOException {
+    spare.file().sync();
     disk.syncDirectory(DIRECTORY);
-    return new SpareFile(fileNumber, file, sizeBytes);
+    return spare;
   }
 
   SpareFile recycleFile(long oldFileNumber, long newFileNumber) throws IOException {
