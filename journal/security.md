@@ -48,3 +48,7 @@ that other builds kept at a load average of about 60. The latencies therefore sa
 Run 2 had a load average of about 75. In both runs the longest appends fell into the handoff to the two new groups,
 when all clients open their first connections to JVMs that have just started. These runs do not show whether the
 handshakes or the lack of CPU caused that.
+
+The script then gained `--prestart-nodes`, which starts the added JVMs before the load, and the machine's load average
+fell to between 30 and 55, so the next figures do not isolate either change. With `--phase-duration 10s`, verification
+passed: 169,075 appends acknowledged, none refused or unknown, the longest 883 ms, and 104 ms in `rotate`.
