@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
  */
 public final class LoadTraining {
   private static final int NODE_COUNT = 3;
-  private static final int PARTITION_COUNT = 120;
-  private static final int MOVE_COUNT = 20;
+  private static final int PARTITION_COUNT = 450;
+  private static final int MOVE_COUNT = 100;
   private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(1500);
 

@@ -36,6 +36,7 @@ final class AdoptionDriver {
   private final Set<Long> queriedReplicaIds = new TreeSet<>();
   private final Set<Integer> releasingGroupIds = new TreeSet<>();
   private Configuration reportConfiguration;
+  private List<Member> reportVoters;
   private long lastAdoptionIndex;
   private long scannedIndex;
   private boolean stopped;
@@ -45,6 +46,7 @@ final class AdoptionDriver {
     this.replica = replica;
     this.state = state;
     reportConfiguration = replica.getAppliedConfiguration();
+    reportVoters = reportConfiguration.listVoters();
     lastAdoptionIndex = replica.getAppliedIndex();
   }
 
@@ -67,9 +69,10 @@ final class AdoptionDriver {
     }
     if (reportConfiguration.index() != replica.getAppliedConfiguration().index()) {
       reportConfiguration = replica.getAppliedConfiguration();
+      reportVoters = reportConfiguration.listVoters();
       reports.clear();
     }
-    reportConfiguration.listVoters().forEach(this::queryVoter);
+    reportVoters.forEach(this::queryVoter);
   }
 
   /** Returns the bytes of remote history that the slowest voter lacks, as far as is known. */
@@ -77,7 +80,7 @@ final class AdoptionDriver {
     if (partition.getRemoteHistory().isEmpty()) {
       return 0;
     }
-    return reportConfiguration.listVoters().stream()
+    return reportVoters.stream()
         .mapToLong(voter -> getUncopiedBytes(voter, partition))
         .max()
         .orElseThrow();
@@ -86,7 +89,7 @@ final class AdoptionDriver {
   /** Returns the nodes of the voters that have not reported all remote history as durable. */
   List<Integer> listBlockingNodes() {
     List<OwnedPartition> unadopted = listUnadopted();
-    return reportConfiguration.listVoters().stream()
+    return reportVoters.stream()
         .filter(
             voter ->
                 unadopted.stream().anyMatch(partition -> getUncopiedBytes(voter, partition) > 0))

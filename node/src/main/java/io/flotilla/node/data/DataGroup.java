@@ -216,7 +216,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   @Override
   public void runMaintenance() {
     appends.expireBursts();
-    copier.checkDiskSpace(state);
+    copier.runMaintenance(state);
     loadMeter.sampleLoad(state, replica.getAppliedIndex(), context.getNanoTime());
     courier.deliverSeals();
     if (drivers != null) {

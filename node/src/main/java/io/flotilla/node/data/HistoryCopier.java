@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -42,6 +41,10 @@ final class HistoryCopier {
   private final NodeContext context;
   private final Replica replica;
   private final Map<Long, Copy> copiesById = new LinkedHashMap<>();
+
+  /** A cache until the next maintenance, because downloads ask before every request. */
+  private final Map<Integer, List<Integer>> sourcesByHolder = new TreeMap<>();
+
   private long nextCopyId;
 
   private boolean suspended;
@@ -85,8 +88,9 @@ final class HistoryCopier {
         .forEach(this::startCopy);
   }
 
-  /** Suspends the downloads while the disk is full. */
-  void checkDiskSpace(GroupState state) {
+  /** Refreshes the sources, and suspends the downloads while the disk is full. */
+  void runMaintenance(GroupState state) {
+    sourcesByHolder.clear();
     if (suspended != context.isDiskFull()) {
       reconcileDownloads(state);
     }
@@ -123,23 +127,23 @@ final class HistoryCopier {
     return needs;
   }
 
+  private List<Integer> listSources(int holderGroupId) {
+    List<Integer> holderNodeIds =
+        holderGroupId == NO_HOLDER ? List.of() : context.listSourceNodes(holderGroupId);
+    return Stream.concat(holderNodeIds.stream(), replica.listPeerNodes().stream())
+        .distinct()
+        .toList();
+  }
+
   private void startCopy(int holderGroupId, List<Need> needs) {
-    boolean remote = holderGroupId != NO_HOLDER;
-    Supplier<List<Integer>> sources =
-        () ->
-            Stream.concat(
-                    remote ? context.listSourceNodes(holderGroupId).stream() : Stream.empty(),
-                    replica.listPeerNodes().stream())
-                .distinct()
-                .toList();
     long copyId = nextCopyId++;
     Download download =
         context
             .getTransfer()
             .fetch(
                 needs.stream().map(Need::segment).toList(),
-                sources,
-                remote ? Priority.HISTORY : Priority.LEARNER,
+                () -> sourcesByHolder.computeIfAbsent(holderGroupId, this::listSources),
+                holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY,
                 () -> copiesById.remove(copyId));
     copiesById.put(copyId, new Copy(needs, download));
   }
