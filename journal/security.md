@@ -52,3 +52,4 @@ handshakes or the lack of CPU caused that.
 The script then gained `--prestart-nodes`, which starts the added JVMs before the load, and the machine's load average
 fell to between 30 and 55, so the next figures do not isolate either change. With `--phase-duration 10s`, verification
 passed: 169,075 appends acknowledged, none refused or unknown, the longest 883 ms, and 104 ms in `rotate`.
+The full-length season passed too: 306,653 acknowledged, none refused or unknown, the longest 829 ms, and 49 ms in `rotate`.
