@@ -46,8 +46,8 @@ def measure_machine():
     return {"machine": (user + nice + system + irq + soft_irq) / TICKS_PER_SECOND}
 
 
-def measure_process(process):
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+def measure_process(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
 
 
@@ -84,7 +84,7 @@ def run_servers(arguments):
                 routes.start_watcher(arguments.directory, node_id, (arguments.host, KAFKA_PORT + offset))
         record_samples(
             arguments.directory / "nodes.jsonl",
-            lambda: {node_id: measure_process(process) for node_id, process in processes.items()},
+            lambda: {node_id: measure_process(process.pid) for node_id, process in processes.items()},
         )
     finally:
         for process in processes.values():

@@ -25,6 +25,7 @@ def create_parser(description, node_count=12, group_count=4):
     local = parser.add_argument_group("a temporary local cluster (the default)")
     local.add_argument("--nodes", type=int, default=node_count)
     local.add_argument("--groups", type=int, default=group_count)
+    local.add_argument("--node-heap-mb", type=int, help="default: from the machine's memory")
     local.add_argument("--base-port", type=int, default=9092)
     existing = parser.add_argument_group(
         "an existing cluster", "The commands are shell templates, which can use {node} and {host}."
@@ -62,6 +63,8 @@ class Cluster:
 class LocalCluster(Cluster):
     def __init__(self, arguments):
         size_flags = [f"--nodes={arguments.nodes}", f"--groups={arguments.groups}"]
+        if arguments.node_heap_mb:
+            size_flags.append(f"--node-heap-mb={arguments.node_heap_mb}")
         status = self.run_local(arguments, "start", *size_flags, f"--base-port={arguments.base_port}")
         super().__init__(arguments, status["bootstrap_servers"], status["admin"])
         self._record_pids(status)

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The sequence state of a partition's idempotent producers, packed at 64 bytes per producer.
@@ -24,10 +25,13 @@ final class ProducerTable {
   /** Expiry runs when a new producer finds a multiple of this many rows. */
   static final int EXPIRY_STEP_ROWS = 1024;
 
+  /** Above this, the least recent producers expire early, so that restarts do not fill the heap. */
+  static final int TARGET_ROWS = 8 * EXPIRY_STEP_ROWS;
+
   static final int MAX_ROWS = 64 * EXPIRY_STEP_ROWS;
   static final long EXPIRY_MILLIS = HOURS.toMillis(24);
 
-  /** Expiry in a full table: still above every client's default delivery timeout. */
+  /** Expiry above {@link #TARGET_ROWS}: still above every client's default delivery timeout. */
   static final long EARLY_EXPIRY_MILLIS = MINUTES.toMillis(15);
 
   private static final int SEQUENCE_WORD = 1;
@@ -102,7 +106,7 @@ final class ProducerTable {
     if (rowCount >= MAX_ROWS) {
       expireProducers(nowMillis - EARLY_EXPIRY_MILLIS);
     } else if (rowCount % EXPIRY_STEP_ROWS == 0) {
-      expireProducers(nowMillis - EXPIRY_MILLIS);
+      expireProducers(Math.max(nowMillis - EXPIRY_MILLIS, findEarlyCutoffMillis(nowMillis)));
     }
     return rowCount >= MAX_ROWS ? NO_ROW : appendRow(producerId);
   }
@@ -199,6 +203,24 @@ final class ProducerTable {
       slots[findSlot(producerId)] = rowCount;
     }
     return rowCount - 1;
+  }
+
+  /** Returns the time before which idle producers must expire to get back to the target size. */
+  private long findEarlyCutoffMillis(long nowMillis) {
+    int excessRowCount = rowCount - TARGET_ROWS;
+    if (excessRowCount <= 0) {
+      return Long.MIN_VALUE;
+    }
+    long latestCutoffMillis = nowMillis - EARLY_EXPIRY_MILLIS;
+    long[] idleTimes =
+        IntStream.range(0, rowCount)
+            .mapToLong(row -> words[row * ROW_WORDS + TIME_WORD])
+            .filter(millis -> millis < latestCutoffMillis)
+            .sorted()
+            .toArray();
+    return idleTimes.length <= excessRowCount
+        ? latestCutoffMillis
+        : idleTimes[excessRowCount - 1] + 1;
   }
 
   private void expireProducers(long cutoffMillis) {

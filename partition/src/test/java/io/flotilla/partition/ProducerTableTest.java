@@ -80,6 +80,19 @@ class ProducerTableTest {
   }
 
   @Test
+  void keepsTheMostRecentProducersWhileClientsRestartContinually() {
+    int producerCount = 2 * ProducerTable.MAX_ROWS;
+    for (int producerId = 0; producerId < producerCount; producerId++) {
+      appendBatch(producerId, 0, 1, 200L * producerId);
+      assertThat(table.getSizeBytes() / ProducerTable.ROW_WORDS / Long.BYTES)
+          .isLessThanOrEqualTo(ProducerTable.TARGET_ROWS + ProducerTable.EXPIRY_STEP_ROWS);
+    }
+    assertThat(checkSequence(producerCount - ProducerTable.TARGET_ROWS, EPOCH, 1))
+        .isEqualTo(LogError.NONE);
+    assertThat(checkSequence(0, EPOCH, 1)).isEqualTo(LogError.UNKNOWN_PRODUCER);
+  }
+
+  @Test
   void keepsACaptureUnchangedByLaterAppends() {
     appendBatch(7, 0, 1, 0);
     Supplier<ProducerRows> capture = table.captureRows();

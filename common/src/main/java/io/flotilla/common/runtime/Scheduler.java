@@ -23,7 +23,10 @@ public interface Scheduler {
   /** Runs {@code task} once on the node thread after {@code delayNanos}. */
   Timer schedule(long delayNanos, Runnable task);
 
-  /** Runs {@code task} every {@code intervalNanos} until the node stops. */
+  /**
+   * Runs {@code task} every {@code intervalNanos} until the node stops. The first run can come
+   * sooner.
+   */
   default void scheduleRepeatedly(long intervalNanos, Runnable task) {
     schedule(
         intervalNanos,

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 /**
  * The limits and intervals of a node.
  *
+ * @param idleTickIntervalNanos the tick while nothing is written and every group has a leader
  * @param holdTimeoutNanos how long a request waits for a new route before it is refused
  * @param maxEntryBytes the size at which a log entry takes no more appends or producer state
  * @param maxUncommittedBytes the uncommitted log of a leader at which appends wait
@@ -36,6 +37,7 @@ public record NodeTuning(
     ClusterTuning cluster,
     CatalogTuning catalog,
     long tickIntervalNanos,
+    long idleTickIntervalNanos,
     long holdTimeoutNanos,
     int maxEntryBytes,
     long maxUncommittedBytes,
@@ -60,6 +62,7 @@ public record NodeTuning(
         ClusterTuning.createDefault(),
         CatalogTuning.createDefault(),
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(10),
+        /* idleTickIntervalNanos= */ MILLISECONDS.toNanos(25),
         /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
         /* maxEntryBytes= */ 256 << 10,
         /* maxUncommittedBytes= */ 8 << 20,
@@ -86,6 +89,7 @@ public record NodeTuning(
         ClusterTuning.createSmall(random),
         CatalogTuning.createSmall(random),
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(25),
+        /* idleTickIntervalNanos= */ MILLISECONDS.toNanos(25),
         /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),
         /* maxEntryBytes= */ 256 << random.nextInt(5),
         /* maxUncommittedBytes= */ 16_384 << random.nextInt(3),

@@ -47,6 +47,7 @@ public final class ReplicaHost {
   private final SequencedSet<Replica> unflushedReplicas = new LinkedHashSet<>();
   private Function<Replica, HostedGroup> groupFactory;
   private Runnable changeListener = () -> {};
+  private long lastTickWalBytes;
   private boolean flushScheduled;
   private boolean markerMatched;
 
@@ -89,7 +90,7 @@ public final class ReplicaHost {
     new Scrubber(context, this).start();
     new SpaceReclaimer(context, this).start();
     Scheduler scheduler = context.getScheduler();
-    scheduler.scheduleRepeatedly(context.getTuning().tickIntervalNanos(), this::tickReplicas);
+    scheduler.schedule(context.getTuning().tickIntervalNanos(), this::tickReplicas);
     scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
   }
 
@@ -292,6 +293,18 @@ public final class ReplicaHost {
   private void tickReplicas() {
     long nowNanos = context.getNanoTime();
     driveReplicas(raft -> raft.tick(nowNanos));
+    boolean idle =
+        log.getAppendedBytes() == lastTickWalBytes
+            && replicas.values().stream()
+                .allMatch(replica -> replica.getLeaderNodeId() != GroupResponse.NO_LEADER);
+    lastTickWalBytes = log.getAppendedBytes();
+    context
+        .getScheduler()
+        .schedule(
+            idle
+                ? context.getTuning().idleTickIntervalNanos()
+                : context.getTuning().tickIntervalNanos(),
+            this::tickReplicas);
   }
 
   private void driveReplicas(Consumer<RaftReplica> input) {

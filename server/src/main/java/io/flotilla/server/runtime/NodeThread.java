@@ -22,6 +22,7 @@ public final class NodeThread implements Scheduler, AutoCloseable {
   /** Netty's default lets a busy task queue delay socket reads and timers for a second. */
   private static final long TASK_QUANTUM_MILLIS = 1;
 
+  private final long startNanos = System.nanoTime();
   private final EventLoop eventLoop;
   private final Consumer<Throwable> fatalErrorHandler;
   private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
@@ -77,6 +78,20 @@ public final class NodeThread implements Scheduler, AutoCloseable {
   public Timer schedule(long delayNanos, Runnable task) {
     Future<?> future = eventLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  /**
+   * Runs {@code task} at multiples of the interval, so that periodic tasks share their wake-ups.
+   */
+  @Override
+  public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+    long delayNanos = intervalNanos - (getNanoTime() - startNanos) % intervalNanos;
+    schedule(
+        delayNanos,
+        () -> {
+          task.run();
+          scheduleRepeatedly(intervalNanos, task);
+        });
   }
 
   /** Runs {@code task} on the node thread and waits for it. Called on any other thread. */
