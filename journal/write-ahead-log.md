@@ -31,7 +31,9 @@ directory was lost stays unconfirmed until the node confirms it. Otherwise a sec
 make a log of unknown age look current.
 
 **Files grow with the load,** from 1 MiB to 32 MiB, at a quarter of the retained bytes. If no spare
-file is ready, the current file is extended, so a commit never waits for an allocation.
+file is ready, the current file is extended, so a commit never waits for an allocation. The zeros of a
+new file are written in steps of 128 KiB, over half the time in which the previous file filled
+(replacement-under-load.md).
 
 **The WAL thread takes its batch when it starts to write,** from a lock-free list, so the next fsync
 starts without a round trip through the node thread.
