@@ -1,4 +1,4 @@
-"""Runs `flotilla bench` as cohorts of clients with separate reports, and verifies their histories."""
+"""Runs `flotilla bench` as cohorts of clients with separate reports, and verifies them."""
 
 import math
 import os
@@ -12,8 +12,8 @@ from scenario.runner import run_flotilla
 
 TOPIC = "bench"
 SPARE_DESCRIPTOR_COUNT = 1000
-# One process stands for thousands of clients. With C2, their first failover would deoptimize the code
-# of all of them at once, and that stall would count as the server's (journal/jvm-warm-up.md).
+# One process stands for thousands of clients. With C2, their first failover would deoptimize the
+# code of all of them at once, and that stall would count as the server's (journal/jvm-warm-up.md).
 JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -Xms2g -XX:SoftMaxHeapSize=2g"
 # Leaves the event loops of the clients room for the retries and connections after a failover.
 APPENDS_PER_THREAD_SECOND = 5000
@@ -47,7 +47,8 @@ class Cohort:
         for index, path in enumerate(self._paths):
             command = [arguments.launcher, "bench", f"--history={path}.history"]
             command += [
-                f"--{flag}" if value is True else f"--{flag}={value}" for flag, value in flags.items()
+                f"--{flag}" if value is True else f"--{flag}={value}"
+                for flag, value in flags.items()
             ]
             command += [f"--process-index={index}", f"--process-count={count}"]
             command += [f"--measurements={path}.json"]
@@ -122,9 +123,13 @@ class Load:
 
     def verify_histories(self):
         """Fails on a violation, which includes an append that was not acknowledged."""
-        paths = [path for cohort in self._cohorts.values() for path in cohort.list_files(".history")]
+        paths = [
+            path for cohort in self._cohorts.values() for path in cohort.list_files(".history")
+        ]
         command = [self._cluster.arguments.launcher, "verify", "--max-latency=30s", *paths]
-        exit_status = subprocess.call([*command, f"--bootstrap={self._cluster.bootstrap_addresses}"])
+        exit_status = subprocess.call(
+            [*command, f"--bootstrap={self._cluster.bootstrap_addresses}"]
+        )
         check_condition(exit_status == 0, f"verify has failed: exit_status={exit_status}")
 
 

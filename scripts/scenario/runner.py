@@ -65,13 +65,17 @@ class LocalCluster(Cluster):
         size_flags = [f"--nodes={arguments.nodes}", f"--groups={arguments.groups}"]
         if arguments.node_heap_mb:
             size_flags.append(f"--node-heap-mb={arguments.node_heap_mb}")
-        status = self.run_local(arguments, "start", *size_flags, f"--base-port={arguments.base_port}")
+        status = self.run_local(
+            arguments, "start", *size_flags, f"--base-port={arguments.base_port}"
+        )
         super().__init__(arguments, status["bootstrap_servers"], status["admin"])
         self._record_pids(status)
 
     @staticmethod
     def run_local(arguments, *command):
-        return run_flotilla(arguments, "local", *command, f"--directory={arguments.directory}/cluster")
+        return run_flotilla(
+            arguments, "local", *command, f"--directory={arguments.directory}/cluster"
+        )
 
     def signal_node(self, node_id, signal_name):
         os.kill(self._pids[node_id], signal.Signals[f"SIG{signal_name}"])
@@ -85,7 +89,9 @@ class LocalCluster(Cluster):
 
 def run_flotilla(arguments, *command):
     """Returns the JSON document of a command, which must succeed."""
-    result = subprocess.run([arguments.launcher, *command, "--json"], capture_output=True, text=True)
+    result = subprocess.run(
+        [arguments.launcher, *command, "--json"], capture_output=True, text=True
+    )
     check_condition(
         result.returncode == 0, f"flotilla {command[0]} has failed: {result.stderr}{result.stdout}"
     )

@@ -1,0 +1,50 @@
+# Warming up the JVM before it leads
+
+**Problem.** A graceful stop stalled appends for 817 ms although the new leader was elected after 60 ms, and a killed
+leader for 688 ms with an election after 150 ms. A CPU profile of the new leader's first 500 ms showed why. Half of
+the samples of its client event loop, and 40% of those of its node thread, were in the interpreter. Both threads
+linked lambdas and loaded classes, and the two compilers used as much CPU as they did. A follower has never run the
+Kafka paths or a leader's, and its compiled Raft code assumes that it stays a follower.
+
+**Options.**
+
+1. *A throw-away cluster inside each starting node.* A prototype that was not kept cut stalls from 400-600 ms to
+   150-250 ms this way. It needs private channels and a scratch disk in the server, and it trains on other channel
+   classes than production uses. Not built.
+2. *Train at build time.* JDK 25 stores method profiles in the ahead-of-time cache. `LoadTraining` runs three nodes in
+   one JVM for 8 s, with both clients, moves and restarts, over real sockets. A node only reads the result.
+3. *Compile before the first call.* `-XX:+AOTCompileEagerly` compiles a trained method once the classes that it refers
+   to are initialized, so `ClassPreloader` initializes those that the training used.
+
+**Numbers.** `scripts/failover --rate 20000` on 16 CPUs of a busy machine, one verified run each. Runs differ by
+100 ms or more, so only the large steps are reliable. The longest stall in ms:
+
+| Server | Load generator | Stopped | Killed | Silent |
+| --- | --- | --- | --- | --- |
+| ZGC, cache of a short training (before) | C2 | 817 | 688 | 759 |
+| G1, huge pages, 2 | C2 | 360 | 452 | 905 |
+| G1, huge pages, 2, compilers at nice 15 | C1 | 316 | 339 | 759 |
+| G1, huge pages, 2 and 3, compilers at nice 15 | C2 | 299 | 439 | 675 |
+| G1, huge pages, 2 and 3, compilers at nice 15 | C1 | 136 | 289 | 650 |
+| G1, huge pages, 2 and 3 | C1 | 181 | 246 | 589 |
+| ZGC, 2 and 3, compilers at nice 15 | C1 | 846 | 804 | 1,301 |
+
+**Choice: 2 and 3,** with a cache that G1 writes and Shenandoah loads.
+
+- ZGC gains nothing: in JDK 25 it cannot load heap objects from a cache, so it gets no linked classes or lambdas. Its
+  heap is shared memory without huge pages, and a killed process closes its sockets only after its memory is freed:
+  the next leader took over 150 to 200 ms after the signal, against 75 to 130 ms with huge pages.
+- G1 cannot serve: its pauses had a median of 82 ms and a maximum of 387 ms in `scripts/mass-move`.
+- The cost is 0.2 to 0.7 s before the node listens, and CPU in the background: an idle node used 9.9 s in its first
+  half minute instead of 4.4 s. Ten nodes on a 2-core machine would compile for half a minute, so local clusters with as
+  many nodes as cores, and the fault tests, pass `-XX:-AOTCompileEagerly`.
+
+**What did not help.**
+
+- A lower priority for the compiler threads made no measurable difference, and could starve them on a small machine.
+- `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` should prevent deoptimization at a change of role. With
+  Shenandoah's barriers, C2 was still busy 50 s after the start, and the one run had a backlog of 25 s in its warm-up.
+
+**The load generator had the same problem.** One JVM stands for 500 clients, and their first redirect deoptimized the
+code of all of them: three C2 threads and the saturated event loop added about 150 ms (rows 4 and 5). Real clients
+each pay a 500th of that load, so the scenarios and the demo run their load generator with C1 only.
