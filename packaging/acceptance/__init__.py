@@ -1,1 +1,1 @@
-"""The parts of packaging/check."""
+"""The parts of packaging/check and packaging/operator-trial."""

@@ -41,11 +41,8 @@ class Installation:
         self.directory = directory
         self.base_port = base_port
         self._processes = []
-        self._environment = {
-            **environment,
-            "FLOTILLA_BOOTSTRAP": f"127.0.0.1:{base_port}",
-            "FLOTILLA_ADMIN": f"127.0.0.1:{base_port + ADMIN_PORT_OFFSET}",
-        }
+        self._environment = dict(environment)
+        self.select_nodes([1])
 
     def __enter__(self):
         return self
@@ -56,6 +53,14 @@ class Installation:
             process.wait()
         if (self.directory / "cluster/cluster.json").exists():
             self.run_local("stop")
+
+    def format_addresses(self, node_ids, port_offset=0):
+        return ",".join(f"127.0.0.1:{self.base_port + port_offset + node_id - 1}" for node_id in node_ids)
+
+    def select_nodes(self, node_ids):
+        """Later commands connect to these nodes."""
+        self._environment["FLOTILLA_BOOTSTRAP"] = self.format_addresses(node_ids)
+        self._environment["FLOTILLA_ADMIN"] = self.format_addresses(node_ids, ADMIN_PORT_OFFSET)
 
     def get_admin_url(self, node_id):
         return f"http://127.0.0.1:{self.base_port + ADMIN_PORT_OFFSET + node_id - 1}/"
@@ -90,10 +95,10 @@ class Installation:
             f"start --nodes {node_count} --groups {group_count} --base-port {self.base_port}"
         )
 
-    def start_command(self, arguments):
-        """Its output goes to COMMAND.log."""
+    def start_command(self, arguments, log_name=None):
+        """Its output goes to log_name, by default COMMAND.log."""
         log_event(f"flotilla {arguments} &")
-        with open(self.directory / f"{arguments.split()[0]}.log", "a") as log:
+        with open(self.directory / (log_name or f"{arguments.split()[0]}.log"), "a") as log:
             process = subprocess.Popen(
                 [self.launcher, *arguments.split()],
                 cwd=self.directory,
