@@ -95,7 +95,7 @@ final class PartitionQueue {
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
     handleFailure(
         batch,
-        "Append to %s failed: %s".formatted(partition, error.name()),
+        "Append to %s failed: %s".formatted(partition, TransientException.formatError(error)),
         !isDefiniteRefusal(error));
   }
 

@@ -12,13 +12,16 @@ final class TransientException extends ClientException {
 
   /** Returns the exception for a Kafka error code, transient if the protocol calls it retriable. */
   static ClientException createForError(Errors error, String subject) {
-    String message = subject + ": " + error.name();
-    if (error.exception() instanceof AuthorizationException) {
-      return new ClientException(
-          message
-              + ". The client has no valid credentials, or its user lacks the ACL; see 'flotilla acl grant'");
-    }
+    String message = subject + ": " + formatError(error);
     return isRetriable(error) ? new TransientException(message) : new ClientException(message);
+  }
+
+  /** Returns the name of the error, and the remedy if it is a denial of access. */
+  static String formatError(Errors error) {
+    return error.exception() instanceof AuthorizationException
+        ? error.name()
+            + ". The client has no valid credentials, or its user lacks the ACL; see 'flotilla acl grant'"
+        : error.name();
   }
 
   static boolean isRetriable(Errors error) {

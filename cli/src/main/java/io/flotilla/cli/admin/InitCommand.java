@@ -3,6 +3,7 @@ package io.flotilla.cli.admin;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse.Initialized;
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Progress;
 import java.time.Duration;
@@ -55,7 +56,10 @@ public final class InitCommand implements Callable<Integer> {
               .createConnection()
               .executeUntilTimeout(request, Initialized.class, timeout, progress);
     }
-    String size = "%d nodes and %d groups".formatted(result.nodeCount(), result.groupCount());
+    String size =
+        Formats.formatCount(result.nodeCount(), "node")
+            + " and "
+            + Formats.formatCount(result.groupCount(), "group");
     output.printResult(
         result,
         result.alreadyInitialized()

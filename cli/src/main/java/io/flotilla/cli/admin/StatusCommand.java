@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.CatalogStatus;
 import io.flotilla.catalog.admin.AdminResponse.GroupStatus;
+import io.flotilla.catalog.admin.AdminResponse.NodeState;
 import io.flotilla.catalog.admin.AdminResponse.NodeStatus;
 import io.flotilla.catalog.admin.AdminResponse.Status;
 import io.flotilla.cli.console.CommandException;
@@ -83,12 +84,15 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatSummary(Status status) {
-    return "The cluster is %s: %d nodes, %d groups, %d partitions.%s"
+    return "The cluster is %s: %s, %s, %s.%s"
         .formatted(
             status.healthy() ? "healthy" : "NOT healthy",
-            status.nodes().size(),
-            status.groups().size(),
-            status.groups().stream().mapToInt(GroupStatus::partitionCount).sum(),
+            Formats.formatCount(
+                status.nodes().stream().filter(node -> node.state() != NodeState.RETIRED).count(),
+                "node"),
+            Formats.formatCount(status.groups().size(), "group"),
+            Formats.formatCount(
+                status.groups().stream().mapToInt(GroupStatus::partitionCount).sum(), "partition"),
             status.stale() ? "\nThe catalog did not answer, so this view may be stale." : "");
   }
 

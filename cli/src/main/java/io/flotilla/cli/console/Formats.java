@@ -24,6 +24,11 @@ public final class Formats {
         : "%.1f %s".formatted(amount, BYTE_UNITS.get(unitIndex));
   }
 
+  /** Returns, for example, "1 group" or "2 groups". */
+  public static String formatCount(long count, String singularNoun) {
+    return count + " " + singularNoun + (count == 1 ? "" : "s");
+  }
+
   public static String formatMillis(long millis) {
     if (millis < 1000) {
       return millis + " ms";

@@ -1,5 +1,6 @@
 package io.flotilla.cli.server;
 
+import io.flotilla.cli.console.Table;
 import io.flotilla.security.NodeTls;
 import io.flotilla.security.TlsFiles;
 import io.flotilla.server.Server;
@@ -32,7 +33,7 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Option(
       names = "--check-config",
-      description = "Check the flags and the file of --config, print the settings and exit.")
+      description = "Check the flags and the file of --config, print the main settings and exit.")
   private boolean checkOnly;
 
   @Override
@@ -47,7 +48,7 @@ public final class ServerCommand implements Callable<Integer> {
       if (tlsFiles != null) {
         NodeTls.start(tlsFiles, options.advertisedHost()).close();
       }
-      System.out.println("The settings are valid: " + options);
+      System.out.println("The settings are valid.\n" + formatSettings(options));
       return ExitCode.OK;
     }
     ClassPreloader.initializeClasses();
@@ -55,6 +56,24 @@ public final class ServerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> stopServer(server)));
     Thread.currentThread().join(); // Until a signal or a fatal error ends the process.
     return ExitCode.OK;
+  }
+
+  private static Table formatSettings(ServerOptions options) {
+    TlsFiles tlsFiles = options.tlsFiles();
+    return new Table()
+        .addRow("node-id", options.nodeId())
+        .addRow("data-directory", options.dataDirectory())
+        .addRow("state-directory", options.stateDirectory())
+        .addRow("listen-host", options.listenHost())
+        .addRow("advertised-host", options.advertisedHost())
+        .addRow("kafka-port", options.kafkaPort())
+        .addRow("peer-port", options.peerPort())
+        .addRow("admin-port", options.adminPort())
+        .addRow("join", options.joinAddresses())
+        .addRow("host", options.host())
+        .addRow("zone", options.zone())
+        .addRow("tls-cert", tlsFiles == null ? null : tlsFiles.certificateFile())
+        .addRow("insecure", options.insecure());
   }
 
   /** Halts, because the exit status after SIGTERM would otherwise be 143. */
