@@ -18,6 +18,11 @@ def get_segment_name(path):
     return path.name.rpartition("-")[0]
 
 
+def read_segment_without_padding(path):
+    """Omits the zeros that fill the file's last block."""
+    return path.read_bytes().rstrip(b"\0")
+
+
 class FaultInjector:
     def __init__(self, cluster, recorder, generator):
         self._cluster = cluster
@@ -82,12 +87,13 @@ class FaultInjector:
         paths = [
             path
             for path in sorted(self._cluster.get_data_directory(node_id).glob("segments/*.segment"))
-            if get_segment_name(path) not in self.flipped_segment_names and path.stat().st_size > 0
+            if get_segment_name(path) not in self.flipped_segment_names
+            and read_segment_without_padding(path)
         ]
         positions = {}
         for path in self._generator.sample(paths, min(FLIPPED_FILE_COUNT, len(paths))):
             self.flipped_segment_names.add(get_segment_name(path))
-            positions[path.name] = self._generator.randrange(path.stat().st_size)
+            positions[path.name] = self._generator.randrange(len(read_segment_without_padding(path)))
             with open(path, "r+b") as file:
                 file.seek(positions[path.name])
                 (byte,) = file.read(1)

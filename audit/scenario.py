@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 
 from cluster import AdminRefusal, wait_until
-from faults import FaultInjector, get_segment_name
+from faults import FaultInjector, get_segment_name, read_segment_without_padding
 from history import PARTITION_COUNT, TOPIC, Interval, group_by
 from operations import Operator, list_groups, monitor_membership, move_partitions_continuously
 from stock_clients import scan_stored_logs
@@ -190,7 +190,7 @@ class Scenario:
         paths = self._cluster.directory.glob("node-*/data/segments/*.segment")
         for name, copies in group_by(paths, get_segment_name).items():
             if len(copies) > 1 and name not in self._injector.flipped_segment_names:
-                contents = [path.read_bytes() for path in copies]
+                contents = [read_segment_without_padding(path) for path in copies]
                 longest = max(contents, key=len)
                 is_identical = all(map(longest.startswith, contents))
                 self._recorder.record_check(

@@ -23,12 +23,13 @@ All options were compared by reasoning; only the chosen ones were built.
 Every step of the reconciliation is derived from the groups' current inventories, so a new controller just starts again.
 
 Lost bytes are removed in two places. The survivor drops what an unfinished catch-up had copied beyond its log, and a
-returning member drops retained segments that are longer than the group's. Shorter ones go through the existing
-verification and repair.
+returning member drops retained segments that are longer than the group's, or that the group lacks. Shorter ones go through
+the existing verification and repair. That was at first believed to suffice, but verification trusted the bytes that were
+still in memory ([review](review-of-features.md)), so a discarded replica's buffers are now evicted first.
 
 ## Evidence and limits
 
-`RecoveryScenarioTest` has twelve scenarios, with moves in flight and power losses during the recovery, and passed 15 seeds. `MaintenanceIT` recovers the
+`RecoveryScenarioTest` has fourteen scenarios, with moves in flight and power losses during the recovery, and passed 30 seeds. `MaintenanceIT` recovers the
 catalog and a group from one real process. Recovery is not among the random simulator's operations.
 
 - The store cannot truncate, so the survivor rewrites an open segment that a catch-up had extended. A power loss during that

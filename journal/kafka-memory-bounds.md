@@ -15,13 +15,14 @@ neither exhaust the memory nor stop the others.
 ## Choice
 There are three budgets per event loop: pending appends, incomplete requests and unwritten
 responses. Only the first, which empties in bounded time, pauses everyone. A frame reserves its full
-size once 32 KiB of it has arrived. When one of the other two is exhausted, the connections that
+size once 16 KiB of it has arrived. When one of the other two is exhausted, the connections that
 have held it for 2 s are closed. A Fetch may return four times the previous response, at least
 128 KiB, and reserves only the part above that.
 
-The bound is not tight. Each connection can also hold about 100 KiB of input and 32 KiB of fetched
-records, so a small heap needs a lower `--max-connections`. Clients that keep stalling after 32 KiB can
-delay large requests, but not small ones.
+The bound is not tight. Each connection can also hold 80 KiB of input and 16 KiB of fetched records, so the
+default `--max-connections` follows the heap. Both thresholds were 32 KiB at first, with which 5,000
+connections of one address did not fit a 1 GiB heap. These sizes are computed, not measured. Clients that keep
+stalling after 16 KiB can delay large requests, but not small ones.
 
 ## What the tests found
 Sockets stay half-open so that the last requests of an `acks=0` producer are stored. That also kept

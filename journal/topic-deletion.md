@@ -26,4 +26,4 @@ its ID is never issued again. These are never reclaimed. A route of a deleted pa
 have kept a retired node in Metadata forever, so only the routes of listed topics count for that.
 
 `TopicScenarioTest` deletes a topic in each phase of a move, during a resize, and across power losses. The
-random workload of the simulator does not delete topics.
+simulator's `TopicWorkload` deletes topics during moves under random faults.

@@ -93,6 +93,7 @@ final class ArchitectureTest {
   @Test
   void kafkaReachesNodeOnlyThroughCommonInterfaces() {
     assertDependencies("kafka", List.of("common", "security", "kafka"));
+    assertDependencies("security", List.of("common", "security"));
   }
 
   @Test

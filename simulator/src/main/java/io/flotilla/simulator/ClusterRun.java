@@ -19,6 +19,7 @@ import io.flotilla.simulator.workload.OperatorWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
 import io.flotilla.simulator.workload.StaleRouteWorkload;
+import io.flotilla.simulator.workload.TopicWorkload;
 import io.flotilla.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,7 +139,11 @@ public final class ClusterRun {
 
   private List<Workload> createWorkloads(Topic topic) {
     List<Workload> workloads = new ArrayList<>();
-    workloads.add(new OperatorWorkload(cluster, topic));
+    var operator = new OperatorWorkload(cluster, topic);
+    workloads.add(operator);
+    if (random.nextBoolean()) {
+      workloads.add(new TopicWorkload(cluster, operator));
+    }
     for (int partitionId : topic.partitionIds()) {
       for (int count = random.nextInt(1, 3); count > 0; count--) {
         workloads.add(

@@ -133,7 +133,11 @@ public final class Verifier {
     List<TopicPartition> partitions = ledger.header.listPartitions();
     int[] partitionShards =
         partitions.stream()
-            .mapToInt(partition -> shardIndexes.getOrDefault(partition, NO_SHARD))
+            .mapToInt(
+                partition ->
+                    share.containsPartition(partition)
+                        ? Objects.requireNonNull(shardIndexes.get(partition))
+                        : NO_SHARD)
             .toArray();
     List<HistoryWriter> writers = new ArrayList<>();
     try {

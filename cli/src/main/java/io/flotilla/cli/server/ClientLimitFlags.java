@@ -10,7 +10,8 @@ final class ClientLimitFlags {
   @Option(
       names = "--max-connections",
       paramLabel = "N",
-      description = "Client connections (default: 65536, or 3/4 of the open-file limit).")
+      description =
+          "Client connections (default: one per 150 KiB of heap, up to 65536 and 3/4 of the open-file limit).")
   private @Nullable Long maxConnections;
 
   @Option(

@@ -38,7 +38,7 @@ class DemoIT {
 
     JsonNode report =
         cluster.runJson(
-            "demo --directory cluster --client %s --rate %d --nodes %d --groups %d --partitions %d --move-count %d --phase-duration %ds --warmup 1s --base-port %d --prestart-nodes=%b"
+            "demo --directory cluster --client %s --rate %d --nodes %d --groups %d --partitions %d --move-count %d --phase-duration %ds --warmup 1s --base-port %d"
                 .formatted(
                     client,
                     rate,
@@ -47,8 +47,7 @@ class DemoIT {
                     SIZE.partitionCount(),
                     SIZE.moveCount(),
                     SIZE.phaseSeconds(),
-                    cluster.basePort,
-                    client.equals("stock")));
+                    cluster.basePort));
 
     assertThat(report.at("/verification/passed").asBoolean()).isTrue();
     assertThat(report.at("/verification/read_record_count").asLong()).isPositive();

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  */
 final class FetchResultGate {
   /** A result of at most this size always passes, so that readers of the tail are not delayed. */
-  private static final int UNLIMITED_BYTES = 32 * 1024;
+  private static final int UNLIMITED_BYTES = 16 * 1024;
 
   /** The bytes between the node thread and the event loop. */
   private final AtomicLong transitBytes = new AtomicLong();

@@ -24,12 +24,20 @@ public record ConnectionLimits(
     Duration stallTimeout) {
   private static final int MIB = 1 << 20;
 
+  /**
+   * A connection can hold 96 KiB of direct memory outside the budgets. The JVM limits that memory
+   * to the size of the heap, and the budgets and the segment buffers can take a quarter of it.
+   */
+  private static final int HEAP_BYTES_PER_CONNECTION = 150 * 1024;
+
   public static ConnectionLimits createDefault(long maxHeapBytes) {
     // Clients must not take the file descriptors that storage and peers need.
     long descriptorCount =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
-    int connectionCount = (int) Math.min(65_536, descriptorCount * 3 / 4);
+    int connectionCount =
+        Math.clamp(
+            Math.min(maxHeapBytes / HEAP_BYTES_PER_CONNECTION, descriptorCount * 3 / 4), 1, 65_536);
     return new ConnectionLimits(
         connectionCount,
         computeAddressShare(connectionCount),

@@ -11,7 +11,7 @@ final class FrameBuffer {
    * A frame takes from the budget only after this much of it has arrived, so that small requests
    * never wait and a length prefix alone reserves nothing.
    */
-  private static final int UNBUDGETED_BYTES = 32 * 1024;
+  private static final int UNBUDGETED_BYTES = 16 * 1024;
 
   /** Netty's largest read, which can extend beyond the end of a frame. */
   private static final int MAX_READ_BYTES = 64 * 1024;
@@ -38,8 +38,11 @@ final class FrameBuffer {
     try {
       if (bytes.writableBytes() < received.readableBytes()) {
         int totalBytes = bytes.readableBytes() + received.readableBytes();
-        moveToNewBuffer(
-            totalBytes <= reservedBytes ? reservedBytes + MAX_READ_BYTES : 2 * totalBytes);
+        int capacityBytes =
+            isReserved()
+                ? reservedBytes + MAX_READ_BYTES
+                : Math.min(2 * totalBytes, UNBUDGETED_BYTES + MAX_READ_BYTES);
+        moveToNewBuffer(Math.max(totalBytes, capacityBytes));
       }
       bytes.writeBytes(received);
     } finally {

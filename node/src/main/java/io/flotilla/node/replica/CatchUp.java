@@ -182,7 +182,7 @@ final class CatchUp {
     Capture capture = CAPTURE_CODEC.decode(blob);
     host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
     if (Recovery.getGeneration(capture.lastEntry.index()) > 0 && replica.getAppliedIndex() == 0) {
-      new LeftoverSegments(context.getStore(), host, replica).deleteLongerCopies(capture.segments);
+      new LeftoverSegments(context.getStore(), host, replica).deleteExcessCopies(capture.segments);
     }
     long missingBytes = 0;
     for (SegmentExtent segment : capture.segments) {

@@ -1,14 +1,19 @@
 package io.flotilla.node.replica;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentRange;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,12 +23,14 @@ import java.util.Set;
  */
 final class LeftoverSegments {
   private final SegmentStore store;
+  private final ReplicaHost host;
   private final Replica replica;
   private final ReuseVerifier verifier;
   private final Set<SegmentId> sharedIds = new HashSet<>();
 
   LeftoverSegments(SegmentStore store, ReplicaHost host, Replica replica) {
     this.store = store;
+    this.host = host;
     this.replica = replica;
     verifier = host.getVerifier();
     host.listReplicas().stream()
@@ -53,14 +60,27 @@ final class LeftoverSegments {
   }
 
   /**
-   * On a new member: deletes the copies of a discarded replica that are longer than the group's.
+   * On a new member: deletes the copies of a discarded replica that are longer than the group's, or
+   * that the group does not have and could create with other bytes.
    */
-  void deleteLongerCopies(List<SegmentExtent> groupSegments) {
-    deleteSegments(
-        groupSegments.stream()
-            .filter(segment -> hasExcessBytes(segment) && replica.getUnverifiedBytes(segment) > 0)
-            .map(SegmentExtent::id)
-            .toList());
+  void deleteExcessCopies(List<SegmentExtent> groupSegments) {
+    Map<Integer, List<SegmentId>> retainedIdsByGroup =
+        new HashMap<>(host.getCheckpointer().getRegistry().retainedSegments());
+    Set<SegmentId> excessIds =
+        new LinkedHashSet<>(
+            requireNonNullElse(retainedIdsByGroup.remove(replica.getGroupId()), List.of()));
+    retainedIdsByGroup.values().forEach(ids -> ids.forEach(excessIds::remove));
+    for (Replica other : host.listReplicas()) {
+      excessIds.removeAll(host.getCheckpointer().getReferences(other).collectReferencedIds());
+    }
+    for (SegmentExtent segment : groupSegments) {
+      if (hasExcessBytes(segment) && replica.getUnverifiedBytes(segment) > 0) {
+        excessIds.add(segment.id());
+      } else {
+        excessIds.remove(segment.id());
+      }
+    }
+    deleteSegments(List.copyOf(excessIds));
   }
 
   private void deleteSegments(List<SegmentId> ids) {

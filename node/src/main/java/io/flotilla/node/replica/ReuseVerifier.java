@@ -26,6 +26,7 @@ final class ReuseVerifier {
   private final Map<SegmentId, Long> unverifiedLengths = new HashMap<>();
 
   private boolean running;
+  private int pendingEvictionCount;
 
   ReuseVerifier(NodeContext context, ReplicaHost host) {
     this.context = context;
@@ -34,6 +35,9 @@ final class ReuseVerifier {
 
   void addSegments(Collection<SegmentId> segmentIds) {
     segmentIds.forEach(id -> unverifiedLengths.put(id, context.getStore().getLength(id)));
+    // After a recovery, buffers can hold lost appends at offsets that are assigned again.
+    pendingEvictionCount++;
+    context.getStore().evictFromMemory(segmentIds, () -> pendingEvictionCount--);
     if (!running) {
       scheduleRound();
     }
@@ -70,7 +74,7 @@ final class ReuseVerifier {
 
   private void verifyNextSegment(ArrayDeque<SegmentExtent> segments) {
     SegmentExtent segment = segments.poll();
-    if (segment == null) {
+    if (segment == null || pendingEvictionCount > 0) {
       scheduleRound();
       return;
     }

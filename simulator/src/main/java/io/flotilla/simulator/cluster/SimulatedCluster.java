@@ -7,6 +7,7 @@ import io.flotilla.raft.Role;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulated.Simulation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class SimulatedCluster {
   private final NodeTuning tuning;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SendListener> sendListeners = new ArrayList<>();
+  private final BitSet deletedPartitionIds = new BitSet();
   private double clientLossProbability;
   private long maxClockShiftMillis;
   private boolean machineDestroyed;
@@ -76,6 +78,15 @@ public final class SimulatedCluster {
 
   public boolean hasDestroyedNode() {
     return machineDestroyed;
+  }
+
+  /** Notes that the deletion of a partition is about to be requested. */
+  public void markPartitionDeleted(int partitionId) {
+    deletedPartitionIds.set(partitionId);
+  }
+
+  public boolean isPartitionDeleted(int partitionId) {
+    return deletedPartitionIds.get(partitionId);
   }
 
   public SimulatedNode getNode(String address) {

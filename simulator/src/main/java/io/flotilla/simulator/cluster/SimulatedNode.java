@@ -22,6 +22,7 @@ public final class SimulatedNode {
   private long startNanos;
   private long lastSyncNanos;
   private boolean decommissioned;
+  private String zone = "";
 
   SimulatedNode(SimulatedCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -94,6 +95,11 @@ public final class SimulatedNode {
     return decommissioned;
   }
 
+  /** Takes effect at the next start. */
+  public void setZone(String newZone) {
+    zone = newZone;
+  }
+
   /** Switches the machine off for good. */
   public void decommission() {
     decommissioned = true;
@@ -118,7 +124,7 @@ public final class SimulatedNode {
             9092,
             host + ":9640",
             host,
-            "",
+            zone,
             cluster.listSeedAddresses(),
             cluster.getTuning());
     process.setExceptionHandler(this::handleException);

@@ -6,6 +6,7 @@ import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.MoveLedger;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.simulator.checker.PromiseViolation;
+import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A group drops its copy of a sealed partition only after a later owner has adopted or expired it.
+ * A group drops its copy of a sealed partition only after a later owner has adopted or expired it,
+ * or when its topic is deleted.
  */
 final class HoldersKeepHistory implements Invariant {
   /** The holder of a copy, and an index of its log at which the copy existed. */
@@ -23,6 +25,12 @@ final class HoldersKeepHistory implements Invariant {
 
   /** By partition ID: the copies of lower ownership epochs are redundant. */
   private final Map<Integer, Integer> firstNeededEpochs = new HashMap<>();
+
+  private final SimulatedCluster cluster;
+
+  HoldersKeepHistory(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
 
   @Override
   public void inspectReplica(SimulatedNode node, Replica replica) {
@@ -59,6 +67,7 @@ final class HoldersKeepHistory implements Invariant {
   }
 
   private boolean isNeeded(PartitionEpoch copy) {
-    return copy.epoch() >= firstNeededEpochs.getOrDefault(copy.partitionId(), 0);
+    return !cluster.isPartitionDeleted(copy.partitionId())
+        && copy.epoch() >= firstNeededEpochs.getOrDefault(copy.partitionId(), 0);
   }
 }

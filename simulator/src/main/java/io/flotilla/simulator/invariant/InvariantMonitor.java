@@ -25,7 +25,7 @@ public final class InvariantMonitor implements SendListener {
             new CommitIsDurable(),
             new AppliedEntriesAgree(),
             new VotersHoldHistory(cluster),
-            new HoldersKeepHistory(),
+            new HoldersKeepHistory(cluster),
             RareStateCounter.create(cluster));
   }
 

@@ -5,24 +5,33 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Sends admin requests to random nodes, and repeats them until the answer is definite. */
 public final class AdminCaller {
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   private final SimulatedCluster cluster;
+  private final Supplier<SimulatedNode> targets;
 
   public AdminCaller(SimulatedCluster cluster) {
+    this(cluster, cluster::pickNode);
+  }
+
+  /** Sends each attempt to the next of {@code targets}. */
+  public AdminCaller(SimulatedCluster cluster, Supplier<SimulatedNode> targets) {
     this.cluster = cluster;
+    this.targets = targets;
   }
 
   public void execute(AdminRequest request, Consumer<AdminResponse> callback) {
     Runnable retry = () -> cluster.scheduleWithin(50, 200, () -> execute(request, callback));
-    new ClientConnection(cluster, cluster.pickNode())
+    new ClientConnection(cluster, targets.get())
         .<AdminResponse>call(
             REQUEST_TIMEOUT_MILLIS,
             (node, responder) -> node.getAdminClient().execute(request, responder),

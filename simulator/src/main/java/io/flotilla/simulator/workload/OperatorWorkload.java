@@ -87,6 +87,15 @@ public final class OperatorWorkload implements Workload {
     start();
   }
 
+  /** Moves partitions whose topic can be deleted meanwhile, which may fail the operation. */
+  void moveTemporaryPartitions(List<String> partitions, int groupId) {
+    if (!stopping) {
+      runs.removeIf(OperationRun::isFinished);
+      startOperation(new OperationSpec.Move(partitions, groupId));
+      runs.getLast().markOverlapped();
+    }
+  }
+
   private void startOperation(OperationSpec spec) {
     leavingNodeIds.addAll(listRetiredNodes(spec));
     runs.add(new OperationRun(cluster, spec));

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Slow disks, maintenance, settings, scrubs and the list of problems. */
@@ -96,6 +97,41 @@ class MaintenanceScenarioTest extends ScenarioBase {
         .contains("is down");
     cluster.runFor(ofSeconds(8));
     assertThat(cluster.listVoterNodeIds(SOURCE)).doesNotContain(node.getNodeId());
+  }
+
+  @Test
+  void takesOneZoneIntoMaintenanceAtATime() {
+    for (int groupId : List.of(CATALOG, SOURCE, DESTINATION)) {
+      List<SimulatedNode> voters = cluster.listVoters(groupId);
+      voters.getFirst().setZone("a");
+      voters.getLast().setZone("b");
+    }
+    List<SimulatedNode> zoneNodes =
+        Stream.of(CATALOG, SOURCE, DESTINATION).map(cluster::waitForLeader).toList();
+    cluster.restartAfterPowerLoss(cluster.listNodes());
+    cluster.runFor(ofSeconds(5));
+    assertThat(setZoneMaintenance("c", true, AdminResponse.Failure.class).message())
+        .contains("No node is in zone 'c'");
+
+    cluster.transferLeadership(SOURCE, zoneNodes.get(1));
+    cluster.runFor(ofSeconds(1));
+    assertThat(setZoneMaintenance("a", true, AdminResponse.Maintenance.class).nodes())
+        .containsExactlyInAnyOrderElementsOf(
+            zoneNodes.stream().map(SimulatedNode::getNodeId).toList());
+    cluster.runFor(ofSeconds(3));
+    assertThat(setZoneMaintenance("a", true, AdminResponse.Maintenance.class).pendingReason())
+        .isNull();
+    assertThat(cluster.waitForLeader(SOURCE)).isNotIn(zoneNodes);
+    assertThat(setZoneMaintenance("b", true, AdminResponse.Failure.class).message())
+        .contains("another member is in maintenance");
+
+    zoneNodes.forEach(node -> node.getMachine().crashProcess());
+    client.appendBatches(5);
+    zoneNodes.forEach(cluster::startNode);
+    setZoneMaintenance("a", false, AdminResponse.Maintenance.class);
+    cluster.runFor(ofSeconds(5));
+    setZoneMaintenance("b", true, AdminResponse.Maintenance.class);
+    cluster.runFor(ofSeconds(3));
   }
 
   @Test
@@ -241,6 +277,12 @@ class MaintenanceScenarioTest extends ScenarioBase {
       SimulatedNode node, boolean enabled, Class<R> expectedType) {
     return cluster.executeAdminRequest(
         new AdminRequest.SetMaintenance(List.of(node.getNodeId()), "", enabled), expectedType);
+  }
+
+  private <R extends AdminResponse> R setZoneMaintenance(
+      String zone, boolean enabled, Class<R> expectedType) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.SetMaintenance(List.of(), zone, enabled), expectedType);
   }
 
   private AdminResponse.NodeState getNodeState(SimulatedNode node) {

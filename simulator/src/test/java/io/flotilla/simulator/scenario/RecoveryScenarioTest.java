@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Lane;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Groups that lose their majority for good, also in the middle of moves. */
 class RecoveryScenarioTest extends ScenarioBase {
+  private static final int ONLY_GROUP = 1;
+
   @Test
   void keepsAppendsOfCurrentSurvivorAndRegainsVoters() {
     assertThat(requestRecovery(SOURCE, false, AdminResponse.Failure.class).message())
@@ -105,6 +108,33 @@ class RecoveryScenarioTest extends ScenarioBase {
       client.appendBatches(5);
       assertLocalCopyIsComplete(lost, SOURCE);
     }
+  }
+
+  @Test
+  void returningMembersDoNotServeLostAppendsFromMemory() {
+    List<SimulatedNode> lost = recoverWithoutSpareNodes(/* survivingBatchCount= */ 1);
+    resumePartitions();
+    client.appendBatches(6);
+    cluster.getNetwork().heal();
+    waitForVoters(ONLY_GROUP);
+    lost.forEach(node -> assertLocalCopyIsComplete(node, ONLY_GROUP));
+  }
+
+  @Test
+  void returningMembersDropSegmentThatSurvivorNeverHad() {
+    List<SimulatedNode> lost = recoverWithoutSpareNodes(/* survivingBatchCount= */ 0);
+    cluster.getNetwork().heal();
+    cluster.waitUntil(
+        () ->
+            lost.stream()
+                .map(node -> ScenarioCluster.findReplica(node, ONLY_GROUP))
+                .anyMatch(
+                    replica ->
+                        replica != null && Recovery.getGeneration(replica.getAppliedIndex()) > 0));
+    resumePartitions();
+    client.appendBatches(6);
+    waitForVoters(ONLY_GROUP);
+    lost.forEach(node -> assertLocalCopyIsComplete(node, ONLY_GROUP));
   }
 
   @Test
@@ -285,6 +315,32 @@ class RecoveryScenarioTest extends ScenarioBase {
       later.appendBatches(1);
       later.assertCompleteLog(later::findLeader);
     }
+  }
+
+  /**
+   * Replaces the cluster by one of three nodes, and recovers it from a node that has missed two
+   * batches. Returns the other two, which are isolated and still running.
+   */
+  private List<SimulatedNode> recoverWithoutSpareNodes(int survivingBatchCount) {
+    cluster = ScenarioCluster.createWithTopic(seed, 3, 1);
+    frames = PeerFrames.install(cluster.getNetwork());
+    client = cluster.getClient(0);
+    client.appendBatches(survivingBatchCount);
+    long survivingOffset = client.getEndOffset();
+    List<SimulatedNode> voters = cluster.listVoters(ONLY_GROUP);
+    List<SimulatedNode> lost = voters.subList(0, 2);
+    cluster.runFor(ofMillis(500));
+    voters.getLast().getMachine().crashProcess();
+    client.appendBatches(2);
+    cluster.runFor(ofMillis(500));
+    lost.forEach(cluster::isolateNode);
+    cluster.startNode(voters.getLast());
+    cluster.setAdminNode(voters.getLast());
+    cluster.runFor(ofSeconds(3));
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+    recoverGroups(ONLY_GROUP);
+    client.forgetBatchesFrom(survivingOffset);
+    return lost;
   }
 
   /** Runs {@code lostSteps} without the last of {@code voters}, which then is the only survivor. */

@@ -50,6 +50,7 @@ final class ScenarioCluster {
   private final SimulationLog log;
   private final SimulatedCluster cluster;
   private List<ScenarioClient> clients = List.of();
+  private AdminCaller adminCaller;
 
   /** Sends the requests that otherwise only the controller sends. */
   private final Messenger controlMessenger;
@@ -60,6 +61,7 @@ final class ScenarioCluster {
         new SimulationLog(
             simulation, Boolean.getBoolean("scenario.printLog") ? System.out::println : null);
     cluster = new SimulatedCluster(simulation, log);
+    adminCaller = new AdminCaller(cluster);
     SimulatedMachine machine = simulation.createMachine("control:9440");
     controlMessenger =
         Messenger.create(CONTROL_NODE_ID, machine.getAddress(), machine.startProcess());
@@ -151,6 +153,11 @@ final class ScenarioCluster {
     executeAdminRequest(
         new AdminRequest.AlterTopic(topicName, null, maxBytes),
         AdminResponse.TopicDescription.class);
+  }
+
+  /** Sends the later admin requests to {@code node} instead of a random one. */
+  void setAdminNode(SimulatedNode node) {
+    adminCaller = new AdminCaller(cluster, () -> node);
   }
 
   void startNode(SimulatedNode node) {
@@ -278,7 +285,7 @@ final class ScenarioCluster {
 
   <R extends AdminResponse> R executeAdminRequest(AdminRequest request, Class<R> expectedType) {
     CompletableFuture<AdminResponse> response = new CompletableFuture<>();
-    new AdminCaller(cluster).execute(request, response::complete);
+    adminCaller.execute(request, response::complete);
     assertThat(waitForResult(response)).isInstanceOf(expectedType);
     return expectedType.cast(response.join());
   }

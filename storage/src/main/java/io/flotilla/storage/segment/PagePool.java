@@ -60,6 +60,10 @@ final class PagePool {
     buffer.releasePagesBelow(buffer.getEndPosition(), recycler);
   }
 
+  void releasePagesBelow(TailBuffer buffer, long position) {
+    buffer.releasePagesBelow(position, recycler);
+  }
+
   private void allocateSlab() {
     int slabPageCount = (int) Math.min(MAX_PAGES_PER_SLAB, maxPageCount - pooledPageCount);
     ByteBuffer slab = ByteBuffer.allocateDirect(slabPageCount * pageBytes);

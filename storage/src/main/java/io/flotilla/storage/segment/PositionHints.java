@@ -26,6 +26,11 @@ final class PositionHints {
     return UNKNOWN;
   }
 
+  void clear() {
+    pairs = EMPTY;
+    nextIndex = 0;
+  }
+
   void addBoundary(long offset, long position) {
     if (findPosition(offset) != UNKNOWN) {
       return;

@@ -213,6 +213,20 @@ public final class SegmentStore {
   }
 
   /**
+   * Runs {@code callback} when the present bytes of {@code ids} are only in their files. Reads
+   * verify those, whereas they trust buffered bytes and remembered batch positions.
+   */
+  public void evictFromMemory(Collection<SegmentId> ids, Runnable callback) {
+    List<StoredSegment> evicted = findSegments(ids);
+    writer.evictBuffers(
+        evicted,
+        () -> {
+          evicted.forEach(segment -> segment.hints.clear());
+          callback.run();
+        });
+  }
+
+  /**
    * Sets the lengths of {@code ids} to 0 at once and removes their files in the background. After a
    * crash, a recently deleted segment can reappear with its earlier durable length.
    */

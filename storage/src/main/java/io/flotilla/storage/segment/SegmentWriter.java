@@ -124,6 +124,16 @@ final class SegmentWriter {
     executor.submit(() -> true, _ -> callback.run());
   }
 
+  /** Writes the buffers of {@code segments}, releases them, and then runs {@code callback}. */
+  void evictBuffers(List<StoredSegment> segments, Runnable callback) {
+    segments.forEach(this::flush);
+    runAfterWrites(
+        () -> {
+          segments.forEach(segment -> pool.releasePagesBelow(segment.tail, segment.writtenLength));
+          callback.run();
+        });
+  }
+
   /** Drops the buffers of deleted segments. {@code callback} runs when their files are closed. */
   void discard(List<StoredSegment> segments, Runnable callback) {
     for (StoredSegment segment : segments) {
