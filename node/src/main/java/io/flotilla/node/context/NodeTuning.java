@@ -68,7 +68,7 @@ public record NodeTuning(
         /* maxUncommittedBytes= */ 8 << 20,
         /* logTailBytes= */ logBytes,
         /* segmentBytes= */ 64 << 20,
-        /* maxMoveBatchPartitions= */ 64,
+        /* maxMoveBatchPartitions= */ 16,
         /* checkpointWalBytes= */ logBytes / 2,
         /* maxCheckpointWalBytes= */ Math.clamp(maxHeapBytes / 4, logBytes, 1L << 30),
         /* checkpointIntervalNanos= */ MINUTES.toNanos(2),

@@ -92,7 +92,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
     appends.beginEntry(index, term);
     state.applyCommand(command, term, replica.getAppliedConfiguration().index(), this);
     if (!AppendCommand.isAppendCommand(command)) {
-      copier.reconcileDownloads(state);
+      copier.handleStateChange();
       if (drivers != null) {
         announceOwnershipChanges();
         courier.deliverSeals();

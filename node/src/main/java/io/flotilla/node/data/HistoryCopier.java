@@ -47,6 +47,7 @@ final class HistoryCopier {
 
   private long nextCopyId;
 
+  private boolean stateChanged;
   private boolean suspended;
 
   HistoryCopier(NodeContext context, Replica replica) {
@@ -67,6 +68,7 @@ final class HistoryCopier {
 
   /** Starts and cancels downloads to match {@code state}. */
   void reconcileDownloads(GroupState state) {
+    stateChanged = false;
     suspended = context.isDiskFull();
     if (suspended) {
       cancelDownloads();
@@ -88,10 +90,18 @@ final class HistoryCopier {
         .forEach(this::startCopy);
   }
 
-  /** Refreshes the sources, and suspends the downloads while the disk is full. */
+  /**
+   * Leaves the reconciliation to the next maintenance, because it visits every segment, and the
+   * command may be a step of a handoff for which appends wait.
+   */
+  void handleStateChange() {
+    stateChanged = true;
+  }
+
+  /** Follows changes of the state and the sources, and suspends downloads on a full disk. */
   void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
-    if (suspended != context.isDiskFull()) {
+    if (stateChanged || suspended != context.isDiskFull()) {
       reconcileDownloads(state);
     }
   }
