@@ -36,6 +36,15 @@ public interface Disk {
     }
   }
 
+  /** Syncs each of {@code names} in {@code directory}, at less than one fsync each if possible. */
+  default void syncFiles(String directory, List<String> names) throws IOException {
+    for (String name : names) {
+      try (DiskFile file = open(directory + "/" + name)) {
+        file.sync();
+      }
+    }
+  }
+
   boolean exists(String path) throws IOException;
 
   /** Returns the sorted names in {@code directory}; "" is the root. */

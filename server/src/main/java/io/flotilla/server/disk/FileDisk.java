@@ -29,6 +29,9 @@ public final class FileDisk implements Disk, Closeable {
   private static final String LOCK_NAME = "lock";
   private static final OpenOption DIRECT = loadDirectOption();
 
+  /** A syncfs also writes the dirty pages of other programs, so it must save many fsyncs. */
+  private static final int MIN_SYNCFS_FILE_COUNT = 32;
+
   private final Path root;
   private final FileStore fileStore;
   private final FileChannel lockChannel;
@@ -88,6 +91,16 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void readRange(String path, long position, ByteBuffer target) throws IOException {
     ExactReader.readRange(root.resolve(path), position, target);
+  }
+
+  /** One syncfs writes each metadata block once, and flushes the device's cache once. */
+  @Override
+  public void syncFiles(String directory, List<String> names) throws IOException {
+    if (names.size() < MIN_SYNCFS_FILE_COUNT) {
+      Disk.super.syncFiles(directory, names);
+    } else {
+      Libc.syncFileSystem(root.resolve(directory));
+    }
   }
 
   /** Unlike {@link Files#exists}, does not report an I/O error as an absent file. */

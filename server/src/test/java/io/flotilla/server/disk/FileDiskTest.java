@@ -1,5 +1,9 @@
 package io.flotilla.server.disk;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.List;
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -44,6 +48,16 @@ class FileDiskTest {
       file.truncate(5);
       assertThat(file.getSize()).isEqualTo(5);
     }
+  }
+
+  @Test
+  void syncingManyFilesReportsAnAbsentDirectory() throws IOException {
+    List<String> names = Collections.nCopies(100, "file");
+    disk.createDirectory("present");
+    disk.syncFiles("present", names);
+
+    assertThatThrownBy(() -> disk.syncFiles("absent", names))
+        .isInstanceOf(NoSuchFileException.class);
   }
 
   @Test

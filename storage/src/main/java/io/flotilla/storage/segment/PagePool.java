@@ -13,8 +13,6 @@ import java.util.function.Consumer;
  * tenured.
  */
 final class PagePool {
-  private static final int MAX_PAGES_PER_SLAB = 64;
-
   private record WrittenPrefix(TailBuffer buffer, long length) {}
 
   private final int pageBytes;
@@ -22,22 +20,23 @@ final class PagePool {
   private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
   private final ArrayDeque<WrittenPrefix> evictionQueue = new ArrayDeque<>();
   private final Consumer<ByteBuffer> recycler = this::recyclePage;
-  private long pooledPageCount;
   private long heapPageCount;
 
   PagePool(SegmentStoreOptions options) {
     pageBytes = options.pageBytes();
     maxPageCount = options.bufferBytes() / pageBytes;
+    // All at once, because the page faults of new memory would stall appends.
+    ByteBuffer slab = ByteBuffer.allocateDirect(Math.toIntExact(maxPageCount * pageBytes));
+    for (int position = 0; position < slab.capacity(); position += pageBytes) {
+      freePages.add(slab.slice(position, pageBytes));
+    }
   }
 
   long getAllocatedBytes() {
-    return (pooledPageCount + heapPageCount) * pageBytes;
+    return (maxPageCount + heapPageCount) * pageBytes;
   }
 
   ByteBuffer allocatePage() {
-    if (freePages.isEmpty() && pooledPageCount < maxPageCount) {
-      allocateSlab();
-    }
     while (freePages.isEmpty() && !evictionQueue.isEmpty()) {
       evictOldest();
     }
@@ -62,15 +61,6 @@ final class PagePool {
 
   void releasePagesBelow(TailBuffer buffer, long position) {
     buffer.releasePagesBelow(position, recycler);
-  }
-
-  private void allocateSlab() {
-    int slabPageCount = (int) Math.min(MAX_PAGES_PER_SLAB, maxPageCount - pooledPageCount);
-    ByteBuffer slab = ByteBuffer.allocateDirect(slabPageCount * pageBytes);
-    for (int i = 0; i < slabPageCount; i++) {
-      freePages.add(slab.slice(i * pageBytes, pageBytes));
-    }
-    pooledPageCount += slabPageCount;
   }
 
   private void evictOldest() {

@@ -1,5 +1,6 @@
 package io.flotilla.storage.segment;
 
+import java.util.List;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.storage.file.FileFormat;
@@ -71,10 +72,9 @@ final class SegmentFiles {
   }
 
   /** An fsync covers the writes through every descriptor of the file, and reports their errors. */
-  void sync(StoredSegment segment) throws IOException {
-    try (DiskFile file = disk.open(getPath(segment))) {
-      file.sync();
-    }
+  void sync(List<StoredSegment> segments) throws IOException {
+    disk.syncFiles(
+        DIRECTORY, segments.stream().map(segment -> getName(segment.id, segment.fileId)).toList());
   }
 
   void delete(StoredSegment segment) throws IOException {

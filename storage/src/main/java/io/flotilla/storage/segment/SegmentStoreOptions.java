@@ -6,8 +6,7 @@ import java.util.random.RandomGenerator;
  * Limits of a {@link SegmentStore}. None affects the bytes of a segment, so nodes can differ.
  *
  * @param pageBytes the allocation unit of buffers
- * @param bufferBytes direct memory for unwritten bytes and recent tails together, allocated on
- *     demand
+ * @param bufferBytes direct memory for unwritten bytes and recent tails together
  * @param maxUnwrittenBytes the part of {@code bufferBytes} above which the store is overloaded
  * @param flushBytes the unwritten bytes of one segment that start a write
  * @param writebackBytes the unsynced bytes of one file that start an fsync without a request, which

@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes segments and their deletions durable, one short step at a time, so that an urgent request
- * waits for at most one step. A step is an fsync of a few files or a commit of the inventory. Owned
- * by the node thread.
+ * waits for at most one step. A step writes a few files, syncs the files of a request, or commits
+ * the inventory. Owned by the node thread.
  */
 final class SegmentSyncer {
   /** A longer step was a stall of the disk or the process, which a pause must not repeat. */
@@ -121,26 +121,37 @@ final class SegmentSyncer {
     }
   }
 
-  /** Syncs the next files of the first request, which then goes to the end of {@code queue}. */
+  /**
+   * Writes the next files of the first request, which then goes to the end of {@code queue}. Its
+   * last step syncs all its files together.
+   */
   private void advanceRequest(ArrayDeque<SyncRequest> queue, boolean paced) {
     stepRunning = true;
     SyncRequest request = queue.remove();
-    List<StoredSegment> segments = request.pollSegments(options.writebackBytes());
+    List<StoredSegment> segments = request.pollSegments(options.flushBytes());
     segments.forEach(writer::flush);
-    long nextStepNanos = scheduler.getNanoTime() + request.getDurationNanos(segments.size());
-    Runnable requeue =
+    long startNanos = scheduler.getNanoTime();
+    long nextStepNanos = startNanos + request.getDurationNanos(segments.size());
+    writer.runAfterWrites(
         () -> {
-          long delayNanos = nextStepNanos - scheduler.getNanoTime();
           if (!request.hasTargets()) {
-            syncedRequests.add(request);
-            urgentCommit |= !paced;
-          } else if (delayNanos > 0) {
+            syncFiles(
+                request.listUnsyncedSegments(),
+                paced,
+                () -> {
+                  syncedRequests.add(request);
+                  urgentCommit |= !paced;
+                });
+            return;
+          }
+          long delayNanos = nextStepNanos - scheduler.getNanoTime();
+          if (delayNanos > 0) {
             scheduler.schedule(delayNanos, () -> submit(request, !paced));
           } else {
             queue.add(request);
           }
-        };
-    writer.runAfterWrites(() -> syncFiles(segments, paced, requeue));
+          finishStep(startNanos, paced);
+        });
   }
 
   private void syncFiles(List<StoredSegment> segments, boolean paced, Runnable callback) {
@@ -150,9 +161,7 @@ final class SegmentSyncer {
     long startNanos = scheduler.getNanoTime();
     executor.submit(
         () -> {
-          for (StoredSegment segment : live) {
-            files.sync(segment);
-          }
+          files.sync(live);
           return live;
         },
         _ -> {

@@ -10,9 +10,10 @@ final class SyncRequest {
 
   private record Target(StoredSegment segment, long length) {}
 
-  private final ArrayDeque<Target> targets = new ArrayDeque<>();
+  private final List<Target> targets = new ArrayList<>();
   private final Runnable callback;
   private final long nanosPerFile;
+  private int nextIndex;
 
   SyncRequest(List<StoredSegment> segments, long durationNanos, Runnable callback) {
     this.callback = callback;
@@ -30,21 +31,28 @@ final class SyncRequest {
   }
 
   boolean hasTargets() {
-    return !targets.isEmpty();
+    return nextIndex < targets.size();
   }
 
-  /** Removes and returns the next few files that need an fsync, up to about {@code maxBytes}. */
+  /** Removes and returns the next few files that need a write, up to about {@code maxBytes}. */
   List<StoredSegment> pollSegments(long maxBytes) {
     List<StoredSegment> segments = new ArrayList<>();
     long stepBytes = 0;
     while (hasTargets() && segments.size() < MAX_FILES_PER_STEP && stepBytes < maxBytes) {
-      Target target = targets.remove();
-      if (!target.segment.deleted && target.segment.syncedLength < target.length) {
+      Target target = targets.get(nextIndex++);
+      if (!target.segment.deleted && target.segment.submittedLength < target.length) {
         segments.add(target.segment);
-        stepBytes += target.segment.getLength() - target.segment.syncedLength;
+        stepBytes += target.segment.getUnsubmittedBytes();
       }
     }
     return segments;
+  }
+
+  List<StoredSegment> listUnsyncedSegments() {
+    return targets.stream()
+        .filter(target -> target.segment.syncedLength < target.length)
+        .map(Target::segment)
+        .toList();
   }
 
   void complete() {
