@@ -23,6 +23,7 @@ final class DelaySignal {
   private long minDelayNanos;
   private long measuredNanos;
   private long baselineNanos;
+  private boolean measuredInPause;
 
   /**
    * The baseline exceeds the lowest delay by at most {@code maxQueueNanos}. A queue that outlasts a
@@ -37,6 +38,9 @@ final class DelaySignal {
     recentSamples[(int) (sampleCount++ % SAMPLE_COUNT)] = delayNanos;
     if (sampleCount == SAMPLE_COUNT && baselineNanos == 0) {
       updateBaseline(computeMedian(recentSamples.clone()));
+    } else if (sampleCount > SAMPLE_COUNT && !measuredInPause) {
+      // The first samples can include the queue of another node's transfers.
+      baselineNanos = Math.min(baselineNanos, computeMedian(recentSamples.clone()));
     }
     if (paused) {
       pauseSamples.add(delayNanos);
@@ -46,6 +50,7 @@ final class DelaySignal {
           pauseSamples.subList(pauseSamples.size() / 4, pauseSamples.size()).toLongArray();
       updateBaseline(computeMedian(samples));
       pauseSamples.clear();
+      measuredInPause = true;
     }
   }
 

@@ -29,6 +29,12 @@ class DelaySignalTest {
     assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
   }
 
+  @Test
+  void queueAtTheStartDoesNotStayInTheBaseline() {
+    addSamples(false, 11, 11, 11, 11, 11, 3, 3, 3, 8, 8, 8, 8, 8);
+    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+  }
+
   private void measurePause(long... delaysMillis) {
     for (int round = 0; round < 8; round++) {
       addSamples(true, delaysMillis);

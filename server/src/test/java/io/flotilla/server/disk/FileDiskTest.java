@@ -1,18 +1,18 @@
 package io.flotilla.server.disk;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.NoSuchFileException;
-import java.util.Collections;
-import java.util.List;
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.common.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

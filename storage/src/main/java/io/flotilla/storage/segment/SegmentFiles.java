@@ -1,12 +1,12 @@
 package io.flotilla.storage.segment;
 
-import java.util.List;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.file.GradualRemoval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

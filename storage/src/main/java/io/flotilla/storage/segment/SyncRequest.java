@@ -1,6 +1,5 @@
 package io.flotilla.storage.segment;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
