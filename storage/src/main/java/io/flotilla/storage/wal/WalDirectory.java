@@ -76,7 +76,7 @@ final class WalDirectory {
   }
 
   DiskFile openFile(long fileNumber) throws IOException {
-    return disk.openDirect(getPath(fileNumber));
+    return disk.open(getPath(fileNumber));
   }
 
   /**
