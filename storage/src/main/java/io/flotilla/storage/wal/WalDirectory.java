@@ -76,7 +76,7 @@ final class WalDirectory {
   }
 
   DiskFile openFile(long fileNumber) throws IOException {
-    return disk.open(getPath(fileNumber));
+    return disk.openDirect(getPath(fileNumber));
   }
 
   /**
