@@ -202,7 +202,10 @@ public final class ReplicaHost {
   /** Returns whether the disk is behind, so that no more appends should enter this node. */
   boolean isOverloaded() {
     return context.getStore().isOverloaded()
-        || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes()
+        || replicas.values().stream()
+                .mapToLong(each -> each.ownLog.getWal().getPendingBytes())
+                .sum()
+            > 2 * context.getTuning().maxUncommittedBytes()
         || checkpointer.isOverdue();
   }
 
