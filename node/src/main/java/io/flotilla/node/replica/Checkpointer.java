@@ -38,6 +38,7 @@ final class Checkpointer {
   }
 
   private final NodeContext context;
+  private final SharedLog log;
   private final ManifestFiles files;
   private final IoExecutor executor;
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ final class Checkpointer {
 
   Checkpointer(NodeContext context, SharedLog log, ManifestFiles files, Registry registry) {
     this.context = context;
+    this.log = log;
     this.files = files;
     this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
@@ -85,7 +87,7 @@ final class Checkpointer {
   }
 
   boolean isOverdue() {
-    return schedule.isOverdue(getAppendedBytes());
+    return schedule.isOverdue(log.getAppendedBytes());
   }
 
   /** Runs {@code callback} when the manifest is durable, unless the replica is deleted by then. */
@@ -169,7 +171,7 @@ final class Checkpointer {
 
   /** Starts a round of checkpoints when one is due, and deletes unreferenced segments. */
   void runMaintenance() {
-    long position = getAppendedBytes();
+    long position = log.getAppendedBytes();
     schedule.setBufferedSegmentCount(context.getStore().getBufferedSegmentCount());
     if (pendingCheckpointCount == 0) {
       long newBytes = schedule.getBytesSinceRoundStart(position);
@@ -190,7 +192,7 @@ final class Checkpointer {
   }
 
   private void startRound() {
-    long durationNanos = schedule.startRound(getAppendedBytes());
+    long durationNanos = schedule.startRound(log.getAppendedBytes());
     BiConsumer<List<SegmentId>, Runnable> sync =
         (ids, callback) -> context.getStore().syncGradually(ids, durationNanos, callback);
     roundEscalated = false;
@@ -205,19 +207,13 @@ final class Checkpointer {
     context.getScheduler().execute(this::finishRoundStep);
   }
 
-  private long getAppendedBytes() {
-    long totalBytes = 0;
-    for (Replica replica : trackedReplicas.keySet()) {
-      totalBytes += replica.ownLog.getAppendedBytes();
-    }
-    return totalBytes;
-  }
-
   private void finishRoundStep() {
     if (--pendingCheckpointCount == 0) {
-      trackedReplicas.forEach(
-          (replica, tracked) ->
-              replica.ownLog.getWal().release(tracked.references.getFirstWalSequence()));
+      long sequence = log.getWal().getDurableSequence() + 1;
+      for (TrackedReplica tracked : trackedReplicas.values()) {
+        sequence = Math.min(sequence, tracked.references.getFirstWalSequence());
+      }
+      log.getWal().release(sequence);
       schedule.finishRound();
       sweepNeeded = true;
     }
@@ -226,7 +222,7 @@ final class Checkpointer {
   private void startCheckpoint(
       Replica replica, BiConsumer<List<SegmentId>, Runnable> sync, Runnable callback) {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
-    Capture capture = tracked.references.addCapture(replica.ownLog.getWal().getNextSequence());
+    Capture capture = tracked.references.addCapture(log.getWal().getNextSequence());
     tracked.lastCapturedIndex = replica.getAppliedIndex();
     RaftState raftState = replica.getRaft().captureState();
     Supplier<byte[]> snapshot = replica.getGroup().captureSnapshot();
@@ -241,8 +237,7 @@ final class Checkpointer {
                 snapshot.get());
     sync.accept(
         capture.segmentIds(),
-        () ->
-            replica.ownLog.awaitDurable(() -> writeManifest(tracked, capture, manifest, callback)));
+        () -> log.awaitDurable(() -> writeManifest(tracked, capture, manifest, callback)));
   }
 
   private void writeManifest(

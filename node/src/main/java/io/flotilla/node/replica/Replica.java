@@ -42,7 +42,6 @@ public final class Replica implements ReplicatedLog {
   private final int groupId;
   private final Member member;
   private final RaftReplica raft;
-  final SharedLog ownLog;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private @Nullable HostedGroup group;
   private EntryId appliedEntry;
@@ -64,7 +63,6 @@ public final class Replica implements ReplicatedLog {
     this.host = host;
     groupId = manifest.groupId();
     member = manifest.member();
-    ownLog = GroupLogs.createLog(context, member.replicaId());
     RaftState state = manifest.raftState();
     appliedEntry = new EntryId(state.snapshotTerm(), state.snapshotIndex());
     appliedConfiguration = state.configuration();
@@ -191,7 +189,7 @@ public final class Replica implements ReplicatedLog {
    * Runs {@code callback} when the entries that this replica has applied are in the durable WAL.
    */
   public void awaitDurableLog(Runnable callback) {
-    ownLog.awaitDurable(callback);
+    host.getLog().awaitDurable(callback);
   }
 
   /**
@@ -250,7 +248,6 @@ public final class Replica implements ReplicatedLog {
       getGroup().flushProposals();
       applyEnabled = applyEntries;
       raft.flush(context.getNanoTime());
-      ownLog.getWal().flush();
       // A snapshot can end with an entry of the current term, and no further entry may follow.
       announceLeader();
     }
@@ -314,7 +311,7 @@ public final class Replica implements ReplicatedLog {
   private final class Output implements RaftOutput {
     @Override
     public void writeLog(long sequence, @Nullable HardState hardState, List<Entry> entries) {
-      SharedLog log = ownLog;
+      SharedLog log = host.getLog();
       if (hardState != null) {
         log.appendRecord(new WalRecord.Vote(member.replicaId(), hardState));
       }

@@ -202,10 +202,7 @@ public final class ReplicaHost {
   /** Returns whether the disk is behind, so that no more appends should enter this node. */
   boolean isOverloaded() {
     return context.getStore().isOverloaded()
-        || replicas.values().stream()
-                .mapToLong(each -> each.ownLog.getWal().getPendingBytes())
-                .sum()
-            > 2 * context.getTuning().maxUncommittedBytes()
+        || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes()
         || checkpointer.isOverdue();
   }
 
