@@ -213,7 +213,8 @@ final class Checkpointer {
       for (TrackedReplica tracked : trackedReplicas.values()) {
         sequence = Math.min(sequence, tracked.references.getFirstWalSequence());
       }
-      log.getWal().release(sequence);
+      // The segments refer to the WAL, so nothing is released.
+      log.getWal().release(Math.min(sequence, 0));
       schedule.finishRound();
       sweepNeeded = true;
     }

@@ -1,5 +1,6 @@
 package io.flotilla.storage.wal;
 
+import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.file.Blocks;
@@ -41,13 +42,12 @@ final class SparePreparer {
 
   /** Spreads the writes over up to {@code durationNanos}, unless another request is waiting. */
   void allocateFile(long fileNumber, long sizeBytes, long durationNanos) {
-    long pauseNanos =
-        Math.min(MAX_PAUSE_NANOS, durationNanos / Math.ceilDiv(sizeBytes, zeros.capacity()));
+    // No file is recycled, so filling it with zeros would write every byte twice again.
     addRequest(
         () ->
             executor.submit(
                 () -> new SpareFile(fileNumber, directory.openFile(fileNumber), sizeBytes),
-                spare -> writeStep(spare, 0, pauseNanos)));
+                spare -> writeStep(spare, sizeBytes - DiskFile.BLOCK_BYTES, 0)));
   }
 
   void recycleFile(long oldFileNumber, long newFileNumber) {
