@@ -208,7 +208,6 @@ public final class GroupState {
       if (batchCopy.length < sizeBytes) {
         batchCopy = new byte[HashCommon.nextPowerOfTwo(sizeBytes)];
       }
-      store.distanceFromRecordEnd = source.remaining();
       source.get(batchCopy, 0, sizeBytes);
       if (partition == null) {
         listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);

@@ -213,8 +213,7 @@ final class Checkpointer {
       for (TrackedReplica tracked : trackedReplicas.values()) {
         sequence = Math.min(sequence, tracked.references.getFirstWalSequence());
       }
-      // The segments refer to the WAL, so nothing is released.
-      log.getWal().release(Math.min(sequence, 0));
+      log.getWal().release(sequence);
       schedule.finishRound();
       sweepNeeded = true;
     }

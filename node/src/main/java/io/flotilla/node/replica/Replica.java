@@ -20,7 +20,6 @@ import io.flotilla.raft.RaftReplica;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.storage.segment.SegmentExtent;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +42,6 @@ public final class Replica implements ReplicatedLog {
   private final int groupId;
   private final Member member;
   private final RaftReplica raft;
-  private final Long2LongOpenHashMap walSequences = new Long2LongOpenHashMap();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private @Nullable HostedGroup group;
   private EntryId appliedEntry;
@@ -318,7 +316,6 @@ public final class Replica implements ReplicatedLog {
         log.appendRecord(new WalRecord.Vote(member.replicaId(), hardState));
       }
       for (Entry entry : entries) {
-        walSequences.put(entry.index(), log.getWal().getNextSequence());
         log.appendRecord(new WalRecord.LogEntry(member.replicaId(), entry));
       }
       log.awaitDurable(
@@ -339,7 +336,6 @@ public final class Replica implements ReplicatedLog {
     @Override
     public void applyEntry(Entry entry) {
       appliedEntry = new EntryId(entry.term(), entry.index());
-      context.getStore().walSequence = walSequences.remove(entry.index());
       switch (entry.payload()) {
         case Payload.NoOp _ -> {}
         case Payload.Command command ->

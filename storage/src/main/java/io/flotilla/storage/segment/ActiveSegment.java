@@ -141,7 +141,6 @@ public final class ActiveSegment {
     if (stored == null || stored.deleted) {
       stored = store.getOrCreate(id);
     }
-    stored.references.addBatch(sizeBytes, bytes, store.walSequence, store.distanceFromRecordEnd);
     store.writeStored(stored, sizeBytes, bytes, position, batchBytes);
     state = null;
     lastBatchOffset = baseOffset;

@@ -47,10 +47,6 @@ final class FileAppender {
   }
 
   void append(StoredSegment segment, long clusterId, TailBuffer.View view) throws IOException {
-    if (view.position() + view.lengthBytes() <= segment.references.getEndPosition()) {
-      return;
-    }
-    closeFile(segment);
     OpenFile target = getOpenFile(segment, clusterId, view.position());
     long filePosition = Blocks.alignDown(SegmentFiles.HEADER_BYTES + view.position());
     staging.clear().put(target.partialBlock);

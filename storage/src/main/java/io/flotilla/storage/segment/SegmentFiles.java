@@ -52,8 +52,6 @@ final class SegmentFiles {
     String path = getPath(segment);
     try {
       disk.readRange(path, HEADER_BYTES + position, target);
-      segment.references.overlayBatches(disk, position, target);
-      target.position(target.limit());
     } catch (IOException e) {
       LOGGER.warn(
           "Cannot read a segment: path={} position={} cause={}", path, position, e.toString());
@@ -76,11 +74,7 @@ final class SegmentFiles {
   /** An fsync covers the writes through every descriptor of the file, and reports their errors. */
   void sync(List<StoredSegment> segments) throws IOException {
     disk.syncFiles(
-        DIRECTORY,
-        segments.stream()
-            .filter(segment -> segment.writtenLength > segment.references.getEndPosition())
-            .map(segment -> getName(segment.id, segment.fileId))
-            .toList());
+        DIRECTORY, segments.stream().map(segment -> getName(segment.id, segment.fileId)).toList());
   }
 
   void delete(StoredSegment segment) throws IOException {

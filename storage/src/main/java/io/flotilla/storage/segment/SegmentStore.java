@@ -43,11 +43,6 @@ public final class SegmentStore {
   private long nextFileId;
   private long totalBytes;
 
-  /** The WAL record and the position in it of the batch that is being applied. */
-  public long walSequence;
-
-  public int distanceFromRecordEnd;
-
   private SegmentStore(
       NodeRuntime runtime,
       SegmentStoreOptions options,

@@ -34,8 +34,6 @@ final class StoredSegment {
 
   boolean deleted;
 
-  final WalReferences references = new WalReferences();
-
   StoredSegment(SegmentId id, long fileId, long durableLength, int pageBytes) {
     this.id = id;
     this.fileId = fileId;

@@ -54,11 +54,9 @@ final class BatchWriter {
     checksum.reset();
     checksum.update(header, 0, BatchHeader.FIELD_BYTES);
     putBytes(header);
-    long sequence = nextSequence;
     for (byte[] record : records) {
       putPayload(encodeInteger(record.length));
       putPayload(record);
-      WalLocations.addRecord(sequence++, currentFile.number(), position + buffer.position());
     }
     putBytes(encodeInteger((int) checksum.getValue()));
     buffer.put(PADDING, 0, (int) Blocks.alignUp(buffer.position()) - buffer.position());

@@ -1,6 +1,5 @@
 package io.flotilla.storage.wal;
 
-import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.file.Blocks;
@@ -42,12 +41,13 @@ final class SparePreparer {
 
   /** Spreads the writes over up to {@code durationNanos}, unless another request is waiting. */
   void allocateFile(long fileNumber, long sizeBytes, long durationNanos) {
-    // No file is recycled, so filling it with zeros would write every byte twice again.
+    long pauseNanos =
+        Math.min(MAX_PAUSE_NANOS, durationNanos / Math.ceilDiv(sizeBytes, zeros.capacity()));
     addRequest(
         () ->
             executor.submit(
                 () -> new SpareFile(fileNumber, directory.openFile(fileNumber), sizeBytes),
-                spare -> writeStep(spare, sizeBytes - DiskFile.BLOCK_BYTES, 0)));
+                spare -> writeStep(spare, 0, pauseNanos)));
   }
 
   void recycleFile(long oldFileNumber, long newFileNumber) {
