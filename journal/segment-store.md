@@ -40,6 +40,8 @@ At 200,000 batches/s over 4,000 partitions (Zipf 0.9), with 128 MiB of buffers:
 
 ## Syncing thousands of files
 
+Direct writes later replaced the choice in this section ([background-writes.md](background-writes.md)).
+
 Twelve processes each synced 1,000 files with 6 KB of new data, while twelve others wrote 16 KiB
 with O_DIRECT and fdatasync, as a WAL does:
 

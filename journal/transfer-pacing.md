@@ -124,3 +124,12 @@ Deleting a corrupt segment and fetching it again would discard its intact blocks
 to an open segment. A repair instead overwrites the file with verified bytes, and takes each block
 from any copy, the local one last. The first version forgot a verified footer when it changed source.
 A test with one copy damaged in the footer and the other in the first block never finished.
+
+## A late starter's first baseline
+
+After the signal became the minimum of five samples, a test with four receivers on one link saw a heartbeat take 53 ms,
+against its limit of 50. The first guess was that five samples react too slowly; a rule for two steep samples gave 51 ms.
+A trace showed the cause. The last receiver had taken the others' queue for its baseline (10.9 ms against 3.0), so it
+ignored the congestion that made them back off, and held the whole link until the first pause. The baseline now follows
+the median downward until a pause has measured it. The longest heartbeat over ten seeds is 22 ms. The runs on separate
+machines were made before this change.
