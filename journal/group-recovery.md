@@ -18,7 +18,7 @@ All options were compared by reasoning; only the chosen ones were built.
 | The survivor's undelivered seals | Dropped; the partition is rebuilt from the held copy | Delivering them: an overwritten seal can meet a later Prepare, which stops the destination |
 | Other groups' moves | Two fences: first no seals, then, when none is undelivered, no activations | One fence: unrelated partitions between seal and activation would lose their producer state |
 | Serving | Nothing until ownership is reconciled | Read-only at once: a stale owner's route would win by its new term |
-| The catalog's lost entries | The topology supplies topics, nodes and groups; leaders supply members; inventories supply owners. No replica is deleted until its group's leader confirms the members | Trusting the survivor: it would delete replicas that it never heard of |
+| The catalog's lost entries | The topology supplies topics, nodes, groups and the next partition ID; leaders supply members; inventories supply owners. No replica is deleted until its group's leader confirms the members | Trusting the survivor: it would delete replicas that it never heard of |
 
 Every step of the reconciliation is derived from the groups' current inventories, so a new controller just starts again.
 
@@ -29,7 +29,7 @@ still in memory ([review](review-of-features.md)), so a discarded replica's buff
 
 ## Evidence and limits
 
-`RecoveryScenarioTest` has fourteen scenarios, with moves in flight and power losses during the recovery, and passed 30 seeds. `MaintenanceIT` recovers the
+`RecoveryScenarioTest` has fifteen scenarios, with moves in flight and power losses during the recovery, and passed 30 seeds. `MaintenanceIT` recovers the
 catalog and a group from one real process. Recovery is not among the random simulator's operations.
 
 - The store cannot truncate, so the survivor rewrites an open segment that a catch-up had extended. A power loss during that

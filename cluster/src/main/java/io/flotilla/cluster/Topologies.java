@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topologies {
   /** The topology of a node that has not joined a cluster. */
   public static final Topology EMPTY =
-      new Topology(-1, List.of(), List.of(), List.of(), 0, AccessPolicy.EMPTY, -1, List.of());
+      new Topology(-1, List.of(), List.of(), List.of(), 0, 0, AccessPolicy.EMPTY, -1, List.of());
 
   private Topologies() {}
 
@@ -24,7 +24,7 @@ public final class Topologies {
     List<Integer> voterNodeIds = founding.catalogVoters().stream().map(Member::nodeId).toList();
     var catalog = new Topology.Group(Topology.CATALOG_GROUP_ID, voterNodeIds, List.of());
     return new Topology(
-        0, founding.nodes(), List.of(), List.of(catalog), 1, AccessPolicy.EMPTY, 0, List.of());
+        0, founding.nodes(), List.of(), List.of(catalog), 1, 0, AccessPolicy.EMPTY, 0, List.of());
   }
 
   public static @Nullable NodeInfo findNode(Topology topology, int nodeId) {
@@ -58,6 +58,7 @@ public final class Topologies {
         topology.retiredNodeIds(),
         topology.groups(),
         topology.nextGroupId(),
+        topology.nextPartitionId(),
         topology.accessPolicy(),
         topology.topicsVersion(),
         topics);

@@ -46,7 +46,8 @@ class GroupClientTest {
     }
     var group = new Topology.Group(GROUP_ID, List.of(1, 2, 3), List.of());
     client.setTopology(
-        new Topology(1, List.of(), List.of(), List.of(group), 2, AccessPolicy.EMPTY, 0, List.of()));
+        new Topology(
+            1, List.of(), List.of(), List.of(group), 2, 0, AccessPolicy.EMPTY, 0, List.of()));
   }
 
   @Test

@@ -61,7 +61,7 @@ class RouteTableTest {
     table.setTopology(
         7,
         new Topology(
-            2, topology.nodes(), List.of(2), List.of(), 1, AccessPolicy.EMPTY, 2, List.of()));
+            2, topology.nodes(), List.of(2), List.of(), 1, 0, AccessPolicy.EMPTY, 2, List.of()));
     assertThat(table.getView().getBrokers())
         .extracting(ClusterView.Broker::nodeId)
         .containsExactly(1);
@@ -82,6 +82,6 @@ class RouteTableTest {
         nodeIds.stream().map(id -> new NodeInfo(id, 1, "", "host", 9092, "", "", "")).toList();
     Topic topic = new Topic("events", new UUID(1, 1), new int[] {0});
     return new Topology(
-        1, nodes, retiredNodeIds, List.of(), 1, AccessPolicy.EMPTY, 0, List.of(topic));
+        1, nodes, retiredNodeIds, List.of(), 1, 0, AccessPolicy.EMPTY, 0, List.of(topic));
   }
 }

@@ -105,6 +105,7 @@ final class TestCluster {
         List.of(),
         List.of(new Topology.Group(0, relayNodeIds, List.of())),
         1,
+        0,
         AccessPolicy.EMPTY,
         topicCount,
         IntStream.range(0, topicCount)

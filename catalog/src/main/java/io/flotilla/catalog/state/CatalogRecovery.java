@@ -80,5 +80,6 @@ final class CatalogRecovery {
         .getPartitions()
         .reassignPartitions(groupId -> fleet.findGroup(groupId) == null, firstGroupId);
     state.getTopics().replaceTopics(topology.topics(), firstGroupId);
+    state.getPartitions().skipIds(topology.nextPartitionId());
   }
 }

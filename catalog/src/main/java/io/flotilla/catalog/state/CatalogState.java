@@ -172,6 +172,7 @@ public final class CatalogState {
                         listNodeIds(group.configuration().learners())))
             .toList(),
         fleet.getNextGroupId(),
+        partitions.getIdLimit(),
         accessPolicy,
         topicsVersion,
         listTopics());

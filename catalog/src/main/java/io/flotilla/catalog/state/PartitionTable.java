@@ -239,10 +239,16 @@ public final class PartitionTable {
    * deleted.
    */
   void restorePartition(int partitionId, int groupId) {
-    while (owners.size() <= partitionId) {
-      addPartition(
-          owners.size() == partitionId ? groupId : NO_OWNER,
-          owners.size() == partitionId ? UNCONFIRMED_EPOCH : FIRST_EPOCH);
+    skipIds(partitionId);
+    if (owners.size() == partitionId) {
+      addPartition(groupId, UNCONFIRMED_EPOCH);
+    }
+  }
+
+  /** Makes the IDs below {@code idLimit} that have not been issued count as deleted. */
+  void skipIds(int idLimit) {
+    while (owners.size() < idLimit) {
+      addPartition(NO_OWNER, FIRST_EPOCH);
     }
   }
 
@@ -252,11 +258,13 @@ public final class PartitionTable {
         .forEach(
             (partitionId, groupId) -> {
               restorePartition(partitionId, groupId);
-              if (hasOwner(partitionId)) {
-                countsByOwner.addTo(owners.set(partitionId.intValue(), groupId.intValue()), -1);
-                countsByOwner.addTo(groupId, 1);
-                confirmPartitions(groupId, new int[] {partitionId});
+              if (!hasOwner(partitionId)) {
+                // A lost part of the catalog's log has begun this deletion and not finished it.
+                deletingIds.add(partitionId);
               }
+              countsByOwner.addTo(owners.set(partitionId.intValue(), groupId.intValue()), -1);
+              countsByOwner.addTo(groupId, 1);
+              confirmPartitions(groupId, new int[] {partitionId});
             });
     openMoves.clear();
     cancelledMoves.clear();

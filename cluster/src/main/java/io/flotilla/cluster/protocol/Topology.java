@@ -10,6 +10,7 @@ import java.util.List;
  * @param version the catalog log index of the last change; the higher version wins
  * @param groups the existing groups, the catalog included
  * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted for good
+ * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
  * @param topicsVersion the catalog log index of the last change to {@code topics}
  */
 public record Topology(
@@ -18,6 +19,7 @@ public record Topology(
     List<Integer> retiredNodeIds,
     List<Group> groups,
     int nextGroupId,
+    int nextPartitionId,
     AccessPolicy accessPolicy,
     long topicsVersion,
     List<Topic> topics) {

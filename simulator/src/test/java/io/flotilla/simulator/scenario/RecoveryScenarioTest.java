@@ -16,6 +16,7 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Groups that lose their majority for good, also in the middle of moves. */
@@ -315,6 +316,51 @@ class RecoveryScenarioTest extends ScenarioBase {
       later.appendBatches(1);
       later.assertCompleteLog(later::findLeader);
     }
+  }
+
+  @Test
+  void recoveredCatalogFinishesLostDeletionAndIssuesNewPartitionIds() {
+    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
+    List<Integer> deletedIds = new ArrayList<>();
+    cluster.runFor(ofSeconds(1));
+    loseMajorityAfter(
+        voters,
+        () -> {
+          cluster.executeAdminRequest(
+              new AdminRequest.CreateTopics("deleted", List.of("deleted"), 3),
+              AdminResponse.TopicList.class);
+          deletedIds.addAll(listPartitionIds(voters.getFirst(), "deleted"));
+          List<SimulatedNode> owners = cluster.listVoters(DESTINATION);
+          crashNodes(owners);
+          var request = new AdminRequest.DeleteTopic("deleted", null);
+          SimulatedNode leader = cluster.waitForLeader(CATALOG);
+          leader
+              .getMachine()
+              .findProcess()
+              .execute(() -> leader.findNode().getAdminClient().execute(request, _ -> {}));
+          cluster.runFor(ofSeconds(2));
+          crashNodes(voters.subList(0, 2));
+          owners.forEach(cluster::startNode);
+        });
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(4));
+    recoverGroups(1);
+    resumePartitions();
+    cluster.runFor(ofSeconds(2));
+    assertThat(deletedIds).allMatch(id -> getState(DESTINATION).findPartition(id) == null);
+
+    cluster.executeAdminRequest(
+        new AdminRequest.CreateTopics("later", List.of("later"), 3), AdminResponse.TopicList.class);
+    List<Integer> laterIds = listPartitionIds(voters.getLast(), "later");
+    assertThat(laterIds).doesNotContainAnyElementsOf(deletedIds);
+    laterIds.forEach(partitionId -> new ScenarioClient(cluster, partitionId).appendBatches(1));
+  }
+
+  private List<Integer> listPartitionIds(SimulatedNode node, String topicName) {
+    cluster.runFor(ofSeconds(1));
+    return IntStream.of(node.findNode().getClusterView().getTopics().get(topicName).partitionIds())
+        .boxed()
+        .toList();
   }
 
   /**
