@@ -49,8 +49,9 @@ final class ConfigFile {
 
   private static Map<String, String> readSettings(Path file) throws IOException {
     if (Files.isDirectory(file) || !Files.isReadable(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new IllegalArgumentException(
-          "expected a readable file of at most %d bytes".formatted(MAX_FILE_BYTES));
+      throw new CommandException(
+          "--config %s: expected a readable file of at most %d bytes"
+              .formatted(file, MAX_FILE_BYTES));
     }
     Map<String, String> settings = new LinkedHashMap<>();
     var parser =
