@@ -33,7 +33,7 @@ deletes and extends topics, which found nothing in 400 seeds with 798 deletions.
 
 ## Read without a finding
 
-Direct segment writes and their order with repairs; reused read arrays; the checkpoint schedule; packed producer rows and
+Direct segment writes and their order with repairs; the `syncfs` of a checkpoint; reused read arrays; the checkpoint schedule; packed producer rows and
 their early expiry; deferred application of entries; split reads, batched syncs and the conditions of a promotion; batched history
 downloads; topic deletion against moves; the coordinator's fencing, loading and compaction; SCRAM, certificates, the admin
 port's roles, and the permission checks of Produce, Fetch, Metadata, offset lookups, topic changes and group requests.
@@ -52,3 +52,4 @@ These follow from reading, and have no test.
 The pacer's control loop, monitoring and the status page, packaging, the command line, the load generator, the light client except its
 handshakes, slow-disk detection, and the scripts. The audit was not run after its change. No test opens 5,000
 connections to a node with a 1 GiB heap.
+The simulator syncs each file by itself, so no power-loss test covers the `syncfs` call.
