@@ -73,3 +73,10 @@ above 60). One run per row, in MB/s. The version before the first row was not me
 
 The guess that the producer's per-record queue and semaphore limit 100-byte lines was not confirmed. They miss the goal of
 100 MB/s, and the limit is not located.
+
+## A signed jar in the start-up cache
+
+With TLS, every command took 0.2 s longer, and a third of them exceeded the goal of 1 s. The training ran `--help`, which
+loaded the certificate authority, so the cache linked that class in every command. Linking loads two of Bouncy Castle's
+exception classes, and loading from a signed jar verifies its signature. The training now avoids the class:
+`status --help` fell from 0.66 to 0.76 s to 0.48 to 0.54 s.

@@ -55,7 +55,7 @@ with O_DIRECT and fdatasync, as a WAL does:
 | The same bytes in one file, 1 MB per fsync | 0.11 s | 1.05 ms | 12.3 ms |
 
 The guess was that the number of fsyncs hurts the tail. It raises the median; the tail follows the
-bytes per burst. So the pause is only 1 times the step, syncfs is not used, and a file is synced
+bytes per burst. So the pause is only 1 times the step, syncfs was not used, and a file is synced
 unasked at 1 MiB of dirty pages (the first value was 4 MiB).
 
 In the store, a paced sync of 4,000 files took 9.3 s when appends ran at full rate for its first

@@ -44,3 +44,15 @@ One record per request, `scripts/compare reference:200000 --groups 2 --warmup 22
 | Once | 4.0, 4.4 | 26, 31 | 50, 49 | 1,850 |
 
 The guess was that the disk's bandwidth sets the p99 at this rate. It does not: half the bytes leave it where it was.
+
+Large batches, `scripts/compare batched:RATE --groups 2 --warmup 4 --duration 5` (1 KB records, stock producers):
+
+| | p99 at 250,000/s, ms | Appends/s of 500,000 offered | p99 there, ms | Disk bytes per append |
+| --- | --- | --- | --- | --- |
+| Twice | 14, 60, 134 | 361,000, 303,000, 322,000 | Overloaded | 6,700 |
+| Once | 10, 17, 10 | All | 75, 171, 194 | 3,200 |
+| Kafka without fsync (two valid runs) | | 491,000, 494,000 | 1,081, 651 | 3,100 |
+
+Here the disk is the limit, at about 2.1 GB/s, and writing once would pass Kafka. Writing twice stays, because the product's
+traffic is one record per request, where writing once gains nothing, and because moves and retention work on whole segment
+files. A user with large batches on one shared disk gets two thirds of Kafka's rate.

@@ -14,6 +14,9 @@ import java.util.List;
 /**
  * The training run for the JVM's ahead-of-time caches, which bin/flotilla creates after a build. It
  * runs typical commands against a node of its own, so that their classes are in the cache.
+ *
+ * <p>It must not load {@code CertificateAuthority}, as a plain {@code --help} does: every command
+ * would then verify the signatures of Bouncy Castle's jars at start-up, which takes 150 ms.
  */
 public final class StartupTraining {
   private StartupTraining() {}
@@ -33,7 +36,7 @@ public final class StartupTraining {
     System.setIn(new ByteArrayInputStream("record\n".getBytes(UTF_8)));
     try (Server _ = Server.start(options)) {
       List.of(
-              "--help",
+              "node --help",
               "init --groups 2 --expected-nodes 1 --replication-factor 1" + admin,
               "topic create training --partitions 2" + admin,
               "append training:0" + bootstrap,
@@ -43,6 +46,11 @@ public final class StartupTraining {
               "status --problems" + admin,
               "partition top" + admin,
               "config get" + admin,
+              "topic alter training --retention 1d" + admin,
+              "topic list" + admin,
+              "rebalance --dry-run" + admin,
+              "operation list" + admin,
+              "operation wait 1" + admin,
               "status" + admin)
           .forEach(command -> Main.executeCommand(command.split(" ")));
     }
