@@ -78,10 +78,9 @@ class Driver:
         self.admin.execute_request("POST", "/v1/init", body)
         self.admin.wait_until_healthy(TIMEOUT_SECONDS)
         log_event("the cluster is healthy")
-        existing_names = [topic["name"] for topic in self.admin.execute_request("GET", "/v1/topics")["topics"]]
         for name, count in ((routes.TOPIC, arguments.groups), (arguments.run, arguments.partitions)):
-            if name not in existing_names:
-                self.admin.execute_request("POST", "/v1/topics", {"names": [name], "partition_count": count})
+            body = {"names": [name], "partition_count": count, "request_id": name}
+            self.admin.execute_request("POST", "/v1/topics", body)
         log_event("the topics exist")
         (self.directory / "partitions").write_text(str(arguments.partitions))
         files.map_hosts(
