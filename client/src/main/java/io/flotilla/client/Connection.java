@@ -39,6 +39,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final int MAX_TIMEOUT_FACTOR = 16;
+
   private final EventLoop eventLoop;
   private final Broker broker;
   private final @Nullable ChannelSecurity security;
@@ -58,9 +60,16 @@ final class Connection extends ByteToMessageDecoder {
   /** Whether the node has rejected the credentials, or the client the node's certificate. */
   private boolean refused;
 
+  /**
+   * Doubles with each timeout of a node that is still the leader. Without that, clients that resend
+   * their backlog after each timeout keep an overloaded node overloaded (journal/retry-storm.md).
+   */
+  private int timeoutFactor = 1;
+
   private int nextCorrelationId;
   private int expectedCorrelationId;
   private long lastProgressNanos;
+  private boolean idleBeforeRequest;
   private boolean flushScheduled;
   private boolean timeoutScheduled;
   private boolean closed;
@@ -98,6 +107,10 @@ final class Connection extends ByteToMessageDecoder {
     return connected;
   }
 
+  void inheritTimeout(Connection predecessor) {
+    timeoutFactor = predecessor.timeoutFactor;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -105,6 +118,7 @@ final class Connection extends ByteToMessageDecoder {
   /** The connection must not be closed. */
   void send(Request request) {
     if (pendingRequests.isEmpty()) {
+      idleBeforeRequest = true;
       lastProgressNanos = System.nanoTime();
     }
     pendingRequests.add(request);
@@ -217,8 +231,16 @@ final class Connection extends ByteToMessageDecoder {
     long stallNanos = Math.min(STALL_NANOS, timeoutNanos);
     if (silentNanos < stallNanos) {
       scheduleTimeoutCheck(Math.min(stallNanos - silentNanos, stallNanos));
-    } else if ((silentNanos >= timeoutNanos && handshakingChannel == null)
-        || checkLeaderReplaced(oldest)) {
+      return;
+    }
+    boolean awaitsLeader = channel != null && oldest.getRoutingPartition() != null;
+    boolean timedOut =
+        handshakingChannel == null
+            && silentNanos / (awaitsLeader ? timeoutFactor : 1) >= timeoutNanos;
+    if (timedOut && awaitsLeader) {
+      timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
+    }
+    if (timedOut || checkLeaderReplaced(oldest)) {
       closeAfterFailure(
           "no response for %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(silentNanos)));
     } else {
@@ -240,7 +262,15 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    lastProgressNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    // The only pending request was answered quickly, so the node has no backlog any more.
+    if (pendingRequests.size() == 1
+        && nowNanos - lastProgressNanos < STALL_NANOS
+        && idleBeforeRequest) {
+      timeoutFactor = 1;
+    }
+    idleBeforeRequest = false;
+    lastProgressNanos = nowNanos;
     while (!closed && input.readableBytes() >= Integer.BYTES) {
       int frameBytes = input.getInt(input.readerIndex());
       if (frameBytes <= Integer.BYTES || frameBytes > MAX_RESPONSE_BYTES) {

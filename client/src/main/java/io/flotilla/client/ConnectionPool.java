@@ -34,7 +34,10 @@ final class ConnectionPool {
     connection =
         new Connection(
             eventLoop, broker, requestTimeout, metadata::requestRefresh, metadata.security);
-    connections.put(broker, connection);
+    Connection predecessor = connections.put(broker, connection);
+    if (predecessor != null) {
+      connection.inheritTimeout(predecessor);
+    }
     connection.connect();
     return connection;
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -118,6 +119,23 @@ final class ProducerTest extends ClientFixture {
     assertAppendedAt(0, "at the new leader");
     openClient(UnaryOperator.identity());
     assertAppendedAt(1, "from a new client");
+  }
+
+  @Test
+  void extendsTheRequestTimeoutUntilASlowLeaderAnswers() {
+    openClient(
+        options ->
+            options
+                .withRequestTimeout(Duration.ofMillis(200))
+                .withOperationTimeout(Duration.ofSeconds(30)));
+    assertAppendedAt(0, "first");
+    cluster.produceFaults =
+        () ->
+            new CompletableFuture<MockCluster.ProduceFault>()
+                .completeOnTimeout(MockCluster.ProduceFault.NONE, 300, TimeUnit.MILLISECONDS)
+                .join();
+    assertAppendedAt(1, "slow");
+    assertThat(cluster.listValues(0)).containsExactly("first", "slow");
   }
 
   @Test

@@ -31,7 +31,7 @@ public record ClusterTuning(
     long resendIntervalNanos) {
 
   public static ClusterTuning createDefault() {
-    return create(MILLISECONDS.toNanos(5_000), 2048, 16_384, 64);
+    return create(MILLISECONDS.toNanos(5_000), 2048, 131_072, 64);
   }
 
   /** Returns tiny random sizes, so that a simulation reaches paging and overflow. */

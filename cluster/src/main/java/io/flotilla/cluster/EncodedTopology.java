@@ -6,7 +6,8 @@ import io.flotilla.common.log.Topic;
 import java.util.List;
 
 /**
- * A topology in two parts, so that the large one is encoded and sent only when it changes.
+ * A topology in two compressed parts, so that the large one is encoded and sent only when it
+ * changes.
  *
  * @param layout the topology without its topics
  * @param topics empty in a response to a node that already has {@code topicsVersion}
@@ -18,21 +19,28 @@ record EncodedTopology(long version, long topicsVersion, byte[] layout, byte[] t
   private static final Codec<TopicList> TOPICS_CODEC = Codec.create(TopicList.class);
 
   static EncodedTopology encode(Topology topology) {
-    return encodeLayout(topology, TOPICS_CODEC.encode(new TopicList(topology.topics())));
+    return encodeLayout(
+        topology, Deflation.compressBytes(TOPICS_CODEC.encode(new TopicList(topology.topics()))));
   }
 
   /** {@code topics} is the encoding of the topics of {@code topology}. */
   static EncodedTopology encodeLayout(Topology topology, byte[] topics) {
-    byte[] layout = LAYOUT_CODEC.encode(Topologies.replaceTopics(topology, List.of()));
+    byte[] layout =
+        Deflation.compressBytes(LAYOUT_CODEC.encode(Topologies.replaceTopics(topology, List.of())));
     return new EncodedTopology(topology.version(), topology.topicsVersion(), layout, topics);
   }
 
   Topology decode() {
-    return decodeLayout(TOPICS_CODEC.decode(topics).topics());
+    return decodeLayout(decodeTopics());
+  }
+
+  List<Topic> decodeTopics() {
+    return TOPICS_CODEC.decode(Deflation.decompressBytes(topics)).topics();
   }
 
   Topology decodeLayout(List<Topic> decodedTopics) {
-    return Topologies.replaceTopics(LAYOUT_CODEC.decode(layout), decodedTopics);
+    return Topologies.replaceTopics(
+        LAYOUT_CODEC.decode(Deflation.decompressBytes(layout)), decodedTopics);
   }
 
   EncodedTopology withTopics(byte[] newTopics) {

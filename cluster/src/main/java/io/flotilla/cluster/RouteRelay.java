@@ -9,7 +9,9 @@ import io.flotilla.common.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +43,7 @@ final class RouteRelay {
   static final Endpoint<PackedRoutes, Receipt> PUBLISH =
       Endpoint.create("publish-routes", Lane.REPLICATION, PackedRoutes.class, Receipt.class);
 
+  private static final int MAX_LOG_PAGE_COUNT = 64;
   private static final int SCAN_COMPLETE = Integer.MAX_VALUE;
 
   /** Spaces the rounds of answers, so that constant change cannot occupy the node thread. */
@@ -53,6 +56,9 @@ final class RouteRelay {
 
   /** A ring of the partition IDs of the latest changes. */
   private final int[] changeLog;
+
+  /** Recent pages by their first log index, because most subscribers ask for the same ones. */
+  private final SequencedMap<Long, Update> logPages = new LinkedHashMap<>();
 
   private long nextLogIndex;
   private long earliestFlushNanos;
@@ -140,8 +146,30 @@ final class RouteRelay {
     }
   }
 
-  /** Logged changes go first, so that a copy of the table never delays a new route. */
   private Update createUpdate(Cursor cursor) {
+    if (cursor.processId != context.processId()
+        || cursor.scanPartitionId != SCAN_COMPLETE
+        || cursor.logIndex == nextLogIndex
+        || cursor.logIndex < nextLogIndex - changeLog.length) {
+      return packUpdate(cursor);
+    }
+    // A route that has changed since a page was packed is in the log again after that page.
+    long endIndex = Math.min(nextLogIndex, cursor.logIndex + context.tuning().routePageSize());
+    Update page = logPages.get(cursor.logIndex);
+    if (page == null || page.cursor.logIndex != endIndex) {
+      page = packUpdate(cursor);
+      logPages.put(cursor.logIndex, page);
+      if (logPages.size() > MAX_LOG_PAGE_COUNT) {
+        logPages.pollFirstEntry();
+      }
+    }
+    return new Update(
+        new Cursor(cursor.processId, endIndex, SCAN_COMPLETE, topologies.getEncoded().version()),
+        page.routes);
+  }
+
+  /** Logged changes go first, so that a copy of the table never delays a new route. */
+  private Update packUpdate(Cursor cursor) {
     int pageSize = context.tuning().routePageSize();
     long oldestLogIndex = Math.max(0, nextLogIndex - changeLog.length);
     boolean valid = cursor.processId == context.processId() && cursor.logIndex >= oldestLogIndex;

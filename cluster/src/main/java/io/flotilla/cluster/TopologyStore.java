@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Lane;
@@ -27,14 +28,17 @@ import org.slf4j.LoggerFactory;
  * node reports it. Encoding has its own executor, so a stalled disk does not delay distribution.
  */
 final class TopologyStore {
-  private record FetchRequest(long topicsVersion) {}
+  private record FetchRequest(TopologyDelta.BaseId baseId, long topicsVersion) {}
+
+  /** With {@code delta}, the layout of {@code encoded} is empty. */
+  private record FetchResponse(EncodedTopology encoded, @Nullable TopologyDelta delta) {}
 
   private record Snapshot(Topology topology, EncodedTopology encoded) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
   private static final Codec<EncodedTopology> FILE_CODEC = Codec.create(EncodedTopology.class);
-  private static final Endpoint<FetchRequest, EncodedTopology> FETCH =
-      Endpoint.create("fetch-topology", Lane.BULK, FetchRequest.class, EncodedTopology.class);
+  private static final Endpoint<FetchRequest, FetchResponse> FETCH =
+      Endpoint.create("fetch-topology", Lane.BULK, FetchRequest.class, FetchResponse.class);
 
   private final NodeContext context;
   private final IdentityStore identity;
@@ -44,6 +48,7 @@ final class TopologyStore {
   private final List<Consumer<Topology>> listeners = new ArrayList<>();
   private final List<Runnable> encodingListeners = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final TopologyHistory history = new TopologyHistory();
   private final IntSet fetchSourceNodeIds = new IntOpenHashSet();
   private Topology topology = Topologies.EMPTY;
 
@@ -145,14 +150,15 @@ final class TopologyStore {
           .call(
               nodeId,
               FETCH,
-              new FetchRequest(base.encoded.topicsVersion()),
+              new FetchRequest(
+                  TopologyDelta.BaseId.create(base.topology), base.encoded.topicsVersion()),
               context.tuning().bulkTimeoutNanos(),
               response -> handleFetchResponse(nodeId, base, response));
     }
   }
 
-  private void handleFetchResponse(int nodeId, Snapshot base, @Nullable EncodedTopology response) {
-    if (response == null || response.version() <= topology.version()) {
+  private void handleFetchResponse(int nodeId, Snapshot base, @Nullable FetchResponse response) {
+    if (response == null || response.encoded.version() <= topology.version()) {
       fetchSourceNodeIds.remove(nodeId);
       if (offeringNodeId != nodeId) {
         offerVersion(offeringNodeId, offeredVersion);
@@ -160,12 +166,7 @@ final class TopologyStore {
       return;
     }
     codecExecutor.submit(
-        () ->
-            response.topicsVersion() == base.encoded.topicsVersion()
-                ? new Snapshot(
-                    response.decodeLayout(base.topology.topics()),
-                    response.withTopics(base.encoded.topics()))
-                : new Snapshot(response.decode(), response),
+        () -> decodeResponse(base, response),
         fetched -> {
           fetchSourceNodeIds.remove(nodeId);
           install(fetched.topology, fetched.encoded);
@@ -173,11 +174,28 @@ final class TopologyStore {
         });
   }
 
-  private EncodedTopology createResponse(FetchRequest request) {
+  private static Snapshot decodeResponse(Snapshot base, FetchResponse response) {
+    boolean sameTopics = response.encoded.topicsVersion() == base.encoded.topicsVersion();
+    EncodedTopology encoded =
+        sameTopics ? response.encoded.withTopics(base.encoded.topics()) : response.encoded;
+    List<Topic> topics = sameTopics ? base.topology.topics() : encoded.decodeTopics();
+    if (response.delta == null) {
+      return new Snapshot(encoded.decodeLayout(topics), encoded);
+    }
+    Topology fetched = response.delta.applyTo(base.topology, topics);
+    return new Snapshot(fetched, EncodedTopology.encodeLayout(fetched, encoded.topics()));
+  }
+
+  private FetchResponse createResponse(FetchRequest request) {
     EncodedTopology encoded = snapshot.encoded;
-    return request.topicsVersion == encoded.topicsVersion()
-        ? encoded.withTopics(new byte[0])
-        : encoded;
+    TopologyDelta delta = history.findDelta(request.baseId, snapshot.topology);
+    return new FetchResponse(
+        new EncodedTopology(
+            encoded.version(),
+            encoded.topicsVersion(),
+            delta == null ? encoded.layout() : new byte[0],
+            request.topicsVersion == encoded.topicsVersion() ? new byte[0] : encoded.topics()),
+        delta);
   }
 
   private void applyTopology(Topology newTopology) {
@@ -192,6 +210,7 @@ final class TopologyStore {
       }
     }
     topology = newTopology;
+    history.addTopology(topology);
     List.copyOf(listeners).forEach(listener -> listener.accept(topology));
     for (Waiter waiter : List.copyOf(waiters)) {
       if (waiter.version <= topology.version()) {

@@ -51,6 +51,11 @@ class DistributionTest {
     test.waitForAllNodes(node -> node.cluster.getTopology().version() == 120);
     assertThat(test.nodes)
         .allSatisfy(node -> assertThat(node.cluster.getView().getTopics()).hasSize(6));
+    assertThat(test.nodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.cluster.getTopology().groups())
+                    .isEqualTo(test.getNode(7).cluster.getTopology().groups()));
   }
 
   @Test

@@ -1,0 +1,38 @@
+package io.flotilla.cluster;
+
+import io.flotilla.cluster.protocol.Topology;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The recent topologies of this node, from which other nodes get deltas to the current one. */
+final class TopologyHistory {
+  private static final int MAX_TOPOLOGY_COUNT = 256;
+
+  private final SequencedMap<TopologyDelta.BaseId, Topology> layouts = new LinkedHashMap<>();
+  private final Map<TopologyDelta.BaseId, TopologyDelta> cachedDeltas = new HashMap<>();
+  private long cachedTargetVersion;
+
+  void addTopology(Topology topology) {
+    layouts.put(
+        TopologyDelta.BaseId.create(topology), Topologies.replaceTopics(topology, List.of()));
+    if (layouts.size() > MAX_TOPOLOGY_COUNT) {
+      layouts.pollFirstEntry();
+    }
+  }
+
+  /** Returns null if the base is unknown. */
+  @Nullable TopologyDelta findDelta(TopologyDelta.BaseId baseId, Topology target) {
+    if (target.version() != cachedTargetVersion) {
+      cachedTargetVersion = target.version();
+      cachedDeltas.clear();
+    }
+    Topology base = layouts.get(baseId);
+    return base == null
+        ? null
+        : cachedDeltas.computeIfAbsent(baseId, _ -> TopologyDelta.compute(base, target));
+  }
+}

@@ -1,0 +1,40 @@
+package io.flotilla.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.Route;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class PackedRoutesTest {
+  @Test
+  void keepsArbitraryRoutes() {
+    var random = new Random(1);
+    List<Route> routes =
+        Stream.generate(
+                () ->
+                    new Route(
+                        random.nextInt(Integer.MAX_VALUE) >> random.nextInt(32),
+                        random.nextInt(2),
+                        random.nextInt(2),
+                        random.nextInt(2)))
+            .limit(1000)
+            .toList();
+    assertThat(PackedRoutes.pack(routes).unpack()).containsExactlyInAnyOrderElementsOf(routes);
+    assertThat(PackedRoutes.EMPTY.unpack()).isEmpty();
+  }
+
+  @Test
+  void takesTwoBytesForEachRouteOfOneLeader() {
+    PackedRoutes packed =
+        PackedRoutes.pack(
+            IntStream.rangeClosed(1, 300)
+                .mapToObj(index -> new Route(333 * index, 7, 5, 9))
+                .toList());
+    assertThat(packed.runs()).containsExactly(300, 7, 5, 9);
+    assertThat(packed.partitionIdDeltas()).hasSize(600);
+  }
+}
