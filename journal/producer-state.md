@@ -23,3 +23,8 @@ otherwise refuses new producers with a retriable error, since evicting a live pr
 **A limit that remains.** An unknown producer with sequence 0 is accepted even if its ID is below the highest expired
 one. A long-lived producer's first write to a partition looks the same, and stock clients answer a refusal by sending
 sequence 0 again under a new epoch, forever.
+
+**Restarting clients.** With expiry only after 24 hours or in a full table, 5,000 clients that restart every two hours
+would fill every partition's table: 400 MB for 100 partitions, before the copies of a capture (calculated, not run).
+Above 8,192 rows the least recent producers now expire as soon as they have been idle for 15 minutes, which a full
+table already allowed. Only the excess expires, so a live producer that rarely writes to a partition usually keeps its row.
