@@ -33,4 +33,5 @@ flag). Its p99 was the lowest in each round, by little. Two other properties dec
 Its control and regulator threads poll every millisecond by default, and used 7% of a core per node at 80,000 appends/s.
 The launcher sets 10 to 50 ms. Oracle's JDK has no Shenandoah.
 
-A wrong guess: huge pages would save a noticeable share of CPU through fewer TLB misses. All four are within 4%.
+Two wrong guesses. The collector's pacing of allocating threads does not set the p99 at 200,000 appends/s: one run without
+it had 32 ms, against 23 to 26. And huge pages do not save a noticeable share of CPU: the medians of all four are within 5%.
