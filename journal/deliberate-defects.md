@@ -99,3 +99,9 @@ Three of its first 200 seeds failed, all after the new rollback, and all outside
 
 A second, model-made review checked the two restrictions of `DiskLossFaults` against the failure model. Each excluded
 run had two failed members in a group of three, and `docs/guarantees.md` names both cases.
+
+## After topic deletion joined the workload
+
+On 9445f12 all 31 defects are still caught, but two need far more seeds: `release-copy-of-any-epoch` 332, and
+`seal-after-cancellation` 1,117 instead of 22. The rest need at most 44. The cause was not investigated; the workload seems to
+reach a cancellation that races with a seal much less often, and should be sharpened again.
