@@ -72,6 +72,7 @@ No checker was changed for these. The tests without a class name are in `Recover
 | A delayed request recovered a group that had regained its quorum, during a later short outage | The request carries its plan's last log index, also from the simulated operator | A minimum time without a leader: a longer outage passes it | `refusesDelayedRequestAfterGroupHasRegainedQuorum` | The group was recovered |
 | A duplicate `Restore` step brought back a partition that had been deleted since (10 seeds) | The leader omits partitions that it has owned in the fence epoch | The same check when applying: replicas of the previous release would diverge | `RecoveryScenarioTest.ignoresDuplicateRestorationOfDeletedPartition` | The partition was owned again |
 | Lost members that had returned took a move after the recovery, and the partition was deleted with them (1 seed) | The controller's partition requests and Prepare name the generation. A leader refuses an activation whose Prepare it lacks | The generation in the topology: the source's can be outdated. Ending the recovery only after their deletion: they can return later | `RecoveryScenarioTest.lostMajorityRefusesPrepareOfLaterMove`, `.lostMajorityRefusesActivationOfLaterMove` | The recovered group did not get the partition |
+| A suspended group applied an age limit to its outdated ownership while the real owner had no leader. That deleted its segments and released other groups' copies (2 seeds) | A suspended leader neither adopts nor expires | Raising the real owner's start offset: the limit can have been lifted since | `keepsHistoryThatExpiresOnlyForOutdatedOwner` | Read at offset 0: `UNAVAILABLE`, or no batch |
 
 ## Wrong guesses
 

@@ -64,10 +64,6 @@ final class AdoptionDriver {
   }
 
   void advanceAdoption() {
-    // The ownerships of a suspended group can be outdated, and a later owner can need the copies.
-    if (state.getRecovery().isSuspended()) {
-      return;
-    }
 
     deliverReleases();
     if (scannedIndex == replica.getAppliedIndex()) {

@@ -282,7 +282,9 @@ public final class DataGroup implements HostedGroup, GroupListener {
     ages.advanceAges();
     loadMeter.sampleLoad(state, replica.getAppliedIndex(), context.getNanoTime());
     courier.deliverSeals();
-    if (drivers != null) {
+    // The ownerships of a suspended group can be outdated. A later owner can need the segments that
+    // an expiry would delete, and the copies that an expiry or adoption would release.
+    if (drivers != null && !state.getRecovery().isSuspended()) {
       drivers.adoption.advanceAdoption();
       retention.enforceRetention();
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.Retention;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -62,6 +63,29 @@ abstract class RecoveredHistoryScenarioBase extends RecoveryScenarioBase {
         });
 
     recoverGroups(DESTINATION);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    client.assertCompleteLog(client::findLeader);
+    finishMoves();
+  }
+
+  @Test
+  void keepsHistoryThatExpiresOnlyForOutdatedOwner() {
+    movePartition(THIRD_GROUP);
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    activateMove(DESTINATION);
+    client.appendBatches(3);
+    List<SimulatedNode> ownerNodes = cluster.listVoters(SOURCE);
+    loseMajorityAfter(
+        cluster.listVoters(DESTINATION), () -> operationIds.add(activateMove(SOURCE)));
+    crashNodes(ownerNodes);
+
+    requestRecovery(DESTINATION, false, AdminResponse.RecoveryPlan.class);
+    setRetentionMillis(1_000);
+    cluster.runFor(ofSeconds(30));
+    setRetentionMillis(Retention.UNLIMITED);
+    ownerNodes.forEach(cluster::startNode);
+    recoverGroups();
     cluster.runFor(CHECKPOINT_DURATION);
 
     client.assertCompleteLog(client::findLeader);
