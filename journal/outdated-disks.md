@@ -108,5 +108,3 @@ Other faults and workloads were added between the two columns.
 Each left a group without a leader in one seed of about 100,000.
 
 - At format version 1, a replayed `DeleteReplica` deletes a voter that has caught up since, while another disk is lost.
-- The leader's replica is lost after it has sent an entry of its term only to a learner. Another voter has an uncommitted joint
-  configuration that needs this learner's vote, and the longest log of the voters. The cause is inferred from the final states.

@@ -101,7 +101,10 @@ public sealed interface RaftMessage {
   @Tag(0x556e04de)
   record StateRequest(long startId) implements RaftMessage {}
 
-  /** Answers the {@link StateRequest} with {@code startId}. */
+  /**
+   * Answers the {@link StateRequest} with {@code startId}. A learner describes only the part of its
+   * log that it knows to be committed.
+   */
   @Tag(0x5b7a4bd2)
   record StateResponse(
       long startId,

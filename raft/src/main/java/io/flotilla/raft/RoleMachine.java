@@ -207,6 +207,7 @@ final class RoleMachine {
     guard.addRequester(sender);
     RaftLog log = context.log();
     if (!log.isEmpty()) {
+      EntryId requiredEntry = findEntryRequiredForVote();
       context
           .outbox()
           .addMessage(
@@ -214,9 +215,9 @@ final class RoleMachine {
               new StateResponse(
                   request.startId(),
                   context.getTerm(),
-                  log.getLastEntryId(),
+                  requiredEntry,
                   log.getEntryId(log.getCommitIndex()),
-                  log.getConfiguration()));
+                  log.getConfigurationAt(requiredEntry.index())));
     }
   }
 
@@ -259,8 +260,23 @@ final class RoleMachine {
             : request.term() == context.getTerm()
                 && (votedFor == HardState.NO_VOTE || votedFor == candidate.replicaId());
     return voteAvailable
-        && !request.lastEntry().isBehind(context.log().getLastEntryId())
+        && !request.lastEntry().isBehind(findEntryRequiredForVote())
         && guard.permitsVote(request.term(), request.lastEntry());
+  }
+
+  /**
+   * Returns the entry that a candidate's log must not be behind. A replica that does not campaign
+   * omits its uncommitted entries, or they could block every election. No commit depends on its
+   * copy of them: until its log has its promotion, each commit needs a majority of the old voters.
+   */
+  private EntryId findEntryRequiredForVote() {
+    RaftLog log = context.log();
+    if (isElectable()) {
+      return log.getLastEntryId();
+    }
+    // A configuration is appended only after the commit of the previous one.
+    Configuration previous = log.getConfigurationAt(log.getConfiguration().index() - 1);
+    return log.getEntryId(Math.max(log.getCommitIndex(), previous.index()));
   }
 
   private void handleVoteResponse(Member sender, VoteResponse response) {

@@ -3,24 +3,33 @@ package io.flotilla.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** One seeded run: proposals, reads and replacements under random faults, then a liveness phase. */
 final class FaultSimulation {
   private static final int FAULT_PHASE_MILLIS = 30_000;
+  private static final long REBOOT_TIMEOUT_NANOS = 10_000_000_000L;
 
   private final TestGroup group;
   private final RandomGenerator random;
   private final Map<TestHost, RaftState> backups = new HashMap<>();
+  private final Set<EntryId> seenChanges = new HashSet<>();
+  private final Set<TestHost> blockedRecipients = new HashSet<>();
+
+  /** The terms and configurations that began while a replica had a joint configuration. */
+  private int jointChangeCount;
 
   FaultSimulation(long seed) {
     var setup = new SplittableRandom(seed);
     RaftOptions options =
         RaftOptions.createDefault()
-            .withByteLimits(setup.nextInt(1, 1_000), setup.nextInt(500, 20_000));
+            .withByteLimits(setup.nextInt(1, 1_000), setup.nextInt(500, 20_000))
+            .withRebootTimeout(REBOOT_TIMEOUT_NANOS);
     group = new TestGroup(setup.nextLong(), setup.nextInt(4) == 0 ? 5 : 3, options);
     random = group.random;
   }
@@ -40,6 +49,88 @@ final class FaultSimulation {
     }
     verifyLiveness();
     return group.history;
+  }
+
+  /**
+   * Interrupts elections and membership changes, so that the logs diverge, and then loses one
+   * replica. The others must elect a leader and replace it.
+   */
+  void runWithReplicaLoss() {
+    group.network.dropRules.add(this::isAppendDropped);
+    int maxChangeCount = random.nextInt(1, 6);
+    while (jointChangeCount < maxChangeCount && group.nowMillis < FAULT_PHASE_MILLIS) {
+      runStepWithRestarts();
+    }
+    group.runFor(random.nextInt(10));
+    TestHost leader = group.findLeader();
+    loseReplica(leader != null && random.nextBoolean() ? leader : pickHost());
+    for (int i = random.nextBoolean() ? 0 : random.nextInt(2_000); i > 0; i--) {
+      runStepWithRestarts();
+    }
+    if (random.nextBoolean()) {
+      group.hosts.stream().filter(_ -> random.nextBoolean()).forEach(this::restartOrReboot);
+    }
+    verifyLiveness();
+  }
+
+  private void runStepWithRestarts() {
+    group.runFor(1);
+    TestHost leader = group.findLeader();
+    if (leader == null) {
+      return;
+    }
+    runClients(pickHost());
+    if (random.nextInt(50) == 0) {
+      changeMembership(leader, true);
+    }
+    switch (random.nextInt(hasJointMember() ? 100 : 3_000)) {
+      case 0 -> leader.restart();
+      case 1 -> pickHost().restart();
+      default -> {
+        if (random.nextInt(300) == 0) {
+          blockedRecipients.clear();
+          TestHost host = pickHost();
+          backups.put(host, host.disk.getDurableState());
+        }
+      }
+    }
+  }
+
+  /** The entries of each new term and configuration reach a random subset of the hosts. */
+  private boolean isAppendDropped(TestNetwork.Packet packet) {
+    if (!(packet.message() instanceof RaftMessage.AppendRequest request)) {
+      return false;
+    }
+    if (seenChanges.add(new EntryId(request.term(), packet.sender().getConfigurationIndex()))) {
+      jointChangeCount += hasJointMember() ? 1 : 0;
+      blockedRecipients.clear();
+      group.hosts.stream().filter(_ -> random.nextInt(3) != 0).forEach(blockedRecipients::add);
+    }
+    return blockedRecipients.contains(packet.recipient());
+  }
+
+  private boolean hasJointMember() {
+    return group.hosts.stream()
+        .anyMatch(
+            host ->
+                host.isRunning()
+                    && host.reportedStop == null
+                    && host.replica.getConfiguration().isJoint());
+  }
+
+  private void loseReplica(TestHost host) {
+    if (backups.containsKey(host) && random.nextBoolean()) {
+      rollBackDisk(host);
+    } else {
+      host.destroy();
+    }
+  }
+
+  private void restartOrReboot(TestHost host) {
+    if (host.diskStatus == DiskStatus.CURRENT && random.nextBoolean()) {
+      host.diskStatus = DiskStatus.REBOOTED;
+    }
+    host.restart();
   }
 
   /** Prefers current members, since most other hosts have been removed. */
@@ -136,18 +227,15 @@ final class FaultSimulation {
     }
   }
 
-  /** Takes one step of a replacement: of a regressed voter, or of any if {@code unprompted}. */
+  /** Takes one step of a replacement: of a lost voter, or of any if {@code unprompted}. */
   private void changeMembership(TestHost host, boolean unprompted) {
     if (!host.isRunning() || !host.isLeader()) {
       return;
     }
     Configuration current = host.replica.getConfiguration();
-    List<Member> regressed =
-        host.getStatus().members().stream()
-            .filter(MemberStatus::regressed)
-            .map(MemberStatus::member)
-            .toList();
-    if (regressed.isEmpty() && !unprompted) {
+    List<Member> lost =
+        host.getStatus().members().stream().filter(this::isLost).map(MemberStatus::member).toList();
+    if (lost.isEmpty() && !unprompted) {
       return;
     }
     if (current.learners().isEmpty()) {
@@ -158,11 +246,26 @@ final class FaultSimulation {
       return;
     }
     Member learner = pickMember(current.learners());
-    if (regressed.contains(learner) || (unprompted && random.nextInt(15) == 0)) {
+    if (lost.contains(learner) || (unprompted && random.nextInt(15) == 0)) {
       host.replica.removeLearner(current.index(), learner);
     } else {
       host.replica.replaceVoter(
-          current.index(), pickMember(regressed.isEmpty() ? current.voters() : regressed), learner);
+          current.index(), pickMember(lost.isEmpty() ? current.voters() : lost), learner);
+    }
+  }
+
+  private boolean isLost(MemberStatus status) {
+    return status.regressed() || group.getHost(status.member()).destroyed;
+  }
+
+  /** Ends the wait of rebooted replicas for a destroyed or regressed one, as their hosts do. */
+  private void reportLostVoters() {
+    for (TestHost lost : group.hosts) {
+      if (lost.destroyed || lost.getStatus().lifecycle() == Lifecycle.REGRESSED) {
+        group.hosts.stream()
+            .filter(TestHost::isRunning)
+            .forEach(host -> host.replica.handleVoterLoss(lost.member));
+      }
     }
   }
 
@@ -175,6 +278,7 @@ final class FaultSimulation {
     group.runFor(TestGroup.SETTLE_MILLIS * 2);
     group.runUntil(
         () -> {
+          reportLostVoters();
           TestHost leader = group.findLeader();
           if (leader != null && group.nowMillis % 100 == 0) {
             changeMembership(leader, false);
@@ -195,7 +299,7 @@ final class FaultSimulation {
         && status.members().stream()
             .allMatch(
                 s ->
-                    !s.regressed()
+                    !isLost(s)
                         && group.getHost(s.member()).replica.getAppliedIndex()
                             == status.lastIndex());
   }

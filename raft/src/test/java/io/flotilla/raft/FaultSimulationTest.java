@@ -16,6 +16,12 @@ final class FaultSimulationTest {
     assertThat(new FaultSimulation(seed).run().getLastIndex()).isGreaterThan(2);
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void groupConvergesAfterLossOfOneReplica(long seed) {
+    new FaultSimulation(seed).runWithReplicaLoss();
+  }
+
   @Test
   void sameSeedGivesSameHistory() {
     assertThat(listEntryIds(new FaultSimulation(7).run()))

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.raft.RaftMessage.AppendRequest;
 import io.flotilla.raft.RaftMessage.AppendResponse;
 import io.flotilla.raft.RaftMessage.VoteRequest;
+import io.flotilla.raft.RaftMessage.VoteResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class JointConsensusTest extends ScenarioBase {
@@ -160,6 +162,44 @@ final class JointConsensusTest extends ScenarioBase {
   }
 
   @Test
+  void uncommittedEntryOfLearnerDoesNotBlockElection() {
+    loseSuccessorAfterAppendToLearnerOnly();
+    network.heal();
+    assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
+  }
+
+  @ParameterizedTest(name = "diskStatus={0}")
+  @EnumSource(names = {"CURRENT", "REBOOTED"})
+  void uncommittedEntryOfLearnerDoesNotBlockStartingVoters(DiskStatus diskStatus) {
+    loseSuccessorAfterAppendToLearnerOnly();
+    for (TestHost host : List.of(leader, follower, learner)) {
+      host.diskStatus = diskStatus;
+      host.restart();
+      host.replica.handleVoterLoss(otherFollower.member);
+    }
+    network.heal();
+    group.runFor(TestGroup.SETTLE_MILLIS);
+    assertThat(group.findLeader()).isSameAs(leader);
+  }
+
+  @Test
+  void demotedVoterThatForgotItsCommitIndexRefusesLogWithoutItsDemotion() {
+    startReplacement(follower, learner);
+    group.runFor(200);
+    leader.replica.addLearner(leader.getConfigurationIndex(), group.createEmptyHost().member);
+    group.runFor(200);
+    long demotionIndex = leader.getConfigurationIndex() - 1;
+    leader.crash();
+    follower.restart();
+    network.dropRules.add(packet -> packet.message() instanceof VoteRequest);
+    group.runFor(TestGroup.SETTLE_MILLIS);
+    assertThat(follower.replica.getCommitIndex()).isLessThan(demotionIndex - 1);
+
+    assertThat(requestPreVote(follower, demotionIndex - 1)).isFalse();
+    assertThat(requestPreVote(follower, demotionIndex)).isTrue();
+  }
+
+  @Test
   void removedVoterDoesNotDisruptGroupAndLearnsOfItsRemoval() {
     network.isolateHosts(follower);
     startReplacement(follower, learner);
@@ -203,5 +243,33 @@ final class JointConsensusTest extends ScenarioBase {
     leader.configurationVetoed = true;
     assertThat(replaceVoter(follower, learner)).isEqualTo(MembershipResult.VETOED);
     assertThat(leader.getConfigurationIndex()).isEqualTo(index);
+  }
+
+  /** Leaves the joint configuration only on {@code leader}, and a later term on the learner. */
+  private void loseSuccessorAfterAppendToLearnerOnly() {
+    network.isolateHosts(leader);
+    startReplacement(follower, learner);
+    network.dropAppendsTo(follower);
+    network.dropRules.add(
+        packet -> packet.message() instanceof VoteRequest && packet.sender().equals(follower));
+    assertThat(group.waitForLeaderOtherThan(leader)).isSameAs(otherFollower);
+    group.runFor(200);
+    assertThat(learner.replica.listUnappliedEntries().getLast().term()).isGreaterThan(initialTerm);
+    otherFollower.destroy();
+  }
+
+  /** Returns whether {@code voter} would vote for a log that ends at {@code lastIndex}. */
+  private boolean requestPreVote(TestHost voter, long lastIndex) {
+    var responses =
+        network.capturePackets(true, packet -> packet.message() instanceof VoteResponse);
+    var request =
+        new VoteRequest(
+            initialTerm + 1,
+            RaftMessage.VoteKind.PRE_VOTE,
+            new EntryId(initialTerm, lastIndex),
+            lastIndex);
+    voter.replica.handleMessage(otherFollower.member, request, group.getNowNanos());
+    group.runFor(1);
+    return ((VoteResponse) responses.getFirst().message()).granted();
   }
 }

@@ -16,6 +16,7 @@ final class TestHost implements RaftOutput {
   int diskLatencyMillis = 1;
   boolean diskStalled;
   boolean paused;
+  boolean destroyed;
   DiskStatus diskStatus = DiskStatus.CURRENT;
 
   /** Whether the disk has lost durable writes that the group has not yet restored. */
@@ -37,6 +38,9 @@ final class TestHost implements RaftOutput {
   }
 
   void start() {
+    if (destroyed) {
+      return;
+    }
     replica =
         new RaftReplica(
             group.options,
@@ -52,6 +56,12 @@ final class TestHost implements RaftOutput {
     disk.losePower(group.random);
     replica = null;
     requiredSnapshotIndex = 0;
+  }
+
+  /** Stops the host permanently: {@link #start} then has no effect. */
+  void destroy() {
+    crash();
+    destroyed = true;
   }
 
   void restart() {
