@@ -13,14 +13,17 @@ final class Inode {
   /** Older changes are written back, as a kernel would do, which bounds the undo log. */
   private static final int MAX_UNSYNCED_CHANGE_COUNT = 4096;
 
-  /** {@code oldBytes} starts at {@code firstSector} and omits the zeros past {@code oldSize}. */
-  private record Change(
-      int firstSector, int endSector, byte[] oldBytes, int oldSize, boolean truncation) {}
+  private static final byte[] ZERO_SECTOR = new byte[SECTOR_BYTES];
+
+  private record Change(int firstSector, byte[][] oldSectors, int oldSize, boolean truncation) {}
 
   private final ArrayDeque<Change> unsyncedChanges = new ArrayDeque<>();
 
-  /** A whole number of sectors. Bytes from {@code size} on are zero. */
-  private byte[] bytes = new byte[0];
+  /**
+   * A sector is replaced and never modified, so copies and the undo log share it. Bytes from {@code
+   * size} on are zero.
+   */
+  private byte[][] sectors = new byte[0][];
 
   private int size;
 
@@ -30,15 +33,18 @@ final class Inode {
 
   int getSizeWithoutTrailingZeros() {
     int endPosition = size;
-    while (endPosition > 0 && bytes[endPosition - 1] == 0) {
+    while (endPosition > 0 && getByte(endPosition - 1) == 0) {
       endPosition--;
     }
     return endPosition;
   }
 
   void read(long position, ByteBuffer target) {
-    if (position < size) {
-      target.put(bytes, (int) position, Math.min(target.remaining(), size - (int) position));
+    for (long next = position; next < size && target.hasRemaining(); ) {
+      int offset = (int) (next % SECTOR_BYTES);
+      int length = Math.min(Math.min(SECTOR_BYTES - offset, target.remaining()), size - (int) next);
+      target.put(sectors[(int) (next / SECTOR_BYTES)], offset, length);
+      next += length;
     }
   }
 
@@ -46,7 +52,7 @@ final class Inode {
     int endPosition = position + source.remaining();
     if (endPosition > position) {
       recordChange(position, endPosition, false);
-      source.get(bytes, position, source.remaining());
+      replaceBytes(position, source);
       size = Math.max(size, endPosition);
     }
   }
@@ -63,12 +69,13 @@ final class Inode {
   }
 
   void flipBit(int position, int bitIndex) {
-    bytes[position] = (byte) (bytes[position] ^ (1 << bitIndex));
+    replaceBytes(
+        position, ByteBuffer.wrap(new byte[] {(byte) (getByte(position) ^ (1 << bitIndex))}));
   }
 
   Inode copy() {
     Inode copy = new Inode();
-    copy.bytes = bytes.clone();
+    copy.sectors = sectors.clone();
     copy.size = size;
     return copy;
   }
@@ -93,31 +100,39 @@ final class Inode {
       newSize = sizeUndone ? change.oldSize : newSize;
       boolean torn = !change.truncation && random.nextBoolean();
       boolean kept = change.truncation ? !sizeUndone : random.nextDouble() < keepProbability;
-      for (int sector = change.firstSector; sector < change.endSector; sector++) {
+      for (int j = 0; j < change.oldSectors.length; j++) {
+        int sector = change.firstSector + j;
         if (torn ? random.nextDouble() < keepProbability : kept) {
           keptSectors.set(sector);
         } else if (!keptSectors.get(sector)) {
-          restoreSector(change, sector);
+          sectors[sector] = change.oldSectors[j];
         }
       }
     }
-    size = bytes.length;
+    size = sectors.length * SECTOR_BYTES;
     setSize(newSize);
   }
 
-  private void restoreSector(Change change, int sector) {
-    int position = sector * SECTOR_BYTES;
-    int oldPosition = (sector - change.firstSector) * SECTOR_BYTES;
-    if (oldPosition < change.oldBytes.length) {
-      System.arraycopy(change.oldBytes, oldPosition, bytes, position, SECTOR_BYTES);
-    } else {
-      Arrays.fill(bytes, position, position + SECTOR_BYTES, (byte) 0);
+  private byte getByte(int position) {
+    return sectors[position / SECTOR_BYTES][position % SECTOR_BYTES];
+  }
+
+  private void replaceBytes(int position, ByteBuffer source) {
+    for (int next = position; source.hasRemaining(); ) {
+      int offset = next % SECTOR_BYTES;
+      int length = Math.min(SECTOR_BYTES - offset, source.remaining());
+      byte[] sector = sectors[next / SECTOR_BYTES].clone();
+      source.get(sector, offset, length);
+      sectors[next / SECTOR_BYTES] = Arrays.equals(sector, ZERO_SECTOR) ? ZERO_SECTOR : sector;
+      next += length;
     }
   }
 
   private void setSize(int newSize) {
     if (newSize < size) {
-      Arrays.fill(bytes, newSize, size, (byte) 0);
+      int endSector = Math.ceilDiv(newSize, SECTOR_BYTES);
+      replaceBytes(newSize, ByteBuffer.wrap(ZERO_SECTOR, 0, endSector * SECTOR_BYTES - newSize));
+      Arrays.fill(sectors, endSector, Math.ceilDiv(size, SECTOR_BYTES), ZERO_SECTOR);
     }
     size = newSize;
   }
@@ -125,15 +140,15 @@ final class Inode {
   private void recordChange(int position, int endPosition, boolean truncation) {
     int firstSector = position / SECTOR_BYTES;
     int endSector = Math.ceilDiv(endPosition, SECTOR_BYTES);
-    if (endSector * SECTOR_BYTES > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(endSector * SECTOR_BYTES, 2 * bytes.length));
+    int sectorCount = sectors.length;
+    if (endSector > sectorCount) {
+      sectors = Arrays.copyOf(sectors, Math.max(endSector, 2 * sectorCount));
+      Arrays.fill(sectors, sectorCount, sectors.length, ZERO_SECTOR);
     }
-    int oldEndSector = Math.clamp(Math.ceilDiv(size, SECTOR_BYTES), firstSector, endSector);
-    byte[] oldBytes =
-        Arrays.copyOfRange(bytes, firstSector * SECTOR_BYTES, oldEndSector * SECTOR_BYTES);
     if (unsyncedChanges.size() == MAX_UNSYNCED_CHANGE_COUNT) {
       unsyncedChanges.removeFirst();
     }
-    unsyncedChanges.add(new Change(firstSector, endSector, oldBytes, size, truncation));
+    byte[][] oldSectors = Arrays.copyOfRange(sectors, firstSector, endSector);
+    unsyncedChanges.add(new Change(firstSector, oldSectors, size, truncation));
   }
 }
