@@ -62,9 +62,29 @@ Three real nodes on 1.2 GB of ext4 each, with 200 partitions, were filled under 
 the retention was shortened. One stayed full, because it needed a snapshot to apply the expiration. A voter now catches up
 as long as it would store entries.
 
-**Not covered.** A program that takes released space before the retry can drain the reserve, and the node then stops. A
-voter that is below half its reserve and behind its leader frees only closed segments. The reserve holds no inodes. In one seed of
-about 100,000, a node without a free byte wrote 150 small segments in 65 ms, used up its reserve and stopped.
+## Writes beyond the reserve
+
+Another wrong guess: that half the reserve covers what a node has accepted. Two seeds of about 200,000 stopped a node. In one,
+entries that were already stored became 150 segments of one block each. In the other, a manifest of 350 KB and an inventory of
+170 KB had to be replaced. Neither size has a bound.
+
+1. A reserve that grows with the files, and counts buffered segments. It must predict every writer, so it only makes the stop rarer. Not built.
+2. Sleep inside the failed write. That needs no idempotent tasks, but two incomplete files can each hold the space that the
+   other needs, and the simulator cannot suspend a task. Not built.
+3. Chosen: `RetryingExecutor` repeats the whole task, and holds back the later ones. A full disk is then a stalled disk, which
+   the node already tolerates. Only the WAL's commit and the append to a segment file were not idempotent.
+
+A start cannot wait, so it has the last 1/32 of the reserve to itself, and no longer rewrites an unchanged inventory, its
+only write of unbounded size.
+
+`DiskSpaceTest#waitsForSpaceWithoutReserveAndLosesNothing` lost nodes in 6 of 6 seeds before, and
+`#restartsRepeatedlyWhileCheckpointExceedsReserve` stopped at an inventory of 56 KB. 400 ordinary seeds repeat only 31 tasks, so 600
+were run once with a more frequent fault that leaves at most 64 KiB: 3,428 repetitions, no failure. `fault-tests/environments`
+checks a real process.
+
+**Not covered.** A program that takes released space before the retry can drain the reserve. A deletion needs a checkpoint, so a
+node whose checkpoint exceeds its space frees nothing by itself. A voter that is below half its reserve and behind its leader frees
+only closed segments. The reserve holds no inodes. A file system that reports a full disk only in an fsync stops the node.
 
 ## Real files
 

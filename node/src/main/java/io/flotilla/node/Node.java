@@ -120,6 +120,7 @@ public final class Node {
     context.monitorDiskSpace();
     Node node = new Node(context, cluster, storage);
     node.startServices(storage);
+    runtime.finishStart();
     return node;
   }
 

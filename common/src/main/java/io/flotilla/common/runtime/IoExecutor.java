@@ -13,6 +13,9 @@ public interface IoExecutor {
   /**
    * Runs {@code task}, then passes its result to {@code callback} on the node thread. An exception
    * that leaves {@code task} stops the node, because a failed write or fsync cannot be retried.
+   *
+   * <p>Only if an operation other than a sync fails on a full disk can {@code task} run again, from
+   * its beginning and before all later tasks. It must then have the effect of a single run.
    */
   <T> void submit(IoTask<T> task, Consumer<T> callback);
 }

@@ -51,6 +51,11 @@ public final class SimulatedNode {
     return machine.findProcess() == null ? null : node;
   }
 
+  /** Returns whether the latest process has finished its start, even if it has stopped since. */
+  public boolean hasFinishedStart() {
+    return node != null;
+  }
+
   /** Returns when the latest process started. */
   public long getStartNanos() {
     return startNanos;

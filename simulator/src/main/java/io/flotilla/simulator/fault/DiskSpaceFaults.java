@@ -5,6 +5,7 @@ import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.storage.file.IoErrors;
 import io.flotilla.storage.reserve.SpaceReserve;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +23,11 @@ final class DiskSpaceFaults {
   /** The nodes whose reserves an earlier fault can have reduced. */
   private final Set<SimulatedNode> filledNodes = new HashSet<>();
 
-  /** The nodes whose reserves must keep them running. */
+  /** The nodes whose disks are limited now. Their running processes must not stop. */
   private final Set<SimulatedNode> checkedNodes = new HashSet<>();
+
+  /** The nodes whose reserves must also suffice for every start. */
+  private final Set<SimulatedNode> restartableNodes = new HashSet<>();
 
   DiskSpaceFaults(SimulatedCluster cluster, Targets targets) {
     this.cluster = cluster;
@@ -42,10 +46,10 @@ final class DiskSpaceFaults {
     long targetBytes = SpaceReserve.getTargetBytes(cluster.getTuning().reservedDiskBytes());
     for (SimulatedNode node : nodes) {
       listDisks(node).forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
-      if ((filledNodes.add(node) || node.getReserveBytes() == targetBytes)
-          && checkedNodes.add(node)) {
-        checkProcess(node);
+      if (filledNodes.add(node) || node.getReserveBytes() == targetBytes) {
+        restartableNodes.add(node);
       }
+      startChecks(node);
       if (cluster.getRandom().nextBoolean()) {
         node.getMachine().crashProcess();
         node.start();
@@ -54,7 +58,7 @@ final class DiskSpaceFaults {
     return () -> nodes.forEach(this::freeDisks);
   }
 
-  /** The other program also takes space that the node releases, so the node may stop. */
+  /** The other program also takes space that the node releases, so a start may fail. */
   private Runnable consumeReserve() {
     SimulatedNode node = targets.pickNode();
     long freeBytes =
@@ -63,24 +67,34 @@ final class DiskSpaceFaults {
         .getLog()
         .recordEvent("Fault full disk: nodeId={} freeBytes={}", node.getNodeId(), freeBytes);
     filledNodes.add(node);
-    checkedNodes.remove(node);
+    restartableNodes.remove(node);
     node.setAvailableBytes(freeBytes);
+    startChecks(node);
     return () -> freeDisks(node);
   }
 
   private void freeDisks(SimulatedNode node) {
     checkedNodes.remove(node);
+    restartableNodes.remove(node);
     listDisks(node).forEach(disk -> disk.setCapacityBytes(UNLIMITED_CAPACITY_BYTES));
     node.start();
   }
 
+  private void startChecks(SimulatedNode node) {
+    if (checkedNodes.add(node)) {
+      checkProcess(node);
+    }
+  }
+
   /** Damage to a disk can remove its reserve, or restore more bytes than its capacity. */
   private void checkProcess(SimulatedNode node) {
-    if (!checkedNodes.contains(node) || node.hasDamagedDisk()) {
+    if (!checkedNodes.contains(node)) {
       return;
     }
     DiskFaultException fault = node.findDiskFault();
-    if (fault != null && SpaceReserve.isOutOfSpace(fault)) {
+    boolean mustRun =
+        node.hasFinishedStart() || (restartableNodes.contains(node) && !node.hasDamagedDisk());
+    if (mustRun && fault != null && IoErrors.isOutOfSpace(fault)) {
       throw new PromiseViolation(
           "Full disk stops a node",
           "nodeId=%d cause=%s".formatted(node.getNodeId(), fault.getMessage()));

@@ -11,6 +11,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -68,6 +69,57 @@ class DiskSpaceTest {
         cluster.getDisk(nodeId).setCapacityBytes(1L << 40);
       }
     }
+  }
+
+  /** The seeds differ in which writes fail: those of the WAL, of segments or of a checkpoint. */
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12, 13, 14, 15, 16})
+  void waitsForSpaceWithoutReserveAndLosesNothing(long seed) {
+    cluster = ScenarioCluster.createWithTopic(seed, 3, 1);
+    ScenarioClient client = cluster.getClient(0);
+    List<Member> expectedVoters = cluster.listVoterMembers(1);
+    client.startLoad();
+    for (int round = 0; round < 8; round++) {
+      cluster.runFor(ofSeconds(2));
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.getNode(nodeId).setAvailableBytes(round * 4096L);
+      }
+      cluster.runFor(ofSeconds(3));
+
+      assertThat(cluster.listNodes()).filteredOn(node -> node.findNode() != null).hasSize(3);
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.getDisk(nodeId).setCapacityBytes(1L << 40);
+      }
+    }
+    client.stopLoad();
+    cluster.restartAfterPowerLoss(cluster.listNodes());
+    cluster.waitForFullReplication();
+
+    client.assertCompleteLog(() -> cluster.waitForLeader(1));
+    assertThat(cluster.listVoterMembers(1)).isEqualTo(expectedVoters);
+  }
+
+  @Test
+  void restartsRepeatedlyWhileCheckpointExceedsReserve() {
+    cluster = ScenarioCluster.createWithTopic(17, 3, 1);
+    cluster.createTopic("wide", 2000).forEach(client -> client.appendBatches(1));
+    cluster.runFor(CHECKPOINT_DURATION);
+    SimulatedNode node = cluster.listVoters(1).getLast();
+    node.setAvailableBytes(RESERVED_BYTES / 32);
+
+    for (int round = 0; round < 20; round++) {
+      cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + round);
+      cluster.getClient(0).appendBatches(10);
+      cluster.runFor(ofSeconds(2));
+      assertThat(node.findDiskFault()).isNull();
+      node.getMachine().crashProcess();
+      cluster.startNode(node);
+    }
+
+    assertThat(cluster.getEventCount("The reserve is used up, so a write waits for space"))
+        .isPositive();
+    node.getMachine().getDataDisk().setCapacityBytes(1L << 40);
+    cluster.waitForFullReplication();
   }
 
   /** Otherwise it could never apply the expiration of its open segments. */

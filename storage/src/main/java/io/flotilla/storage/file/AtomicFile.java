@@ -65,6 +65,12 @@ public final class AtomicFile {
         }
       }
       file.sync();
+    } catch (IOException e) {
+      if (IoErrors.isOutOfSpace(e)) {
+        // Otherwise two incomplete files could each hold the space that the other waits for.
+        disk.delete(temporaryPath);
+      }
+      throw e;
     }
     disk.rename(temporaryPath, path);
     syncDirectory();

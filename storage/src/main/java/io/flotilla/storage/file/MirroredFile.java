@@ -56,7 +56,16 @@ public final class MirroredFile {
   }
 
   private void restoreFile(String targetPath, AtomicFile.Present source) throws IOException {
-    new AtomicFile(disk, targetPath, new FileFormat(magic, source.version()))
-        .write(source.clusterId(), source.contents());
+    AtomicFile target = new AtomicFile(disk, targetPath, new FileFormat(magic, source.version()));
+    try {
+      target.write(source.clusterId(), source.contents());
+    } catch (IOException e) {
+      if (!IoErrors.isOutOfSpace(e)) {
+        throw e;
+      }
+      // A start cannot wait for space, so it takes that of the outdated or damaged file.
+      target.delete();
+      target.write(source.clusterId(), source.contents());
+    }
   }
 }

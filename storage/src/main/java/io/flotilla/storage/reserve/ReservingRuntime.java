@@ -10,7 +10,10 @@ import io.flotilla.common.runtime.Transport;
 import java.io.IOException;
 import java.util.random.RandomGenerator;
 
-/** A runtime whose disks each have a {@link SpaceReserve}, which it replenishes periodically. */
+/**
+ * A runtime whose disks each have a {@link SpaceReserve}, which it replenishes periodically. An I/O
+ * task that needs more space than that waits for it.
+ */
 public final class ReservingRuntime implements NodeRuntime {
   private static final long REPLENISH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -19,7 +22,7 @@ public final class ReservingRuntime implements NodeRuntime {
 
   private final NodeRuntime runtime;
   private final ReservingDisk dataDisk;
-  private final Disk stateDisk;
+  private final ReservingDisk stateDisk;
 
   /** Allocates as much of the reserves as the disks have space for. Blocks. */
   public ReservingRuntime(NodeRuntime runtime, long reservedDataBytes) throws IOException {
@@ -29,6 +32,12 @@ public final class ReservingRuntime implements NodeRuntime {
     stateDisk =
         addReserve(runtime.getStateDisk(), reservedDataBytes / STATE_RESERVE_DIVISOR, executor);
     dataDisk = addReserve(runtime.getDataDisk(), reservedDataBytes, executor);
+  }
+
+  /** Must be called by the task of the node thread that has created this runtime. Blocks. */
+  public void finishStart() throws IOException {
+    stateDisk.reserve().finishStart();
+    dataDisk.reserve().finishStart();
   }
 
   /**
@@ -71,7 +80,7 @@ public final class ReservingRuntime implements NodeRuntime {
 
   @Override
   public IoExecutor createIoExecutor(String name) {
-    return runtime.createIoExecutor(name);
+    return new RetryingExecutor(runtime.createIoExecutor(name), getScheduler());
   }
 
   private ReservingDisk addReserve(Disk disk, long reservedBytes, IoExecutor executor)

@@ -1,5 +1,7 @@
 package io.flotilla.storage.reserve;
 
+import static io.flotilla.storage.file.IoErrors.isOutOfSpace;
+
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor.IoTask;
@@ -21,9 +23,13 @@ public final class SpaceReserve {
   /** The first release for an operation is this fraction of the reserve. Each retry doubles it. */
   private static final int FIRST_RELEASE_DIVISOR = 4096;
 
+  /** Only a start can use this fraction of the reserve, so a node can always restart. */
+  private static final int START_DIVISOR = 32;
+
   private final Disk disk;
   private final long reservedBytes;
   private volatile long lastAvailableBytes;
+  private volatile boolean started;
 
   SpaceReserve(Disk disk, long reservedBytes) {
     this.disk = disk;
@@ -58,6 +64,15 @@ public final class SpaceReserve {
     allocateIfPossible(0, getAllocatedBytes(disk));
   }
 
+  /** Takes back what the start has released of its part, and keeps that part from now on. */
+  synchronized void finishStart() throws IOException {
+    started = true;
+    long allocatedBytes = getAllocatedBytes(disk);
+    allocateIfPossible(
+        allocatedBytes,
+        Math.min(getMinBytes() - allocatedBytes, Blocks.alignDown(disk.getFreeBytes())));
+  }
+
   /** Grows the file towards its target size, but never takes the last free bytes. */
   synchronized void replenishFile() throws IOException {
     long targetBytes = getTargetBytes(reservedBytes);
@@ -70,14 +85,21 @@ public final class SpaceReserve {
     }
   }
 
-  /** Runs the idempotent {@code operation} until it has enough space or the reserve is empty. */
+  /**
+   * Runs the idempotent {@code operation} until it has enough space or no more can be released.
+   *
+   * @throws ReserveExhaustedException in the latter case, after {@link #finishStart}
+   */
   <T> T runOperation(IoTask<T> operation) throws IOException {
     for (long stepBytes = Blocks.alignUp(reservedBytes / FIRST_RELEASE_DIVISOR); ; stepBytes *= 2) {
       try {
         return operation.run();
       } catch (IOException e) {
-        if (!isOutOfSpace(e) || !releaseBytes(stepBytes)) {
+        if (!isOutOfSpace(e)) {
           throw e;
+        }
+        if (!releaseBytes(stepBytes)) {
+          throw started ? new ReserveExhaustedException(e) : e;
         }
         LOGGER.warn(
             "Released reserved space on a full disk: remainingBytes={} cause={}",
@@ -87,14 +109,18 @@ public final class SpaceReserve {
     }
   }
 
-  /** Returns false if the reserve is empty. */
+  private long getMinBytes() {
+    return started ? Blocks.alignUp(getTargetBytes(reservedBytes) / START_DIVISOR) : 0;
+  }
+
+  /** Returns false if the file has its minimum size. */
   private synchronized boolean releaseBytes(long byteCount) throws IOException {
     long allocatedBytes = getAllocatedBytes(disk);
-    if (allocatedBytes == 0) {
+    if (allocatedBytes <= getMinBytes()) {
       return false;
     }
     try (DiskFile file = disk.open(PATH)) {
-      file.truncate(Math.max(0, allocatedBytes - byteCount));
+      file.truncate(Math.max(getMinBytes(), allocatedBytes - byteCount));
       // ext4 reuses freed blocks only after the commit of its journal.
       file.sync();
     }
@@ -112,11 +138,5 @@ public final class SpaceReserve {
         throw e;
       }
     }
-  }
-
-  /** The JDK reports ENOSPC and EDQUOT only by their text. The launcher selects the C locale. */
-  public static boolean isOutOfSpace(IOException exception) {
-    String message = String.valueOf(exception.getMessage());
-    return message.contains("No space left on device") || message.contains("Disk quota exceeded");
   }
 }

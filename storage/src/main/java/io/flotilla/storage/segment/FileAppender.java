@@ -70,10 +70,12 @@ final class FileAppender {
       }
     }
     int endPosition = staging.position();
-    target.partialBlock = new byte[endPosition % BLOCK_BYTES];
-    staging.get(endPosition - target.partialBlock.length, target.partialBlock);
+    byte[] partialBlock = new byte[endPosition % BLOCK_BYTES];
+    staging.get(endPosition - partialBlock.length, partialBlock);
     staging.put(PADDING, 0, (int) Blocks.alignUp(endPosition) - endPosition);
     target.file.write(filePosition, staging.flip());
+    // Only now, because an append that fails on a full disk is repeated.
+    target.partialBlock = partialBlock;
   }
 
   /** The next append reads the partial block from the file again. */

@@ -49,7 +49,8 @@ final class Inventory {
     Set<String> unlistedNames = new LinkedHashSet<>(disk.list(SegmentFiles.DIRECTORY));
     unlistedNames.removeIf(name -> !name.endsWith(SegmentFiles.SUFFIX));
     Inventory inventory = new Inventory(disk);
-    for (Entry entry : inventory.load(clusterId, !unlistedNames.isEmpty())) {
+    List<Entry> storedEntries = inventory.load(clusterId, !unlistedNames.isEmpty());
+    for (Entry entry : storedEntries) {
       String name = SegmentFiles.getName(entry.id, entry.fileId);
       long fileBytes =
           unlistedNames.contains(name) ? disk.getFileSize(SegmentFiles.DIRECTORY + "/" + name) : 0;
@@ -63,8 +64,10 @@ final class Inventory {
         inventory.entries.put(entry.id, new Entry(entry.id, entry.fileId, length));
       }
     }
-    // Both copies agree before anything is deleted or reported as durable.
-    inventory.commit(clusterId, List.of(), List.of());
+    // A full disk can lack the space to replace a large inventory. An empty one may be absent.
+    if (storedEntries.isEmpty() || !storedEntries.equals(inventory.listEntries())) {
+      inventory.commit(clusterId, List.of(), List.of());
+    }
     for (String name : unlistedNames) {
       disk.delete(SegmentFiles.DIRECTORY + "/" + name);
     }

@@ -21,10 +21,14 @@ final class BatchWriter {
   private SpareFile currentFile;
   private long fileFirstSequence;
   private long position;
+
+  /** The end of the last complete batch. Only a failed write leaves {@link #position} beyond it. */
+  private long durablePosition;
+
   private long nextSequence;
 
   BatchWriter(ByteBuffer buffer, SpareFile firstFile, long nextSequence) {
-    this.buffer = buffer.clear();
+    this.buffer = buffer;
     this.currentFile = firstFile;
     this.fileFirstSequence = nextSequence;
     this.nextSequence = nextSequence;
@@ -42,6 +46,8 @@ final class BatchWriter {
   /** Makes {@code records} durable, and returns the new extent of the file that holds them. */
   UsedFile writeBatch(WalIdentity identity, List<byte[]> records, int payloadBytes)
       throws IOException {
+    position = durablePosition;
+    buffer.clear();
     rollIfFull(BatchHeader.getBatchBytes(payloadBytes));
     byte[] header =
         new BatchHeader(
@@ -62,6 +68,7 @@ final class BatchWriter {
     buffer.put(PADDING, 0, (int) Blocks.alignUp(buffer.position()) - buffer.position());
     writeBuffer();
     currentFile.file().sync();
+    durablePosition = position;
     nextSequence += records.size();
     long sizeBytes = Math.max(currentFile.sizeBytes(), position);
     return new UsedFile(currentFile.number(), fileFirstSequence, sizeBytes, position);
@@ -74,6 +81,7 @@ final class BatchWriter {
       currentFile = spareFiles.remove();
       fileFirstSequence = nextSequence;
       position = 0;
+      durablePosition = 0;
     }
   }
 

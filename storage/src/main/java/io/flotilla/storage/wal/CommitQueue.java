@@ -22,6 +22,9 @@ final class CommitQueue {
   /** Owned by the WAL thread. */
   private final ArrayDeque<byte[]> backlog = new ArrayDeque<>();
 
+  /** Owned by the WAL thread. */
+  private @Nullable Batch unwrittenBatch;
+
   static int getPayloadBytes(byte[] record) {
     return Integer.BYTES + record.length;
   }
@@ -31,8 +34,22 @@ final class CommitQueue {
     return newestBurst.getAndUpdate(previous -> new Burst(records, previous)) == null;
   }
 
-  /** Removes the oldest records, up to {@code maxBytes} but at least one if there is any. */
-  Batch takeBatch(int maxBytes) {
+  /**
+   * Returns the oldest records, up to {@code maxBytes} but at least one if there is any. They stay
+   * the same until {@link #removeBatch}, so that a repeated write has the bytes of the failed one.
+   */
+  Batch getBatch(int maxBytes) {
+    if (unwrittenBatch == null || unwrittenBatch.records.isEmpty()) {
+      unwrittenBatch = takeBatch(maxBytes);
+    }
+    return unwrittenBatch;
+  }
+
+  void removeBatch() {
+    unwrittenBatch = null;
+  }
+
+  private Batch takeBatch(int maxBytes) {
     ArrayDeque<Burst> bursts = new ArrayDeque<>();
     for (Burst burst = newestBurst.getAndSet(null); burst != null; burst = burst.previous()) {
       bursts.addFirst(burst);
@@ -48,7 +65,7 @@ final class CommitQueue {
     return new Batch(records, payloadBytes);
   }
 
-  /** Returns whether the last {@link #takeBatch} left records. Called on the WAL thread. */
+  /** Returns whether the last {@link #getBatch} left records. Called on the WAL thread. */
   boolean hasBacklog() {
     return !backlog.isEmpty();
   }

@@ -249,11 +249,12 @@ public final class Wal {
   /** Runs on the WAL thread. The marker is written before any acknowledgment can leave. */
   private Optional<Commit> commitBatch(WalIdentity currentIdentity, long submitNanos)
       throws IOException {
-    CommitQueue.Batch batch = commitQueue.takeBatch(options.maxBatchBytes());
+    CommitQueue.Batch batch = commitQueue.getBatch(options.maxBatchBytes());
     if (batch.records().isEmpty()) {
       return Optional.empty();
     }
     UsedFile file = writer.writeBatch(currentIdentity, batch.records(), batch.payloadBytes());
+    commitQueue.removeBatch();
     long sequence = writer.getDurableSequence();
     marker.writeMapped(currentIdentity, sequence);
     // Measured here, so that it excludes the delays of a busy node thread.

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,9 +54,28 @@ class ReservingRuntimeTest {
     assertThat(SpaceReserve.getAllocatedBytes(disk)).isEqualTo(TARGET_BYTES);
   }
 
-  private void writeFile(int sizeBytes) throws IOException {
+  @Test
+  void taskBeyondReserveWaitsForSpaceAndPrecedesLaterTasks() throws IOException {
+    List<Long> fileSizes = new ArrayList<>();
+    IoExecutor executor = runtime.createIoExecutor("test");
+    executor.submit(() -> writeFile(RESERVED_BYTES), fileSizes::add);
+    executor.submit(() -> writeFile(1), fileSizes::add);
+    runtime.finishStart();
+
+    simulation.runFor(SECONDS.toNanos(5));
+    assertThat(fileSizes).isEmpty();
+    assertThat(SpaceReserve.getAllocatedBytes(disk)).isEqualTo(TARGET_BYTES / 32);
+
+    disk.setCapacityBytes(2 * RESERVED_BYTES);
+    simulation.runFor(SECONDS.toNanos(2));
+    assertThat(fileSizes).containsExactly((long) RESERVED_BYTES, (long) RESERVED_BYTES);
+  }
+
+  /** Returns the size of the file after the write. */
+  private long writeFile(int sizeBytes) throws IOException {
     try (DiskFile file = runtime.getDataDisk().open("file")) {
       file.write(0, ByteBuffer.allocate(sizeBytes));
+      return file.getSize();
     }
   }
 }
