@@ -20,3 +20,17 @@ a round has less than a quarter of that left to copy.
 A replica is frozen between accepting a snapshot and making its manifest durable. The alternative, letting it run,
 leaves WAL records from before and after the snapshot that recovery has to reconcile with either manifest. The replica
 is lagging anyway, so the freeze costs the group nothing.
+
+**A snapshot that outlasts the tail.** In seeds 597764, 540102 and 556373 on 027108c, a learner installed one snapshot after
+another, and each was already behind the leader's log. The rule above had two mistakes. It ignored the time for the snapshot
+itself, and a replica has only its share of the tail. In 597764 the snapshot had 1.6 MB and took about 0.7 s, the group appended
+185 KB/s, and the node's replicas shared 128 KiB.
+
+`LogTailBudget` now extends the tail of a leader from the capture until the receiver has caught up: by the snapshot's size, and
+by half of the node's limit, which the extended groups share. A receiver that copies faster than the group appends misses less than
+that. The three seeds passed when only this extension was switched on, after their recovery. `CatchUpScenarioTest` needed two
+snapshots before it, and needs one. Rejected, by reasoning: no bound, because a stalled learner would exhaust the heap;
+delaying appends, because a learner's disk would then stall writes; and incremental snapshots, which need a second format.
+
+The first guess was the pacer, but it allowed 2.3 MB/s. The trace did show that a download which had waited for a sync stayed idle
+until the next probe, about 15 of every 20 ms. It now continues at once. That gain was not measured by itself.

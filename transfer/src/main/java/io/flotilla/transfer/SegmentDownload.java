@@ -394,6 +394,8 @@ final class SegmentDownload implements PacedDownload {
             finishIfDurable();
           } else {
             syncIfDue();
+            // The unsynced bytes can have stopped the requests.
+            context.downloads().sendRequests();
           }
         });
   }

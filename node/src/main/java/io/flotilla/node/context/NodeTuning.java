@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
  * @param maxEntryBytes the size at which a log entry takes no more appends or producer state
  * @param maxUncommittedBytes the uncommitted log of a leader at which appends wait
  * @param logTailBytes memory for applied entries, over all replicas. A follower that is further
- *     behind copies segments instead.
+ *     behind copies segments instead. A leader keeps more while a member loads its snapshot.
  * @param maxProducerRows the pairs of producer and partition whose state fits, over all replicas
  * @param segmentBytes the size at which a segment is closed
  * @param checkpointWalBytes the WAL growth that starts a checkpoint on a node with few partitions

@@ -18,6 +18,7 @@ import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,22 +82,34 @@ final class CatchUp {
         .getMessenger()
         .serve(
             CAPTURE,
-            (senderNodeId, request, responder) ->
-                offers.requestOffer(
-                    new SnapshotOffers.Receiver(senderNodeId, request.groupId),
-                    () -> prepareOffer(host, request, responder)));
+            (senderNodeId, request, responder) -> {
+              var receiver = new SnapshotOffers.Receiver(senderNodeId, request.groupId);
+              offers.requestOffer(receiver, () -> prepareOffer(host, receiver, request, responder));
+            });
   }
 
   private static SnapshotOffers.@Nullable PendingOffer prepareOffer(
-      ReplicaHost host, CaptureRequest request, Consumer<CaptureOffer> responder) {
+      ReplicaHost host,
+      SnapshotOffers.Receiver receiver,
+      CaptureRequest request,
+      Consumer<CaptureOffer> responder) {
     Replica source = host.findReplica(request.groupId);
     if (source == null || source.getAppliedIndex() == 0) {
       return null;
     }
     long rate = (long) source.getGroup().getUsage().bytesPerSecond();
+    LongConsumer extendLogTail =
+        request.withSnapshot
+            ? sizeBytes -> host.getLogTailBudget().extendLogTail(source, receiver, sizeBytes)
+            : _ -> {};
+    // The size is known only after the encoding.
+    extendLogTail.accept(0);
     return new SnapshotOffers.PendingOffer(
         captureState(source, request.withSnapshot),
-        (blobId, sizeBytes) -> responder.accept(new CaptureOffer(blobId, sizeBytes, rate)));
+        (blobId, sizeBytes) -> {
+          extendLogTail.accept(sizeBytes);
+          responder.accept(new CaptureOffer(blobId, sizeBytes, rate));
+        });
   }
 
   private static IoExecutor.IoTask<byte[]> captureState(Replica source, boolean withSnapshot) {

@@ -47,6 +47,7 @@ public final class ReplicaHost {
   private final DivergedReplicas divergedReplicas;
   private final RemovalCheck removalCheck;
   private final DiskVerifier diskVerifier;
+  private final LogTailBudget logTailBudget;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<Integer, CatchUp> catchUps = new TreeMap<>();
   private final SequencedSet<Replica> unflushedReplicas = new LinkedHashSet<>();
@@ -64,6 +65,7 @@ public final class ReplicaHost {
     divergedReplicas = new DivergedReplicas(context, this);
     removalCheck = new RemovalCheck(context, this);
     diskVerifier = new DiskVerifier(context, this, storage);
+    logTailBudget = new LogTailBudget(context.getTuning().logTailBytes());
     groupFactory =
         _ -> {
           throw new InvariantViolationError("A replica was created before start");
@@ -195,6 +197,10 @@ public final class ReplicaHost {
 
   Checkpointer getCheckpointer() {
     return checkpointer;
+  }
+
+  LogTailBudget getLogTailBudget() {
+    return logTailBudget;
   }
 
   ReuseVerifier getVerifier() {
@@ -377,9 +383,9 @@ public final class ReplicaHost {
         replica.getGroup().runMaintenance();
         replica.resignIfDiskFull();
         replica.getCommits().runMaintenance(replica.getAppliedIndex());
-        replica.getRaft().trimLog(context.getTuning().logTailBytes() / replicas.size());
       }
     }
+    logTailBudget.trimLogs(listReplicas());
     List.copyOf(catchUps.values()).forEach(CatchUp::checkProgress);
     context.setCatchUpBytesPerSecond(
         catchUps.values().stream().mapToLong(CatchUp::getLiveBytesPerSecond).sum());

@@ -1,0 +1,45 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader keeps the log that follows a snapshot until the receiver has caught up. */
+class CatchUpScenarioTest extends ScenarioBase {
+  @Test
+  void learnerNeedsOneSnapshotAlthoughItsTransferOutlastsLogTail() {
+    SimulatedNode learner = cluster.addNodes(1).getFirst();
+    long initialSnapshotCount = getSnapshotCount();
+    List<PeerFrames.Frame> offers =
+        frames.recordFrames(
+            frame -> frame.hasEndpoint("capture-snapshot") && frame.isAddressedTo(learner));
+    // The history is small, so the second offer has the snapshot.
+    List<PeerFrames.Frame> snapshotRequests =
+        frames.dropFrames(frame -> frame.hasEndpoint("transfer.blob") && offers.size() >= 2);
+    long operationId = cluster.submitReplacement(cluster.listVoters(SOURCE).getLast(), learner);
+    cluster.waitUntil(() -> !snapshotRequests.isEmpty());
+
+    client.appendBytes(cluster.getTuning().logTailBytes());
+    cluster.runFor(ofMillis(200));
+    frames.stopDropping();
+    cluster.waitForSuccess(operationId);
+
+    assertThat(getSnapshotCount() - initialSnapshotCount).isEqualTo(1);
+    assertThat(offers).hasSize(2);
+
+    // The extension has ended, so the same volume now exceeds the log tail.
+    cluster.isolateNode(learner);
+    client.appendBytes(cluster.getTuning().logTailBytes());
+    cluster.runFor(ofMillis(200));
+    cluster.getNetwork().heal();
+    cluster.waitUntil(() -> cluster.isCaughtUp(learner, SOURCE));
+    assertThat(getSnapshotCount() - initialSnapshotCount).isEqualTo(2);
+  }
+
+  private long getSnapshotCount() {
+    return cluster.getEventCount("Installed a snapshot");
+  }
+}
