@@ -74,6 +74,27 @@ No checker was changed for these. The tests without a class name are in `Recover
 | Lost members that had returned took a move after the recovery, and the partition was deleted with them (1 seed) | The controller's partition requests and Prepare name the generation. A leader refuses an activation whose Prepare it lacks | The generation in the topology: the source's can be outdated. Ending the recovery only after their deletion: they can return later | `RecoveryScenarioTest.lostMajorityRefusesPrepareOfLaterMove`, `.lostMajorityRefusesActivationOfLaterMove` | The recovered group did not get the partition |
 | A suspended group applied an age limit to its outdated ownership while the real owner had no leader. That deleted its segments and released other groups' copies (2 seeds) | A suspended leader neither adopts nor expires | Raising the real owner's start offset: the limit can have been lifted since | `keepsHistoryThatExpiresOnlyForOutdatedOwner` | Read at offset 0: `UNAVAILABLE`, or no batch |
 
+## A plan names segments that are then deleted
+
+In seeds 540229, 562712 and 581544 on 027108c, a reader never got past one offset. One voter of a healthy owner had a prefix of
+the lost segment, and reported it. The survey then waited 1.5 s for a lost voter, and an ordinary replacement removed the first
+one meanwhile. The owner came to hold a segment that no member had, which also stalled its learners. Reading found three more
+ways to invalidate a plan. The tests are in `HistoryReplacementScenarioTest`.
+
+| Fault | Fix | Test | Before the fix |
+| --- | --- | --- | --- |
+| A replacement removes the only voter that has a lost holder's history | While a group has no leader or a recovery runs, a group with remote history keeps its responsive voters | `defersReplacementOfOnlyVoterWithHistoryOfLostHolder` | The voter was removed |
+| The plan names a segment of a voter whose removal has begun | The step names the surveyed voters, and the leader compares them with its latest configuration | `ignoresHistoryFromVoterThatWasRemovedAfterSurvey` | A move still running after 60 s |
+| A delayed plan replaces a later one | The step names the index of its inventory, which must not precede the last replacement or election | `ignoresDelayedHistoryReplacementAfterLaterOne` | A read of the history returned no batch |
+| A healthy group delivers an old release under the new fence, although the history has since moved to the lost group | A leader discards its undelivered releases before a new fence, and a suspended holder ignores releases | `ignoresReleaseThatHealthyGroupQueuedBeforeRecovery` | `UNAVAILABLE`; with a recovered holder, `OFFSET_OUT_OF_RANGE` |
+
+Rejected, by reasoning:
+
+- Ending the recovery only when a quorum has each such segment. The recovered group would serve nothing during that copy, which
+  can take hours.
+- Surveying held segments again in each round. A voter that is restarting would turn intact history into a gap.
+- Requiring remote history for every promotion. A lost holder would then block the repair of a healthy group.
+
 ## Wrong guesses
 
 - Forbidding adoption during a suspension seemed sufficient. But that adoption had saved history that the lost members had
@@ -86,6 +107,8 @@ No checker was changed for these. The tests without a class name are in `Recover
 ## Limits
 
 - A copy on a voter that is down during the reconciliation is not used.
+- A segment that only one voter of the owner has is a single copy until the others have downloaded it. If that disk is lost
+  meanwhile, reads of the segment fail and the owner's learners stall until retention or a deletion removes it.
 - Where no committed copy contradicts them, the survivor's uncommitted entries can fill the offsets of lost records.
 - A group that restarts empty has only the clock to avoid the producer IDs of its lost members.
 - A request without `last_index`, and one for the catalog, is not compared with its plan.

@@ -122,10 +122,10 @@ public final class RecoveryLedger {
 
   /**
    * A release from before the latest fence can come from a lost member, whose adoption is lost too.
-   * If it does not, the reconciliation drops the copy.
+   * A suspended group may not have the latest fence yet. The reconciliation drops redundant copies.
    */
   boolean permitsRelease(GroupCommand.ReleaseRange release) {
-    return release.senderEpoch() == 0 || release.senderEpoch() >= fenceEpoch;
+    return release.senderEpoch() == 0 || (!suspended && release.senderEpoch() >= fenceEpoch);
   }
 
   State captureState() {

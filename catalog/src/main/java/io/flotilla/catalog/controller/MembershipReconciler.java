@@ -149,6 +149,11 @@ final class MembershipReconciler {
       deleteRegressedReplica(group, leader, replacement);
     } else if (nodes.findReplica(groupId, incoming) == null) {
       createReplica(group, incoming, List.of());
+    } else if (mayRemoveOnlyCopy(leader, replacement)) {
+      refusals.put(
+          replacement,
+          "node %d can have the only copy of history from a group that has no leader or is being recovered"
+              .formatted(outgoing.nodeId()));
     } else if (mayPromote(leader, replacement)) {
       var request =
           new GroupRequest.ReplaceVoter(groupId, index, incoming.replicaId(), outgoing.replicaId());
@@ -191,6 +196,16 @@ final class MembershipReconciler {
           ControlEndpoints.DELETE_REPLICA,
           new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId()));
     }
+  }
+
+  /** A learner needs no remote history for its promotion, because the holders have it. */
+  private boolean mayRemoveOnlyCopy(NodeMonitor.Leader leader, Replacement replacement) {
+    return leader.leadership().remoteBytes() > 0
+        && !replacement.isAddition()
+        && leader.isResponsive(replacement.outgoing())
+        && (context.state().getRecovery().isRunning()
+            || context.getFleet().listDataGroups().stream()
+                .anyMatch(group -> group.isCreated() && nodes.findLeader(group.groupId()) == null));
   }
 
   /** A pause holds a promotion back, unless that would leave the group short of a voter. */

@@ -11,6 +11,7 @@ import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   private final Map<Integer, List<Recovery.SegmentQuery>> unsentQueriesByGroup = new TreeMap<>();
   private final Map<Recovery.SegmentQuery, SegmentInfo> prefixes = new HashMap<>();
   private final Map<Recovery.SegmentQuery, Integer> lastLeaderEpochs = new HashMap<>();
+  private final Map<Integer, Set<Member>> surveyedVotersByGroup = new HashMap<>();
   private int pendingCount;
   private boolean complete = true;
 
@@ -55,6 +57,11 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
     return lastLeaderEpochs.get(query);
   }
 
+  @Override
+  public List<Member> listSurveyedVoters(int groupId) {
+    return List.copyOf(surveyedVotersByGroup.getOrDefault(groupId, Set.of()));
+  }
+
   boolean hasUnsentQueries() {
     return !unsentQueriesByGroup.isEmpty();
   }
@@ -65,6 +72,9 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
         (groupId, queries) -> {
           Configuration configuration = context.getFleet().getGroup(groupId).configuration();
           complete &= configuration.hasQuorum(voter -> context.isUp(voter.nodeId()));
+          surveyedVotersByGroup
+              .computeIfAbsent(groupId, _ -> new LinkedHashSet<>())
+              .addAll(configuration.voters());
           for (Member voter : configuration.voters()) {
             queryNode(voter.nodeId(), queries, callback);
           }

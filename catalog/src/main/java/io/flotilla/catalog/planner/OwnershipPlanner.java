@@ -206,7 +206,10 @@ public final class OwnershipPlanner {
         histories.put(new GroupRequest.Move(ownership.partitionId(), ownership.epoch()), history);
       }
     }
-    return histories.isEmpty() ? null : new Recovery.Step.ReplaceHistories(histories);
+    return histories.isEmpty()
+        ? null
+        : new Recovery.Step.ReplaceHistories(
+            histories, inventory.appliedIndex(), voterSegments.listSurveyedVoters(groupId));
   }
 
   private SurvivingHistory createSurvivingHistory(int partitionId) {

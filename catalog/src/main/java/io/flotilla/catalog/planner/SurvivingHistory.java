@@ -1,6 +1,7 @@
 package io.flotilla.catalog.planner;
 
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.raft.Member;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class SurvivingHistory {
 
     /** Returns the leader epoch of that prefix's last batch, unless it is the whole segment. */
     @Nullable Integer findLastLeaderEpoch(Recovery.SegmentQuery query);
+
+    /** Returns the voters of {@code groupId} that were asked for a prefix. */
+    List<Member> listSurveyedVoters(int groupId);
   }
 
   private record HeldSegment(int holderGroupId, int epoch, SegmentInfo segment) {

@@ -143,10 +143,21 @@ public final class Recovery {
     record Restore(Map<Integer, List<Copy>> histories, @Since(2) Map<Integer, Seal> latestSeals)
         implements Step {}
 
-    /** Replaces the remote history of each ownership by what has survived of it. */
+    /**
+     * Replaces the remote history of each ownership by what has survived of it. An outdated plan
+     * can name deleted segments, so the leader treats it as a {@link Fence}.
+     *
+     * @param inventoryIndex the applied index of the inventory from which it was planned
+     * @param surveyedVoters the voters that were asked for their segments. Any one of them can have
+     *     the only copy.
+     */
     @Tag(1)
     @Since(2)
-    record ReplaceHistories(Map<GroupRequest.Move, List<Copy>> histories) implements Step {}
+    record ReplaceHistories(
+        Map<GroupRequest.Move, List<Copy>> histories,
+        long inventoryIndex,
+        List<Member> surveyedVoters)
+        implements Step {}
 
     /**
      * Drops {@code orphans}, makes the keys of {@code lostBelowOffsets} read-only and ends a

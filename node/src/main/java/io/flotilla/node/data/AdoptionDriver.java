@@ -2,6 +2,7 @@ package io.flotilla.node.data;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.DataEndpoints.HistoryProgress;
 import io.flotilla.node.replica.Replica;
@@ -38,6 +39,7 @@ final class AdoptionDriver {
   private Configuration reportConfiguration;
   private List<Member> reportVoters;
   private long lastAdoptionIndex;
+  private long lastHistoryReplacementIndex;
   private long scannedIndex;
   private boolean stopped;
 
@@ -48,6 +50,7 @@ final class AdoptionDriver {
     reportConfiguration = replica.getAppliedConfiguration();
     reportVoters = reportConfiguration.listVoters();
     lastAdoptionIndex = replica.getAppliedIndex();
+    lastHistoryReplacementIndex = lastAdoptionIndex;
   }
 
   long getLastAdoptionIndex() {
@@ -57,6 +60,28 @@ final class AdoptionDriver {
   /** Like an adoption, a proposed replacement of a history can add to the stored segments. */
   void handleHistoryReplacement() {
     lastAdoptionIndex = replica.getStatus().lastIndex();
+    lastHistoryReplacementIndex = lastAdoptionIndex;
+  }
+
+  /**
+   * Returns whether another replacement can have followed the plan of {@code replacement}, or the
+   * removal of a surveyed voter has begun. A later promotion waits for the added segments.
+   */
+  boolean isOutdated(Recovery.Step.ReplaceHistories replacement) {
+    return replacement.inventoryIndex() < lastHistoryReplacementIndex
+        || !replica.getStatus().configuration().voters().containsAll(replacement.surveyedVoters());
+  }
+
+  /**
+   * Must precede a new fence, which would validate the undelivered releases. Their copies can be
+   * the last ones, if the history has since moved to a lost group. The reconciliation drops the
+   * others.
+   */
+  void discardReleases() {
+    List<Release> releases = List.copyOf(state.getLedger().getUndeliveredReleases());
+    if (!releases.isEmpty()) {
+      replica.propose(new GroupCommand.ConfirmRelease(releases).encode(), _ -> {});
+    }
   }
 
   void stop() {

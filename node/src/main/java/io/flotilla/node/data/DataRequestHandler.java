@@ -16,6 +16,7 @@ import io.flotilla.partition.MoveLedger;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.partition.ProducerBase;
+import io.flotilla.partition.RecoveryStep;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -94,17 +95,8 @@ public final class DataRequestHandler {
               new GroupCommand.DiscardPrepared(convertMoves(discard.moves())),
               GroupResponse.Accepted::new,
               responder);
-      case GroupRequest.Reconcile reconcile -> {
-        commitCommand(
-            group,
-            RecoveryTranslation.createCommand(
-                reconcile, group.getState().getLedger(), group.getContext().getRoutes()),
-            () -> RecoveryTranslation.createInventory(group),
-            responder);
-        if (reconcile.step() instanceof Recovery.Step.ReplaceHistories) {
-          drivers.adoption().handleHistoryReplacement();
-        }
-      }
+      case GroupRequest.Reconcile reconcile ->
+          commitRecoveryStep(group, drivers.adoption(), reconcile, responder);
       case GroupRequest.ResumePartitions resume ->
           commitCommand(
               group,
@@ -144,6 +136,37 @@ public final class DataRequestHandler {
     return moves.stream()
         .map(move -> new PartitionEpoch(move.partitionId(), move.epoch()))
         .toList();
+  }
+
+  private static void commitRecoveryStep(
+      DataGroup group,
+      AdoptionDriver adoption,
+      GroupRequest.Reconcile request,
+      Consumer<GroupResponse> responder) {
+    Supplier<GroupResponse> inventory = () -> RecoveryTranslation.createInventory(group);
+    if (request.fenceEpoch() > group.getState().getRecovery().getFenceEpoch()) {
+      adoption.discardReleases();
+    }
+
+    if (request.step() instanceof Recovery.Step.ReplaceHistories replacement
+        && adoption.isOutdated(replacement)) {
+      commitCommand(
+          group,
+          new GroupCommand.Reconcile(request.fenceEpoch(), new RecoveryStep.Fence()),
+          inventory,
+          responder);
+      return;
+    }
+
+    commitCommand(
+        group,
+        RecoveryTranslation.createCommand(
+            request, group.getState().getLedger(), group.getContext().getRoutes()),
+        inventory,
+        responder);
+    if (request.step() instanceof Recovery.Step.ReplaceHistories) {
+      adoption.handleHistoryReplacement();
+    }
   }
 
   private static void commitCommand(

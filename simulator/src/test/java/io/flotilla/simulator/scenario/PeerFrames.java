@@ -2,6 +2,7 @@ package io.flotilla.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.partition.GroupCommand;
@@ -22,6 +23,7 @@ final class PeerFrames {
 
   private static final String COMMIT_ENDPOINT = "commit-command";
   private static final Codec<CommandRequest> COMMAND_CODEC = Codec.create(CommandRequest.class);
+  private static final Codec<GroupRequest> GROUP_REQUEST_CODEC = Codec.create(GroupRequest.class);
 
   /** Has the encoding of a request to {@link #COMMIT_ENDPOINT}. */
   private record CommandRequest(int groupId, GroupCommand command, @Since(2) long minGeneration) {}
@@ -41,6 +43,13 @@ final class PeerFrames {
           && !isResponse()
           && type.isInstance(
               COMMAND_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION)).command);
+    }
+
+    /** Returns the controller's request to a group, or null for any other frame. */
+    GroupRequest findGroupRequest() {
+      return hasEndpoint("group") && !isResponse()
+          ? GROUP_REQUEST_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION))
+          : null;
     }
 
     boolean isCommandResponseOf(SimulatedNode node) {
