@@ -11,12 +11,11 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -26,34 +25,25 @@ final class StaleStatus {
 
   private final Cluster cluster;
   private final Topology topology;
-  private final IntSet upNodeIds = new IntOpenHashSet();
-  private int pendingCount;
+  private final Set<Integer> upNodeIds;
 
-  private StaleStatus(Cluster cluster) {
+  private StaleStatus(Cluster cluster, Topology topology, Set<Integer> upNodeIds) {
     this.cluster = cluster;
-    this.topology = cluster.getTopology();
-    this.pendingCount = topology.nodes().size();
+    this.topology = topology;
+    this.upNodeIds = upNodeIds;
   }
 
   /** The node has joined, so its topology has nodes and the catalog group. */
   static void collectStatus(
       Cluster cluster, Messenger messenger, Consumer<AdminResponse.Status> callback) {
-    StaleStatus status = new StaleStatus(cluster);
-    for (NodeInfo node : status.topology.nodes()) {
-      messenger.call(
-          node.nodeId(),
-          CatalogEndpoints.PING,
-          new Endpoint.Empty(),
-          PING_TIMEOUT_NANOS,
-          response -> {
-            if (response != null) {
-              status.upNodeIds.add(node.nodeId());
-            }
-            if (--status.pendingCount == 0) {
-              callback.accept(status.createStatus());
-            }
-          });
-    }
+    Topology topology = cluster.getTopology();
+    messenger.callAll(
+        topology.nodes().stream().map(NodeInfo::nodeId).toList(),
+        CatalogEndpoints.PING,
+        new Endpoint.Empty(),
+        PING_TIMEOUT_NANOS,
+        responses ->
+            callback.accept(new StaleStatus(cluster, topology, responses.keySet()).createStatus()));
   }
 
   private AdminResponse.Status createStatus() {
@@ -83,10 +73,7 @@ final class StaleStatus {
 
   /** A route outlives its leader's quorum, because only an election replaces it. */
   private boolean hasMajority(Topology.Group group) {
-    return group.voterNodeIds().stream()
-            .mapToInt(Integer::intValue)
-            .filter(upNodeIds::contains)
-            .count()
+    return group.voterNodeIds().stream().filter(upNodeIds::contains).count()
         > group.voterNodeIds().size() / 2;
   }
 

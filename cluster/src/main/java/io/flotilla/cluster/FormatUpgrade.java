@@ -53,8 +53,7 @@ public final class FormatUpgrade {
         ACTIVATE,
         (_, target, responder) -> {
           messenger.raiseFormatVersion(target.formatVersion);
-          identity.saveFormatVersion(
-              messenger.getFormatVersion(), () -> responder.accept(Release.CURRENT));
+          identity.waitForWrites(() -> responder.accept(Release.CURRENT));
         });
   }
 
@@ -97,6 +96,6 @@ public final class FormatUpgrade {
 
   private void saveFormatVersion(int formatVersion) {
     LOGGER.info("Format version raised: formatVersion={}", formatVersion);
-    identity.saveFormatVersion(formatVersion, () -> {});
+    identity.saveFormatVersion(formatVersion);
   }
 }

@@ -109,9 +109,14 @@ final class IdentityStore {
   }
 
   /** Records the cluster's format version. */
-  void saveFormatVersion(int version, Runnable onDurable) {
+  void saveFormatVersion(int version) {
     formatVersion = version;
-    requireFormatVersion(version, onDurable);
+    requireFormatVersion(version, () -> {});
+  }
+
+  /** Runs {@code onDurable} once all earlier changes are durable. */
+  void waitForWrites(Runnable onDurable) {
+    executor.submit(() -> onDurable, Runnable::run);
   }
 
   /** Makes releases without support for {@code version} refuse the data directory. */

@@ -10,9 +10,9 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,41 +22,34 @@ public final class ReplicaSurvey {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
   private final int groupId;
-  private final List<Recovery.ReplicaPosition> replicas = new ArrayList<>();
-  private long topologyVersion;
-  private int pendingCount;
+  private final Map<Integer, Recovery.Inspection> inspectionsByNode;
+  private final List<Recovery.ReplicaPosition> replicas;
 
-  private ReplicaSurvey(int groupId, int nodeCount) {
+  private ReplicaSurvey(int groupId, Map<Integer, Recovery.Inspection> inspectionsByNode) {
     this.groupId = groupId;
-    this.pendingCount = nodeCount;
+    this.inspectionsByNode = inspectionsByNode;
+    this.replicas =
+        inspectionsByNode.values().stream()
+            .flatMap(inspection -> Stream.ofNullable(inspection.replica()))
+            .toList();
   }
 
-  /** {@code nodes} is not empty. */
   public static void surveyNodes(
       Messenger messenger, List<NodeInfo> nodes, int groupId, Consumer<ReplicaSurvey> callback) {
-    var survey = new ReplicaSurvey(groupId, nodes.size());
-    for (NodeInfo node : nodes) {
-      messenger.call(
-          node.nodeId(),
-          Recovery.INSPECT,
-          new Recovery.InspectReplica(groupId),
-          TIMEOUT_NANOS,
-          inspection -> {
-            if (inspection != null) {
-              survey.topologyVersion =
-                  Math.max(survey.topologyVersion, inspection.topologyVersion());
-              Stream.ofNullable(inspection.replica()).forEach(survey.replicas::add);
-            }
-            if (--survey.pendingCount == 0) {
-              callback.accept(survey);
-            }
-          });
-    }
+    messenger.callAll(
+        nodes.stream().map(NodeInfo::nodeId).toList(),
+        Recovery.INSPECT,
+        new Recovery.InspectReplica(groupId),
+        TIMEOUT_NANOS,
+        inspections -> callback.accept(new ReplicaSurvey(groupId, inspections)));
   }
 
   /** Returns the highest topology version of the nodes. */
   public long getTopologyVersion() {
-    return topologyVersion;
+    return inspectionsByNode.values().stream()
+        .mapToLong(Recovery.Inspection::topologyVersion)
+        .max()
+        .orElse(0);
   }
 
   /**
