@@ -9,7 +9,9 @@ group has one voter. A lower request is accepted, because the topic gets more th
 ## Progress of operations
 
 "100% from the start" was reported for a node that had held the group before, so leftover segments were the first guess.
-That sequence on real processes showed correct progress. The cause that did reproduce is a race: a catch-up first downloads
+On real processes with 147 MB, bc162b8 and the current code both start at 0 bytes and follow the receiver's disk. That holds
+for a node that returned after its automatic replacement and for the target of a cancelled one, because both delete their old
+segments first. A node that `node replace` has emptied is retired, and is refused as a target. The cause that did reproduce is a race: a catch-up first downloads
 the list of segments, a report gave the few remaining bytes of that list, and the controller kept the maximum. Reused
 segments also counted as copied before they were verified, by reading; they no longer do.
 
@@ -19,7 +21,8 @@ would change a message. A voter now reports the bytes that it has not stored, an
 ## `init`
 
 Exactly one response said "founded". The command abandons a request when a busy node misses a liveness probe, and the node
-gives up if leaders take 20 s; in both cases the retry was told "already initialized". Which of them was observed is unknown.
+gives up if leaders take 20 s; in both cases the retry was told "already initialized". Pausing the founding node for 8 s
+reproduces the first on bc162b8, and the current code then prints "Initialized".
 Remembering the request in memory would fail on another node, so its ID is in the founding record.
 
 ## Unknown users
@@ -42,7 +45,7 @@ The cluster never sees a password, so only the command can check its length.
 | Zones a, a, b | `MaintenanceScenarioTest#reportsOnlyGroupWithMajorityInOneOfSeveralZones` | No problem |
 | Progress of a replacement | `ProgressScenarioTest#replacementDoesNotCountSegmentListAsRemainingCopy` | 207,453 bytes, with 0 stored |
 | Progress of a move | `ProgressScenarioTest#moveCountsBytesBeforeTheyAreSynced` | 0 bytes, with 4,525 stored |
-| Retried `init` | `InitTest#retryOfFoundingRequestIsRecognizedByEveryNode` | `AlreadyInitialized`, by reading |
+| Retried `init` | `InitTest#retryOfFoundingRequestIsRecognizedByEveryNode`, `InitIT` | `"already_initialized": true` |
 | Invalid topic name | `TopicAdminTest#producerFailsAtOnceOnInvalidTopicName` | A timeout after `max.block.ms` |
 | Authorized operations | `TopicAdminTest#reportsAuthorizedOperationsOnlyOnRequest` | null |
 | Deletion without `topic_id` | `AdminServerTest#deletesTopicWithoutTopicId` | Status 400 |

@@ -57,6 +57,11 @@ final class TestProcess implements AutoCloseable {
     return this;
   }
 
+  /** Sends SIGKILL, and waits for the exit. */
+  void killProcess() throws InterruptedException {
+    process.destroyForcibly().waitFor();
+  }
+
   /** Closes standard input and waits. No command may print a stack trace. */
   TestProcess assertExitCode(int expectedCode) throws IOException, InterruptedException {
     getInput().close();
