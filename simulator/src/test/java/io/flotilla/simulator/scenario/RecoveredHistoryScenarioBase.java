@@ -236,8 +236,8 @@ abstract class RecoveredHistoryScenarioBase extends RecoveryScenarioBase {
   }
 
   /**
-   * Recovers the source without its last {@code batchCount} batches, and returns the last segment
-   * of {@code lostNode}, which has them and is isolated.
+   * Recovers the source without its last {@code batchCount} batches. {@code lostNode} has them and
+   * is isolated. Returns its extent of the last segment that the survivor has too.
    */
   SegmentExtent loseAppendsOn(SimulatedNode lostNode, int batchCount) {
     List<SimulatedNode> others = new ArrayList<>(cluster.listVoters(SOURCE));
@@ -255,7 +255,10 @@ abstract class RecoveredHistoryScenarioBase extends RecoveryScenarioBase {
     recoverGroups(SOURCE);
     client.forgetBatchesFrom(survivingOffset);
     resumePartitions();
-    return ScenarioCluster.findReplica(lostNode, SOURCE).getGroup().listStoredSegments().getLast();
+    return ScenarioCluster.findReplica(lostNode, SOURCE).getGroup().listStoredSegments().stream()
+        .filter(segment -> segment.id().baseOffset() < survivingOffset)
+        .toList()
+        .getLast();
   }
 
   void reconnectWithoutCatalog(SimulatedNode node) {
