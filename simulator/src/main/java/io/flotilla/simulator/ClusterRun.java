@@ -116,11 +116,7 @@ public final class ClusterRun {
     simulation.runFor(TimeUnit.SECONDS.toNanos(random.nextInt(5, 40)));
 
     runLivenessPhase(faults, topic, workloads);
-    // The checkers of a recovery demand the guarantees of format version 2.
-    if (!faultFree
-        && !faults.mayHaveLatentDamage()
-        && (upgrade == null || upgrade.isFinished())
-        && random.nextInt(RUNS_PER_RECOVERY) == 0) {
+    if (!faultFree && !faults.mayHaveLatentDamage() && random.nextInt(RUNS_PER_RECOVERY) == 0) {
       log.recordEvent("Recovery phase");
       new RecoveryPhase(cluster, faults, topic, workloads, this::waitUntilDone)
           .loseMajorityAndRecover();

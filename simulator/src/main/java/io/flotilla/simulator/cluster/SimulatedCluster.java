@@ -117,6 +117,13 @@ public final class SimulatedCluster {
     return nodes.get(nodeId - 1);
   }
 
+  public List<Integer> listDecommissionedNodeIds() {
+    return nodes.stream()
+        .filter(SimulatedNode::isDecommissioned)
+        .map(SimulatedNode::getNodeId)
+        .toList();
+  }
+
   /** Returns the machines that are not decommissioned. */
   public List<SimulatedNode> listNodes() {
     return nodes.stream().filter(node -> !node.isDecommissioned()).toList();

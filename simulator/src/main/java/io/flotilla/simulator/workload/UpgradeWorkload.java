@@ -4,10 +4,6 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.invariant.RollbackIsPossible;
-import java.util.Arrays;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finishes the upgrade of a cluster that was founded with the previous format version. */
@@ -16,7 +12,6 @@ public final class UpgradeWorkload implements Workload {
   private final RollbackIsPossible invariant;
   private boolean requested;
   private boolean finished;
-  private boolean blockedByDeadNodes;
 
   /** Must precede the start of the first node. */
   public UpgradeWorkload(SimulatedCluster cluster) {
@@ -36,11 +31,7 @@ public final class UpgradeWorkload implements Workload {
 
   @Override
   public @Nullable String findPendingWork() {
-    return finished || blockedByDeadNodes ? null : "Upgrade: not finished";
-  }
-
-  public boolean isFinished() {
-    return finished;
+    return finished ? null : "Upgrade: not finished";
   }
 
   private void requestUpgrade() {
@@ -54,22 +45,13 @@ public final class UpgradeWorkload implements Workload {
   private void sendRequest() {
     new AdminCaller(cluster)
         .execute(
-            new AdminRequest.FinishUpgrade(List.of()),
+            new AdminRequest.FinishUpgrade(cluster.listDecommissionedNodeIds()),
             response -> {
               finished = response instanceof AdminResponse.UpgradeFinished;
               cluster.getLog().recordEvent(finished ? "Upgrade finished" : "Upgrade refused");
-              if (response instanceof AdminResponse.Failure failure) {
-                blockedByDeadNodes = namesOnlyDecommissionedNodes(failure.message());
+              if (!finished) {
                 cluster.scheduleWithin(200, 2_000, this::sendRequest);
               }
             });
-  }
-
-  /** Such a refusal is correct, because the simulated operator does not retire these nodes. */
-  private boolean namesOnlyDecommissionedNodes(String message) {
-    Matcher matcher = Pattern.compile("Nodes ([0-9 ]+) are down").matcher(message);
-    return matcher.lookingAt()
-        && Arrays.stream(matcher.group(1).split(" "))
-            .allMatch(id -> cluster.getNode(Integer.parseInt(id)).isDecommissioned());
   }
 }
