@@ -40,16 +40,46 @@ These were compared on paper. Only the last was built.
   legitimate snapshot.
 - The first design missed the deletion, although an outage that costs two disks easily outlasts `dead_node_delay`.
 
-## Full disks and the catalog
-
 The tests for a disk without a free byte, before and during an export, found no fault.
 
-`CatalogDivergenceScenarioTest` found one. A topology's version is a log index, so nodes kept the topology of the lost
-entries and ignored the catalog's until its log was as long: after 10 lost creations, a new topic stayed invisible. The
-node with the diverged replica now reports its topology's version and next partition ID. The controller commits
-`SupersedeTopology` until it exceeds that version, which takes about one entry per lost one. It also skips those partition
-IDs, because the data groups still have their records. Group IDs are not skipped, because nodes would then take a lost group
-for deleted. The partitions of lost topics stay in their groups, and lost moves and resizes are neither reconciled nor tested.
+## The catalog
+
+A catalog that has lost entries issues their IDs again, while the data groups still use them. At first only the node with
+the diverged replica reported that. The controller then skipped its partition IDs, and committed about one entry per lost
+one, because nodes take only a topology of a higher version. That came too late for a node that stayed away, and ignored all other IDs.
+
+| Lost entries | Test in `CatalogRollbackScenarioTest` | Before |
+| --- | --- | --- |
+| A topic | `newTopicGetsNoLostPartitionId`, `newTopicWaitsForSilentGroups`, `extensionWaitsForSilentGroups` | ID 3 is issued twice. A new partition has the end offset 9 |
+| Three replacements | `membersOfLostReplacementsAreKept` | A resize reissues their replica IDs, and the controller deletes all three replicas of the group |
+| A move | `lostMoveIsReconciled` | `status` counts the partition in its former group |
+| A resize | `groupOfLostResizeKeepsItsIdAndRecords`, `groupThatLostResizeHasDeletedIsRemoved` | `status` omits a group with records, or lists a deleted one |
+| A longer retention | `longerRetentionStays` | The shorter one applies again |
+
+These options were compared on paper. Only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| Random IDs | Partition IDs index arrays, and tombstones need ordered replica IDs |
+| A group refuses to create a partition that it has | Another group creates it, and routes name only the ID |
+| A new leader waits for all nodes, with a timeout | Fails if the catalog's majority starts first |
+| **A new leader issues no partition or group ID until a majority of each data group has reported** | Costs one report interval after an election. While a group has had no majority since then, no topic is created or extended and no group added |
+
+Every report now summarizes the node's topology. If one is ahead of the catalog, the leader fetches that topology, commits
+`MergeTopology`, and reconciles ownership as after a recovery. The version jumps above the lost one. A catalog can exceed the lost
+version before any node reports, so nodes refuse a topology with fewer issued IDs, and each leader asks each group once for its
+ownership epochs. Repairs must not wait, so replica IDs can still be reissued. Instead, a replica is deleted only if the group's leader has the recorded
+configuration, or a recovery has superseded it.
+
+The merge deletes no topic, because the topology cannot tell a lost deletion from a later creation.
+
+The first version compared epochs without a ReadIndex round. In 1 of 300 seeds a deposed leader then logged a loss.
+
+These limits remain:
+
+- Operation IDs are reissued.
+- If the catalog exceeds the lost version first, and no ID was lost, nothing restores lost retention limits or users.
+- If a data group's majority also loses a move's seal, two groups own the partition. Neither copy is deleted.
 
 ## Not detected
 

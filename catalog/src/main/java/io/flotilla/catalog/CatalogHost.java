@@ -71,6 +71,12 @@ public final class CatalogHost {
         (_, _, responder) ->
             adminClient.refreshTopics(
                 current -> responder.accept(new TopologyConfirmation.Result(current))));
+    messenger.serve(
+        ControlEndpoints.GET_TOPOLOGY,
+        (_, _, responder) ->
+            responder.accept(
+                new GroupResponse.Encoded(
+                    ControlEndpoints.TOPOLOGY_CODEC.encode(cluster.getTopology()))));
     messenger.addDeadPeerListener(
         nodeId -> {
           Controller controller = findController();

@@ -160,6 +160,7 @@ public final class CatalogService implements StateMachine {
               plan.getBytesTotal());
       case CatalogCommand.Found _,
           CatalogCommand.FinishRecovery _,
+          CatalogCommand.MergeTopology _,
           CatalogCommand.CreateTopics _,
           CatalogCommand.ConfirmPartitions _,
           CatalogCommand.ConfirmDeletion _,

@@ -12,6 +12,7 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import io.flotilla.schema.Release;
@@ -210,7 +211,7 @@ final class FakeNode implements Cluster.Listener {
               reported,
               /* divergedReplicas= */ List.of(),
               /* producerLimitReached= */ false,
-              /* divergedTopology= */ null);
+              TopologySummary.create(membership.getTopology()));
       membership
           .getGroupClient()
           .call(

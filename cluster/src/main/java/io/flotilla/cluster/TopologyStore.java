@@ -2,6 +2,7 @@ package io.flotilla.cluster;
 
 import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
@@ -60,6 +61,7 @@ final class TopologyStore {
   private long lastFetchNanos;
   private int offeringNodeId;
   private long offeredVersion;
+  private long refusedVersion = Topologies.EMPTY.version();
   private boolean encoding;
   private boolean saving;
 
@@ -106,11 +108,16 @@ final class TopologyStore {
   }
 
   void publish(Topology newTopology) {
-    applyTopology(newTopology);
-    encodeLatest();
+    if (!refuseIfIdsAreLost(newTopology)) {
+      applyTopology(newTopology);
+      encodeLatest();
+    }
   }
 
   void install(Topology newTopology, EncodedTopology encoded) {
+    if (refuseIfIdsAreLost(newTopology)) {
+      return;
+    }
     applyTopology(newTopology);
     if (encoded.version() > snapshot.encoded.version()) {
       snapshot = new Snapshot(newTopology, encoded);
@@ -133,7 +140,7 @@ final class TopologyStore {
    * Notes that {@code nodeId} has {@code version}. Offers recur, so a failed fetch needs no timer.
    */
   void offerVersion(int nodeId, long version) {
-    if (version <= topology.version()) {
+    if (version <= Math.max(topology.version(), refusedVersion)) {
       return;
     }
     offeringNodeId = nodeId;
@@ -196,6 +203,23 @@ final class TopologyStore {
             delta == null ? encoded.layout() : new byte[0],
             request.topicsVersion == encoded.topicsVersion() ? new byte[0] : encoded.topics()),
         delta);
+  }
+
+  /**
+   * A later version with fewer issued IDs comes from a catalog that has lost entries. The present
+   * topology stays until that catalog has merged it.
+   */
+  private boolean refuseIfIdsAreLost(Topology newTopology) {
+    boolean refused =
+        newTopology.version() > topology.version()
+            && Recovery.getGeneration(newTopology.version())
+                == Recovery.getGeneration(topology.version())
+            && (newTopology.nextGroupId() < topology.nextGroupId()
+                || newTopology.nextPartitionId() < topology.nextPartitionId());
+    if (refused) {
+      refusedVersion = newTopology.version();
+    }
+    return refused;
   }
 
   private void applyTopology(Topology newTopology) {

@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.coordinator.Coordinator;
@@ -36,8 +37,7 @@ final class NodeReporter {
   private long sequence;
   private boolean scheduled;
   private boolean stopping;
-  private List<String> divergedCatalogDirectories = List.of();
-  private NodeReport.@Nullable TopologyBounds divergedTopology;
+  private @Nullable TopologySummary topologySummary;
 
   NodeReporter(
       NodeContext context, ReplicaHost host, Wal wal, long processId, Coordinator coordinator) {
@@ -107,7 +107,7 @@ final class NodeReporter {
                 : List.of(),
             context.getMessenger().getFormatVersion() >= 2
                 && context.getProducerBudget().isExhausted(),
-            findDivergedTopology());
+            context.getMessenger().getFormatVersion() >= 2 ? summarizeTopology() : null);
     context
         .getGroupClient()
         .call(
@@ -118,23 +118,12 @@ final class NodeReporter {
             this::applySettings);
   }
 
-  /** The bounds are captured once per export, so that the catalog can exceed them. */
-  private NodeReport.@Nullable TopologyBounds findDivergedTopology() {
-    List<String> directories =
-        host.getDivergedReplicas().listReplicas().stream()
-            .filter(replica -> replica.groupId() == Topology.CATALOG_GROUP_ID)
-            .map(NodeReport.DivergedReplica::directory)
-            .toList();
-    if (context.getMessenger().getFormatVersion() >= 2
-        && !directories.equals(divergedCatalogDirectories)) {
-      divergedCatalogDirectories = directories;
-      Topology topology = context.getTopology();
-      divergedTopology =
-          directories.isEmpty()
-              ? null
-              : new NodeReport.TopologyBounds(topology.version(), topology.nextPartitionId());
+  private TopologySummary summarizeTopology() {
+    Topology topology = context.getTopology();
+    if (topologySummary == null || topologySummary.version() != topology.version()) {
+      topologySummary = TopologySummary.create(topology);
     }
-    return divergedTopology;
+    return topologySummary;
   }
 
   private void applySettings(@Nullable GroupResponse response) {

@@ -45,18 +45,21 @@ public final class Controller {
     this.environment = environment;
     Scheduler scheduler = environment.scheduler();
     Steps steps = new Steps(environment, state, log, this::requestPass);
+    var nodes = new NodeMonitor(scheduler, environment.tuning().downTimeoutNanos());
     context =
         new ControllerContext(
             state,
             scheduler,
             environment.tuning(),
-            new NodeMonitor(scheduler, environment.tuning().downTimeoutNanos()),
+            nodes,
+            new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
     var membership = new MembershipReconciler(context, environment.messenger());
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
+            context.lostEntries()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
             new ReplacementScheduler(context)::reconcile,
@@ -116,7 +119,7 @@ public final class Controller {
   }
 
   public void handleReport(NodeReport report) {
-    if (context.nodes().isOutdated(report)) {
+    if (context.nodes().isOutdated(report) || context.lostEntries().withholdReport(report)) {
       return;
     }
     int nodeId = report.node().nodeId();
@@ -125,7 +128,7 @@ public final class Controller {
       context.steps().propose(new CatalogCommand.RegisterNode(report.node()));
     }
     for (NodeReport.Replica replica : report.replicas()) {
-      if (context.isRemoved(replica.groupId(), replica.replicaId())) {
+      if (context.isRemoved(replica)) {
         context
             .steps()
             .callNode(
@@ -136,35 +139,9 @@ public final class Controller {
         environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
       }
     }
-    NodeReport.TopologyBounds diverged = report.divergedTopology();
-    if (diverged != null) {
-      context
-          .steps()
-          .runStep("supersede-topology", onComplete -> supersedeTopology(diverged, onComplete));
-    }
     if (context.nodes().recordReport(report)) {
       requestPass();
     }
-  }
-
-  /** Nodes take only a higher version, which is a log index, so this repeats until it is higher. */
-  private void supersedeTopology(NodeReport.TopologyBounds diverged, Runnable onComplete) {
-    if (context.state().getTopicsVersion() > diverged.version()
-        && context.getPartitions().getIdLimit() >= diverged.nextPartitionId()) {
-      onComplete.run();
-      return;
-    }
-    context
-        .steps()
-        .commitCommand(
-            new CatalogCommand.SupersedeTopology(diverged.nextPartitionId()),
-            applied -> {
-              if (applied) {
-                supersedeTopology(diverged, onComplete);
-              } else {
-                onComplete.run();
-              }
-            });
   }
 
   public GroupResponse createReportResponse() {

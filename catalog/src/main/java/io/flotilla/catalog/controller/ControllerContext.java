@@ -9,6 +9,8 @@ import io.flotilla.catalog.state.MaintenanceTable;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.List;
@@ -20,6 +22,7 @@ record ControllerContext(
     Scheduler scheduler,
     CatalogTuning tuning,
     NodeMonitor nodes,
+    LostEntryDetector lostEntries,
     PartitionMonitor descriptions,
     Steps steps)
     implements Measurements {
@@ -68,13 +71,20 @@ record ControllerContext(
   }
 
   /**
-   * Returns whether a replica is to be deleted. During a recovery the recorded members can be
-   * outdated or can have no state yet, so the group's leader must confirm them.
+   * Returns whether a replica is to be deleted. The recorded members are outdated if the catalog
+   * has lost entries, and can have no state yet during a recovery, so the group's leader must
+   * confirm them. The lost members of a finished recovery are fenced without a leader.
    */
-  boolean isRemoved(int groupId, long replicaId) {
-    CatalogGroup group = getFleet().findGroup(groupId);
-    return getFleet().isRemoved(groupId, replicaId)
-        && (!state.getRecovery().isRunning() || (group != null && hasRecordedLeader(group)));
+  boolean isRemoved(NodeReport.Replica replica) {
+    if (!getFleet().isRemoved(replica.groupId(), replica.replicaId())) {
+      return false;
+    }
+    CatalogGroup group = getFleet().findGroup(replica.groupId());
+    if (group != null && hasRecordedLeader(group)) {
+      return true;
+    }
+    return !state.getRecovery().isRunning()
+        && (group == null || replica.term() < Recovery.getFirstTerm(group.configuration().index()));
   }
 
   ReplicaPlacer createPlacer() {

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the reports say about nodes and group leaders. A new catalog leader starts without it. */
@@ -120,8 +121,17 @@ final class NodeMonitor {
     unreachableIds.add(nodeId);
   }
 
+  boolean hasReported(int nodeId) {
+    return contacts.containsKey(nodeId);
+  }
+
+  /** Returns the last report of each node, also of one that is down. */
+  Stream<NodeReport> streamReports() {
+    return contacts.values().stream().map(Contact::report);
+  }
+
   boolean isUp(int nodeId) {
-    return contacts.containsKey(nodeId) && !isDown(nodeId);
+    return hasReported(nodeId) && !isDown(nodeId);
   }
 
   /** A node that has not had the time to report to this leader is neither up nor down. */

@@ -95,7 +95,11 @@ final class OperationStarter {
       return "Waiting for the outcome of a cancelled move from group %d to group %d"
           .formatted(move.sourceGroupId(), move.destinationGroupId());
     }
-    return null;
+    return operation.state() == OperationState.PENDING
+            && operation.spec() instanceof OperationSpec.Resize resize
+            && resize.groups() > context.getFleet().listDataGroups().size()
+        ? context.lostEntries().findIdBlocker()
+        : null;
   }
 
   private void startOperation(CatalogOperation operation, Runnable onComplete) {

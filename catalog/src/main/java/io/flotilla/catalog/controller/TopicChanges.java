@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.TopicTable;
@@ -26,18 +28,23 @@ public final class TopicChanges {
   static void changeTopics(
       ControllerContext context, Request request, Messenger.Callback<Response> callback) {
     CatalogState state = context.state();
+    String blocker = context.lostEntries().findIdBlocker();
+    String extensionError = requireNonNullElse(blocker, TopicCreation.NO_OPEN_GROUP);
     List<TopicChange> pending =
         request.changes().stream()
             .filter(change -> needsCommand(state.getTopics(), change))
+            .filter(change -> blocker == null || !(change.action() instanceof TopicChange.Extend))
             .toList();
     if (request.validateOnly() || pending.isEmpty()) {
-      callback.handleResponse(evaluateChanges(state, request));
+      callback.handleResponse(evaluateChanges(state, request, extensionError));
     } else {
       context
           .steps()
           .commitCommand(
               new CatalogCommand.ChangeTopics(pending),
-              applied -> callback.handleResponse(applied ? evaluateChanges(state, request) : null));
+              applied ->
+                  callback.handleResponse(
+                      applied ? evaluateChanges(state, request, extensionError) : null));
     }
   }
 
@@ -46,16 +53,21 @@ public final class TopicChanges {
     return topic != null && topics.findActionError(topic, change.action()) == null;
   }
 
-  private static Response evaluateChanges(CatalogState state, Request request) {
+  /** {@code extensionError} is the message for a valid extension that is not applied. */
+  private static Response evaluateChanges(
+      CatalogState state, Request request, String extensionError) {
     return new Response(
         state.getTopicsVersion(),
         request.changes().stream()
-            .map(change -> evaluateChange(state.getTopics(), change, request.validateOnly()))
+            .map(
+                change ->
+                    evaluateChange(
+                        state.getTopics(), change, request.validateOnly(), extensionError))
             .toList());
   }
 
   private static Result evaluateChange(
-      TopicTable topics, TopicChange change, boolean validateOnly) {
+      TopicTable topics, TopicChange change, boolean validateOnly, String extensionError) {
     Topic topic = topics.findTopic(change);
     if (topic == null) {
       return change.action() instanceof TopicChange.Delete
@@ -69,7 +81,7 @@ public final class TopicChanges {
     if (!validateOnly
         && change.action() instanceof TopicChange.Extend(int count)
         && topic.partitionIds().length < count) {
-      return new Result(Outcome.UNAVAILABLE, "No group can take partitions yet; try again");
+      return new Result(Outcome.UNAVAILABLE, extensionError);
     }
     return Result.APPLIED;
   }

@@ -9,6 +9,7 @@ import io.flotilla.common.messaging.Messenger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The request for new topics and its handling on the catalog's leader. */
 public final class TopicCreation {
@@ -18,21 +19,28 @@ public final class TopicCreation {
   /** {@code results} are in request order. A topology of {@code topicsVersion} has the topics. */
   public record Response(long topicsVersion, List<TopicService.CreationResult> results) {}
 
+  static final String NO_OPEN_GROUP = "No group can take partitions yet; try again";
+
   private TopicCreation() {}
 
   static void createTopics(
       ControllerContext context, Request request, Messenger.Callback<Response> callback) {
     CatalogState state = context.state();
     List<CatalogCommand.TopicDefinition> topics = request.command().topics();
-    Response expected = evaluateTopics(state, topics, TopicService.Outcome.CREATED);
+    Response expected = evaluateTopics(state, topics, /* unavailableReason= */ null);
     long validCount =
         expected.results().stream()
             .filter(r -> r.outcome() == TopicService.Outcome.CREATED)
             .count();
+    String blocker = context.lostEntries().findIdBlocker();
     if (request.validateOnly()
         || validCount == 0
         || (request.command().atomic() && validCount < topics.size())) {
       callback.handleResponse(expected);
+    } else if (blocker != null) {
+      // Without a response, the requester repeats the request while the first reports arrive.
+      callback.handleResponse(
+          context.hasNodeStates() ? evaluateTopics(state, topics, blocker) : null);
     } else {
       context
           .steps()
@@ -40,9 +48,7 @@ public final class TopicCreation {
               makeIdsUnique(request.command(), state.getTopicsVersion()),
               applied ->
                   callback.handleResponse(
-                      applied
-                          ? evaluateTopics(state, topics, TopicService.Outcome.UNAVAILABLE)
-                          : null));
+                      applied ? evaluateTopics(state, topics, NO_OPEN_GROUP) : null));
     }
   }
 
@@ -66,11 +72,11 @@ public final class TopicCreation {
     return new CatalogCommand.CreateTopics(topics, command.atomic());
   }
 
-  /** {@code absentOutcome} is the outcome of a topic that is valid and does not exist. */
+  /** Without {@code unavailableReason}, a valid topic that does not exist counts as created. */
   private static Response evaluateTopics(
       CatalogState state,
       List<CatalogCommand.TopicDefinition> topics,
-      TopicService.Outcome absentOutcome) {
+      @Nullable String unavailableReason) {
     List<TopicService.CreationResult> results = new ArrayList<>();
     int existingCount = state.getPartitions().getPartitionCount();
     for (CatalogCommand.TopicDefinition definition : topics) {
@@ -102,12 +108,9 @@ public final class TopicCreation {
       } else {
         existingCount += definition.partitionCount();
         results.add(
-            createResult(
-                name,
-                absentOutcome,
-                absentOutcome == TopicService.Outcome.CREATED
-                    ? ""
-                    : "No group can take partitions yet; try again"));
+            unavailableReason == null
+                ? createResult(name, TopicService.Outcome.CREATED, "")
+                : createResult(name, TopicService.Outcome.UNAVAILABLE, unavailableReason));
       }
     }
     return new Response(state.getTopicsVersion(), results);

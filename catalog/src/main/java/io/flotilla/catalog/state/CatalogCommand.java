@@ -130,12 +130,12 @@ public sealed interface CatalogCommand {
   record RecoverCatalog(Configuration configuration, Topology topology) implements CatalogCommand {}
 
   /**
-   * Publishes the topology and its topics under a new version, and skips the partition IDs that
-   * lost entries have issued.
+   * Adds what lost entries have created according to {@code topology}, and reconciles ownership.
    */
   @Tag(20)
   @Since(2)
-  record SupersedeTopology(int nextPartitionId) implements CatalogCommand {}
+  record MergeTopology(Topology topology, List<Integer> deletedGroupIds)
+      implements CatalogCommand {}
 
   /** Records the reconciled owners by partition ID, and ends all open moves. */
   @Tag(0xc388f968)

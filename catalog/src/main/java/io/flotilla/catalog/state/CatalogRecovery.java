@@ -3,6 +3,7 @@ package io.flotilla.catalog.state;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -10,16 +11,19 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Applies {@link CatalogCommand.RecoverCatalog}. The surviving state can be older than the
- * topology, which supplies nodes, groups and topics. Members and owners follow from the groups' own
- * reports.
+ * Applies {@link CatalogCommand.RecoverCatalog} and {@link CatalogCommand.MergeTopology}. The
+ * surviving state can be older than the topology, which supplies nodes, groups and topics. Members
+ * and owners follow from the groups' own reports.
  */
 final class CatalogRecovery {
+  /** Exceeds the replica IDs that lost entries can have issued. */
+  private static final long REPLICA_ID_MARGIN = 1 << 20;
+
   private CatalogRecovery() {}
 
   static void recoverCatalog(CatalogState state, CatalogCommand.RecoverCatalog command) {
     Fleet fleet = state.getFleet();
-    cancelOperations(state);
+    cancelOperations(state, "The catalog was recovered; submit the operation again");
     // The index of a generation exceeds all replica IDs of the earlier ones, and is the survivor's.
     fleet.skipIds(command.topology().nextGroupId(), command.configuration().index() + 1);
     if (command.topology().version() > state.getTopologyVersion()) {
@@ -28,8 +32,46 @@ final class CatalogRecovery {
     state.getRecovery().beginGeneration(fleet.getGroup(CATALOG_GROUP_ID), command.configuration());
   }
 
+  /** The state and the topology can both have changes of their own, so no topic is deleted. */
+  static void mergeTopology(CatalogState state, CatalogCommand.MergeTopology command) {
+    Fleet fleet = state.getFleet();
+    Topology topology = command.topology();
+    cancelOperations(state, "The catalog has lost committed entries; submit the operation again");
+    for (NodeInfo node : topology.nodes()) {
+      if (fleet.findNode(node.nodeId()) == null) {
+        fleet.putNode(new CatalogNode(node, topology.retiredNodeIds().contains(node.nodeId())));
+      }
+    }
+    mergeGroups(fleet, command);
+    int firstGroupId = fleet.listDataGroups().getFirst().groupId();
+    state.getPartitions().reassignPartitions(id -> fleet.findGroup(id) == null, firstGroupId);
+    state.getTopics().mergeTopics(topology.topics(), firstGroupId);
+    state.getPartitions().skipIds(topology.nextPartitionId());
+    state.getRecovery().beginReconciliation();
+  }
+
+  private static void mergeGroups(Fleet fleet, CatalogCommand.MergeTopology command) {
+    int firstLostId = fleet.getNextGroupId();
+    fleet.skipIds(command.topology().nextGroupId(), fleet.getNextReplicaId() + REPLICA_ID_MARGIN);
+    for (Topology.Group group : command.topology().groups()) {
+      if (group.groupId() >= firstLostId) {
+        restoreGroup(fleet, group, fleet.getReplicationFactor());
+      }
+    }
+    for (CatalogGroup group : fleet.listDataGroups()) {
+      if (command.deletedGroupIds().contains(group.groupId())
+          && fleet.listDataGroups().size() > 1) {
+        fleet.removeGroup(group.groupId());
+      } else if (!group.isCreated()) {
+        // Lost entries can have moved partitions to it, so RecreateGroup must not delete it.
+        var configuration = new Configuration(0, group.initialVoters(), List.of(), List.of());
+        fleet.putGroup(group.withConfiguration(configuration));
+      }
+    }
+  }
+
   /** Their plans can name groups and members that no longer exist. */
-  private static void cancelOperations(CatalogState state) {
+  private static void cancelOperations(CatalogState state, String reason) {
     for (CatalogOperation operation : state.getOperations().listUnfinished()) {
       state
           .getOperations()
@@ -39,7 +81,7 @@ final class CatalogRecovery {
                       OperationState.CANCELLED,
                       operation.submittedAtMillis(),
                       Progress.NONE,
-                      "The catalog was recovered; submit the operation again")));
+                      reason)));
     }
     state
         .getFleet()
@@ -63,16 +105,7 @@ final class CatalogRecovery {
         .forEach(fleet::removeGroup);
     for (Topology.Group group : topology.groups()) {
       if (fleet.findGroup(group.groupId()) == null) {
-        // Placeholders, until the group's leader reports its members. No initial voter is among
-        // them, so no replica is created.
-        List<Member> voters = group.voterNodeIds().stream().map(fleet::createMember).toList();
-        fleet.putGroup(
-            new CatalogGroup(
-                group.groupId(),
-                Collections.nCopies(
-                    replicationFactor, fleet.createMember(voters.getFirst().nodeId())),
-                new Configuration(0, voters, List.of(), List.of()),
-                List.of()));
+        restoreGroup(fleet, group, replicationFactor);
       }
     }
     int firstGroupId = fleet.listDataGroups().getFirst().groupId();
@@ -81,5 +114,17 @@ final class CatalogRecovery {
         .reassignPartitions(groupId -> fleet.findGroup(groupId) == null, firstGroupId);
     state.getTopics().replaceTopics(topology.topics(), firstGroupId);
     state.getPartitions().skipIds(topology.nextPartitionId());
+  }
+
+  private static void restoreGroup(Fleet fleet, Topology.Group group, int replicationFactor) {
+    // Placeholders, until the group's leader reports its members. No initial voter is among
+    // them, so no replica is created.
+    List<Member> voters = group.voterNodeIds().stream().map(fleet::createMember).toList();
+    fleet.putGroup(
+        new CatalogGroup(
+            group.groupId(),
+            Collections.nCopies(replicationFactor, fleet.createMember(voters.getFirst().nodeId())),
+            new Configuration(0, voters, List.of(), List.of()),
+            List.of()));
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
@@ -28,6 +29,9 @@ public final class CatalogState {
       @Since(2) int firstLeaderEpoch) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
+
+  /** Exceeds the difference between the versions of the lost topologies of any two nodes. */
+  private static final long VERSION_MARGIN = 1 << 20;
 
   private final Fleet fleet;
   private final PartitionTable partitions;
@@ -230,12 +234,9 @@ public final class CatalogState {
         if (c.topology().version() > topologyVersion) {
           accessPolicy = c.topology().accessPolicy();
         }
-        topicsVersion = index;
+        topicsVersion = getNextVersion();
       }
-      case CatalogCommand.SupersedeTopology c -> {
-        partitions.skipIds(c.nextPartitionId());
-        topicsVersion = index;
-      }
+      case CatalogCommand.MergeTopology c -> mergeTopology(c);
       case CatalogCommand.FinishRecovery c -> {
         recovery.finishRecovery(c);
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
@@ -246,8 +247,26 @@ public final class CatalogState {
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
     }
     if (affectsTopology(command)) {
-      topologyVersion = index;
+      topologyVersion = getNextVersion();
     }
+  }
+
+  /** Returns the version of the change that is being applied: its index, except after a merge. */
+  private long getNextVersion() {
+    return Math.max(appliedIndex, topologyVersion + 1);
+  }
+
+  private void mergeTopology(CatalogCommand.MergeTopology command) {
+    Topology topology = command.topology();
+    if (Recovery.getGeneration(topology.version()) != Recovery.getGeneration(appliedIndex)) {
+      return;
+    }
+    CatalogRecovery.mergeTopology(this, command);
+    if (topology.version() > topologyVersion) {
+      accessPolicy = topology.accessPolicy();
+    }
+    topologyVersion = Math.max(topologyVersion, topology.version()) + VERSION_MARGIN;
+    topicsVersion = getNextVersion();
   }
 
   private static boolean affectsTopology(CatalogCommand command) {
@@ -259,7 +278,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.DeleteGroup
         || command instanceof CatalogCommand.BeginRecovery
         || command instanceof CatalogCommand.RecoverCatalog
-        || command instanceof CatalogCommand.SupersedeTopology
+        || command instanceof CatalogCommand.MergeTopology
         || command instanceof CatalogCommand.CreateTopics
         || command instanceof CatalogCommand.ChangeTopics
         || command instanceof CatalogCommand.StartOperation
@@ -268,13 +287,13 @@ public final class CatalogState {
 
   private void createTopics(CatalogCommand.CreateTopics command) {
     if (topics.createTopics(command, listOpenGroupIds())) {
-      topicsVersion = appliedIndex;
+      topicsVersion = getNextVersion();
     }
   }
 
   private void changeTopics(CatalogCommand.ChangeTopics command) {
     List<Integer> groupIds = listOpenGroupIds();
     command.changes().forEach(change -> topics.changeTopic(change, groupIds));
-    topicsVersion = appliedIndex;
+    topicsVersion = getNextVersion();
   }
 }

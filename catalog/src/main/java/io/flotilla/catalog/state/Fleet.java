@@ -65,6 +65,10 @@ public final class Fleet {
     return nextGroupId;
   }
 
+  public long getNextReplicaId() {
+    return nextReplicaId;
+  }
+
   public int getReplicationFactor() {
     return listDataGroups().getFirst().initialVoters().size();
   }

@@ -229,6 +229,11 @@ public final class PartitionTable {
         .forEach(id -> epochs.set(id, Math.max(epochs.getInt(id), fenceEpoch)));
   }
 
+  /** Returns whether the ID and that ownership epoch of it have been issued. */
+  public boolean hasIssued(int partitionId, int epoch) {
+    return partitionId < getIdLimit() && epoch <= Math.max(FIRST_EPOCH, epochs.getInt(partitionId));
+  }
+
   /** Returns the lowest ID that has not been issued. */
   public int getIdLimit() {
     return owners.size();

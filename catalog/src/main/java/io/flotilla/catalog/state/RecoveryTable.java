@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Configuration;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.TreeSet;
 public final class RecoveryTable {
   /** Exceeds the moves of one partition that a lost part of the catalog's log can have begun. */
   private static final int EPOCH_MARGIN = 10_000;
+
+  /** Also exceeds the recoveries that a lost part of the log can have begun. */
+  private static final int MERGE_EPOCH_MARGIN = 100 * EPOCH_MARGIN;
 
   record Snapshot(int fenceEpoch, List<Integer> groupIds, List<Integer> readOnlyIds) {
     static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
@@ -76,6 +80,12 @@ public final class RecoveryTable {
         new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
     groupIds.add(group.groupId());
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
+  }
+
+  /** Reconciles ownership with a catalog that has lost entries and kept its members. */
+  void beginReconciliation() {
+    groupIds.add(Topology.CATALOG_GROUP_ID);
+    fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + MERGE_EPOCH_MARGIN;
   }
 
   void finishRecovery(CatalogCommand.FinishRecovery command) {

@@ -4,6 +4,7 @@ import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,6 +20,9 @@ public final class TopicTable {
   record Snapshot(List<Topic> topics, List<Topic> deletingTopics) {
     static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
   }
+
+  /** Leaves room for the suffix of a lost topic within the limit of a name. */
+  private static final int MAX_PREFIX_LENGTH = 220;
 
   private final PartitionTable partitions;
   private final NavigableMap<String, Topic> topics = new TreeMap<>();
@@ -136,6 +140,68 @@ public final class TopicTable {
     }
     topics.clear();
     laterTopics.forEach(this::putTopic);
+    restorePartitions(laterTopics, groupId);
+  }
+
+  /**
+   * Adds the partitions that lost entries have created, as {@link #replaceTopics} does, and keeps
+   * all present ones. Of two retention limits, the one that deletes less stays.
+   */
+  void mergeTopics(List<Topic> lostTopics, int groupId) {
+    for (Topic lost : lostTopics) {
+      int[] newIds =
+          Arrays.stream(lost.partitionIds()).filter(id -> id >= partitions.getIdLimit()).toArray();
+      int[] issuedIds =
+          Arrays.copyOf(lost.partitionIds(), lost.partitionIds().length - newIds.length);
+      Topic known = topics.get(lost.name());
+      if (known != null && known.topicId().equals(lost.topicId())) {
+        boolean extensible = Arrays.equals(known.partitionIds(), issuedIds);
+        putTopic(
+            new Topic(
+                known.name(),
+                known.topicId(),
+                (extensible ? lost : known).partitionIds(),
+                new Retention(
+                    selectHigherLimit(
+                        known.retention().maxAgeMillis(), lost.retention().maxAgeMillis()),
+                    selectHigherLimit(known.retention().maxBytes(), lost.retention().maxBytes()))));
+        if (extensible) {
+          continue;
+        }
+      }
+      if (issuedIds.length == 0 && isNameFree(lost.name())) {
+        putTopic(lost);
+      } else if (newIds.length > 0) {
+        putRenamedTopic(lost, newIds);
+      }
+    }
+    restorePartitions(lostTopics, groupId);
+  }
+
+  private static long selectHigherLimit(long first, long second) {
+    return first == Retention.UNLIMITED || second == Retention.UNLIMITED
+        ? Retention.UNLIMITED
+        : Math.max(first, second);
+  }
+
+  private void putRenamedTopic(Topic lost, int[] partitionIds) {
+    String prefix =
+        lost.name().substring(0, Math.min(lost.name().length(), MAX_PREFIX_LENGTH)) + ".lost-";
+    int number = partitionIds[0];
+    while (!isNameFree(prefix + number)) {
+      number++;
+    }
+    UUID topicId =
+        UUID.nameUUIDFromBytes(
+            (lost.topicId() + "/" + partitionIds[0]).getBytes(StandardCharsets.UTF_8));
+    putTopic(new Topic(prefix + number, topicId, partitionIds, lost.retention()));
+  }
+
+  private boolean isNameFree(String name) {
+    return !topics.containsKey(name) && !deletingTopics.containsKey(name);
+  }
+
+  private void restorePartitions(List<Topic> laterTopics, int groupId) {
     laterTopics.stream()
         .flatMapToInt(topic -> Arrays.stream(topic.partitionIds()))
         .sorted()
@@ -164,8 +230,7 @@ public final class TopicTable {
   }
 
   private boolean canCreate(CatalogCommand.TopicDefinition definition) {
-    return !topics.containsKey(definition.name())
-        && !deletingTopics.containsKey(definition.name())
+    return isNameFree(definition.name())
         && TopicRules.findNameError(definition) == null
         && TopicRules.findCountError(definition.partitionCount(), partitions.getPartitionCount())
             == null;

@@ -38,6 +38,12 @@ public final class ControlEndpoints {
   public static final Endpoint<StartScrub, ScrubProgress> SCRUB =
       Endpoint.create("scrub", Lane.CONTROL, StartScrub.class, ScrubProgress.class);
 
+  /** Served by every node from format version 2 on. Answers Encoded {@link Topology}. */
+  public static final Endpoint<Endpoint.Empty, GroupResponse> GET_TOPOLOGY =
+      Endpoint.create("get-topology", Lane.BULK, Endpoint.Empty.class, GroupResponse.class);
+
+  public static final Codec<Topology> TOPOLOGY_CODEC = Codec.create(Topology.class);
+
   private ControlEndpoints() {}
 
   /** The settings that an operator has set. */

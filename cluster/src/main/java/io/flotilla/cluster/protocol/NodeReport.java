@@ -36,10 +36,7 @@ public record NodeReport(
     List<Replica> replicas,
     @Since(2) List<DivergedReplica> divergedReplicas,
     @Since(2) boolean producerLimitReached,
-    @Since(2) @Nullable TopologyBounds divergedTopology) {
-
-  /** The topology of a node with a diverged catalog replica, which can stem from lost entries. */
-  public record TopologyBounds(long version, int nextPartitionId) {}
+    @Since(2) @Nullable TopologySummary topology) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

@@ -7,11 +7,12 @@ import java.util.List;
 /**
  * The part of the catalog's committed state that every node keeps. Ownership is not part of it.
  *
- * @param version the catalog log index of the last change; the higher version wins
+ * @param version the catalog log index of the last change, or more once the catalog has lost
+ *     entries; the higher version wins
  * @param groups the existing groups, the catalog included
  * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted for good
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
- * @param topicsVersion the catalog log index of the last change to {@code topics}
+ * @param topicsVersion the version of the last change to {@code topics}
  */
 public record Topology(
     long version,

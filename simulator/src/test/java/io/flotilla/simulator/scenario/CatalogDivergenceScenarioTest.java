@@ -10,6 +10,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,9 @@ final class CatalogDivergenceScenarioTest {
       List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
           .forEach(disk -> backups.put(disk, disk.copy()));
     }
+    List<String> expectedNames = new ArrayList<>(List.of(TOPIC_NAME, "later"));
     for (int index = 0; index < lostTopicCount; index++) {
+      expectedNames.add("lost-" + index);
       cluster.createTopic("lost-" + index, 1).getFirst().appendBatches(2);
     }
     cluster.runFor(ofSeconds(1));
@@ -65,7 +68,7 @@ final class CatalogDivergenceScenarioTest {
     for (SimulatedNode node : voters) {
       assertThat(node.findNode().getClusterView().getTopics())
           .as("nodeId=%d", node.getNodeId())
-          .containsOnlyKeys(TOPIC_NAME, "later");
+          .containsOnlyKeys(expectedNames);
     }
   }
 }

@@ -1,0 +1,215 @@
+package io.flotilla.catalog.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.cluster.protocol.TopologySummary;
+import io.flotilla.common.messaging.Endpoint;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the effects of committed entries that a majority of the catalog has lost, and commits
+ * {@link CatalogCommand.MergeTopology}. The evidence is a topology version, an ID or an ownership
+ * epoch that the state has not issued. See journal/diverged-replicas.md.
+ */
+final class LostEntryDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LostEntryDetector.class);
+
+  private final CatalogState state;
+  private final ReplicatedLog log;
+  private final NodeMonitor nodes;
+  private final Steps steps;
+
+  /** By node ID, the latest reports that are ahead of the state. */
+  private final SortedMap<Integer, NodeReport> withheldReports = new TreeMap<>();
+
+  /** By node ID. A node that does not answer must not keep the others from being asked. */
+  private final Int2IntOpenHashMap fetchCounts = new Int2IntOpenHashMap();
+
+  private final IntSet comparedGroupIds = new IntOpenHashSet();
+  private TopologySummary summary;
+
+  LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, Steps steps) {
+    this.state = state;
+    this.log = log;
+    this.nodes = nodes;
+    this.steps = steps;
+    summary = TopologySummary.create(state.createTopology());
+  }
+
+  /**
+   * Returns whether {@code report} is ahead of the state. The controller must then not act on it,
+   * because it can name unknown nodes, groups and replicas.
+   */
+  boolean withholdReport(NodeReport report) {
+    return withheldReports.compute(
+            report.node().nodeId(), (_, _) -> isAhead(report) ? report : null)
+        != null;
+  }
+
+  /**
+   * Returns why no partition ID or group ID may be issued yet, or null. A lost ID that has records
+   * is known to a majority of a data group.
+   */
+  @Nullable String findIdBlocker() {
+    if (steps.getMessenger().getFormatVersion() < 2) {
+      return null;
+    }
+    if (!withheldReports.isEmpty()) {
+      return "Waiting for the topology of node %d, which is ahead of the catalog"
+          .formatted(withheldReports.firstKey());
+    }
+    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+      if (group.isCreated()
+          && !group.configuration().hasQuorum(voter -> nodes.hasReported(voter.nodeId()))) {
+        return "Waiting for a majority of %s to report to the catalog's new leader; start its nodes or recover it"
+            .formatted(Names.formatGroup(group.groupId()));
+      }
+    }
+    return null;
+  }
+
+  void reconcile() {
+    withheldReports.values().removeIf(report -> !isAhead(report));
+    if (withheldReports.isEmpty()) {
+      state.getFleet().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
+    } else if (state.getFleet().listNodes().stream().allMatch(this::hasReportedOrIsDown)) {
+      steps.runStep("merge-topology", this::fetchTopology);
+    }
+  }
+
+  private boolean isAhead(NodeReport report) {
+    if (summary.version() != state.getTopologyVersion()) {
+      summary = TopologySummary.create(state.createTopology());
+    }
+    return report.topology() != null
+        && (report.topology().isAheadOf(summary)
+            || report.replicas().stream()
+                .map(NodeReport.Replica::replicaId)
+                .anyMatch(id -> id >= state.getFleet().getNextReplicaId() && isOfGeneration(id)));
+  }
+
+  private boolean isAhead(GroupResponse.Partitions owned) {
+    return !owned.partitions().stream()
+        .allMatch(status -> state.getPartitions().hasIssued(status.partitionId(), status.epoch()));
+  }
+
+  /** Versions and replica IDs begin at the first index of the catalog's generation. */
+  private boolean isOfGeneration(long number) {
+    return Recovery.getGeneration(number) == Recovery.getGeneration(state.getAppliedIndex());
+  }
+
+  private boolean hasReportedOrIsDown(CatalogNode node) {
+    int nodeId = node.getNodeId();
+    return withheldReports.containsKey(nodeId) || nodes.hasReported(nodeId) || nodes.isDown(nodeId);
+  }
+
+  /** Finds lost moves also if the catalog has since exceeded the version of the lost topology. */
+  private void comparePartitions(int groupId) {
+    if (steps.getMessenger().getFormatVersion() < 2
+        || comparedGroupIds.contains(groupId)
+        || nodes.findLeader(groupId) == null
+        || state.getRecovery().isRunning()) {
+      return;
+    }
+    steps.runStep(
+        List.of("compare-partitions", groupId),
+        onComplete ->
+            steps.sendToLeader(
+                new GroupRequest.DescribePartitions(groupId, steps.getGeneration(groupId)),
+                response -> handleDescription(groupId, response, onComplete)));
+  }
+
+  private void handleDescription(
+      int groupId, @Nullable GroupResponse response, Runnable onComplete) {
+    if (!(response instanceof GroupResponse.Partitions owned)) {
+      onComplete.run();
+    } else if (isAhead(owned)) {
+      commitMerge(
+          state.createTopology(),
+          () -> isAhead(owned) && withheldReports.isEmpty() && !state.getRecovery().isRunning(),
+          onComplete);
+    } else {
+      comparedGroupIds.add(groupId);
+      onComplete.run();
+    }
+  }
+
+  private void fetchTopology(Runnable onComplete) {
+    NodeReport latest =
+        Collections.max(
+            withheldReports.values(),
+            Comparator.<NodeReport>comparingInt(report -> -fetchCounts.get(report.node().nodeId()))
+                .thenComparingLong(report -> requireNonNull(report.topology()).version()));
+    fetchCounts.addTo(latest.node().nodeId(), 1);
+    steps.sendToNode(
+        latest.node().nodeId(),
+        ControlEndpoints.GET_TOPOLOGY,
+        new Endpoint.Empty(),
+        response -> {
+          if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
+            commitMerge(
+                ControlEndpoints.TOPOLOGY_CODEC.decode(bytes), () -> isAhead(latest), onComplete);
+          } else {
+            onComplete.run();
+          }
+        });
+  }
+
+  /**
+   * Checks {@code required} after a ReadIndex round, because nodes are also ahead of a deposed
+   * leader.
+   */
+  private void commitMerge(Topology topology, BooleanSupplier required, Runnable onComplete) {
+    log.confirmRead(
+        confirmed -> {
+          if (confirmed && required.getAsBoolean()) {
+            steps.commitCommand(createMerge(topology), _ -> onComplete.run());
+          } else {
+            onComplete.run();
+          }
+        });
+  }
+
+  /** A group counts as deleted only if no replica is left, because its majority can be restored. */
+  private CatalogCommand createMerge(Topology topology) {
+    LOGGER.error(
+        "The catalog has lost committed entries: topologyVersion={} mergedVersion={}",
+        state.getTopologyVersion(),
+        topology.version());
+    IntSet keptIds = new IntOpenHashSet();
+    topology.groups().forEach(group -> keptIds.add(group.groupId()));
+    Stream.concat(withheldReports.values().stream(), nodes.streamReports())
+        .flatMap(report -> report.replicas().stream())
+        .forEach(replica -> keptIds.add(replica.groupId()));
+    return new CatalogCommand.MergeTopology(
+        topology,
+        state.getFleet().listDataGroups().stream()
+            .map(CatalogGroup::groupId)
+            .filter(id -> id < topology.nextGroupId() && !keptIds.contains(id.intValue()))
+            .toList());
+  }
+}

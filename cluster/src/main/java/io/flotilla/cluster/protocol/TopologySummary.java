@@ -1,0 +1,34 @@
+package io.flotilla.cluster.protocol;
+
+import io.flotilla.common.log.Topic;
+
+/**
+ * The values of a {@link Topology} that show whether it stems from entries that the catalog has
+ * lost. Within one log, the versions and the IDs never decrease.
+ */
+public record TopologySummary(
+    long version, long topicsVersion, int topicsHash, int nextGroupId, int nextPartitionId) {
+
+  public static TopologySummary create(Topology topology) {
+    int topicsHash = 0;
+    for (Topic topic : topology.topics()) {
+      topicsHash = 31 * topicsHash + topic.topicId().hashCode();
+      topicsHash = 31 * topicsHash + topic.partitionIds().length;
+    }
+    return new TopologySummary(
+        topology.version(),
+        topology.topicsVersion(),
+        topicsHash,
+        topology.nextGroupId(),
+        topology.nextPartitionId());
+  }
+
+  /** Returns whether this has changes that {@code other}, of the same generation, lacks. */
+  public boolean isAheadOf(TopologySummary other) {
+    return Recovery.getGeneration(version) == Recovery.getGeneration(other.version)
+        && (version > other.version
+            || nextGroupId > other.nextGroupId
+            || nextPartitionId > other.nextPartitionId
+            || (topicsVersion == other.topicsVersion && topicsHash != other.topicsHash));
+  }
+}

@@ -1,0 +1,226 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two voters of the catalog return to a backup, while the source and the destination do not. */
+final class CatalogRollbackScenarioTest extends ScenarioBase {
+  private final Map<SimulatedDisk, SimulatedDisk> backups = new LinkedHashMap<>();
+  private List<SimulatedNode> restoredNodes;
+
+  @BeforeEach
+  void createBackups() {
+    cluster.runFor(ofSeconds(3));
+    restoredNodes = List.of(cluster.getNode(1), cluster.getNode(2));
+    for (SimulatedNode node : restoredNodes) {
+      List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
+          .forEach(disk -> backups.put(disk, disk.copy()));
+    }
+    cluster.setAdminNode(restoredNodes.getFirst());
+  }
+
+  @Test
+  void newTopicGetsNoLostPartitionId() {
+    List<ScenarioClient> lostClients = createTopicWithRecords("lost");
+    restoreBackups();
+
+    assertNewPartitions(cluster.createTopic("later", 3), lostClients);
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "later", "lost");
+  }
+
+  @Test
+  void newTopicWaitsForSilentGroups() {
+    List<ScenarioClient> lostClients = createTopicWithRecords("lost");
+    restoreBackupsInIsolation();
+    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+
+    assertNewPartitions(cluster.createTopic("later", 3), lostClients);
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "later", "lost");
+  }
+
+  @Test
+  void extensionWaitsForSilentGroups() {
+    createTopicWithRecords("lost");
+    restoreBackupsInIsolation();
+    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+
+    cluster.executeAdminRequest(
+        new AdminRequest.ExtendTopic(TOPIC_NAME, 6), AdminResponse.TopicList.class);
+
+    assertThat(describeTopic(TOPIC_NAME).partitions().subList(3, 6))
+        .extracting(AdminResponse.PartitionStatus::endOffset)
+        .containsOnly(0L);
+  }
+
+  @Test
+  void lostTopicWhoseNameIsInUseKeepsItsRecords() {
+    cluster.createTopic("recreated", 3);
+    createBackups();
+    cluster.executeAdminRequest(
+        new AdminRequest.DeleteTopic("recreated", null), AdminResponse.TopicDeleted.class);
+    ScenarioClient lost = selectClients(createTopicWithRecords("recreated"), SOURCE).getFirst();
+    restoreBackups();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "recreated", "recreated.lost-6");
+    lost.assertCompleteLog(lost::findLeader);
+  }
+
+  @Test
+  void longerRetentionStays() {
+    cluster.setRetentionBytes(TOPIC_NAME, 1L << 30);
+    createBackups();
+    cluster.setRetentionBytes(TOPIC_NAME, 1L << 40);
+    restoreBackups();
+
+    assertThat(describeTopic(TOPIC_NAME).retentionBytes()).isEqualTo(1L << 40);
+  }
+
+  @Test
+  void lostMoveIsReconciled() {
+    movePartition(DESTINATION);
+    client.appendBatches(5);
+    restoreBackups();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    movePartition(SOURCE);
+    assertThat(findPartition(SOURCE)).isNotNull();
+  }
+
+  @Test
+  void lostMoveIsReconciledAfterCatalogHasExceededLostVersion() {
+    movePartition(DESTINATION);
+    restoreBackupsInIsolation();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+  }
+
+  @Test
+  void groupOfLostResizeKeepsItsIdAndRecords() {
+    cluster.addNodes(3);
+    resizeCluster(4);
+    movePartition(4);
+    client.appendBatches(5);
+    restoreBackups();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4);
+    resizeCluster(5);
+    resizeCluster(3);
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+  }
+
+  @Test
+  void groupThatLostResizeHasDeletedIsRemoved() {
+    cluster.addNodes(3);
+    resizeCluster(4);
+    movePartition(4);
+    createBackups();
+    movePartition(SOURCE);
+    resizeCluster(3);
+    cluster.runFor(ofSeconds(3));
+    restoreBackups();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+  }
+
+  @Test
+  void membersOfLostReplacementsAreKept() {
+    List<SimulatedNode> spares = cluster.addNodes(3);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    for (int index = 0; index < 3; index++) {
+      cluster.waitForSuccess(cluster.submitReplacement(voters.get(index), spares.get(index)));
+    }
+    spares.forEach(node -> node.getMachine().crashProcess());
+    restoreBackups();
+    long operationId = cluster.submitOperation(new OperationSpec.Resize(5, List.of()));
+    cluster.runFor(ofSeconds(5));
+    for (SimulatedNode spare : spares) {
+      cluster.startNode(spare);
+      cluster.runFor(ofSeconds(3));
+    }
+
+    cluster.waitForSuccess(operationId);
+    assertThat(cluster.listVoters(SOURCE)).containsExactlyInAnyOrderElementsOf(spares);
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4, 5);
+  }
+
+  private List<ScenarioClient> createTopicWithRecords(String name) {
+    List<ScenarioClient> clients = cluster.createTopic(name, 3);
+    selectClients(clients, SOURCE).getFirst().appendBatches(5);
+    return clients;
+  }
+
+  private void resizeCluster(int groupCount) {
+    cluster.waitForSuccess(
+        cluster.submitOperation(new OperationSpec.Resize(groupCount, List.of())));
+  }
+
+  /** The third voter stays isolated. */
+  private void restoreBackups() {
+    cluster.runFor(ofSeconds(1));
+    cluster.isolateNode(cluster.getNode(3));
+    restoredNodes.forEach(node -> node.getMachine().crashProcess());
+    backups.forEach(SimulatedDisk::restoreFrom);
+    restoredNodes.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+  }
+
+  /** The catalog exceeds the version of the lost topology while it reaches no other node. */
+  private void restoreBackupsInIsolation() {
+    cluster.runFor(ofSeconds(1));
+    cluster.listNodes().stream().skip(restoredNodes.size()).forEach(cluster::isolateNode);
+    restoreBackups();
+    for (int index = 0; index < 20; index++) {
+      cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + index);
+    }
+  }
+
+  private void assertNewPartitions(List<ScenarioClient> clients, List<ScenarioClient> lostClients) {
+    for (ScenarioClient created : clients) {
+      assertThat(created.getOffsets(created.findLeader()).endOffset()).isZero();
+      assertThat(created.getPartitionId()).isGreaterThan(lostClients.getLast().getPartitionId());
+    }
+    ScenarioClient lost = selectClients(lostClients, SOURCE).getFirst();
+    lost.assertCompleteLog(lost::findLeader);
+  }
+
+  private void assertStatusMatchesGroups(Integer... groupIds) {
+    cluster.getNetwork().heal();
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    AdminResponse.Status status =
+        cluster.executeAdminRequest(new AdminRequest.GetStatus(), AdminResponse.Status.class);
+    assertThat(status.groups()).extracting(AdminResponse.GroupStatus::id).containsExactly(groupIds);
+    for (AdminResponse.GroupStatus group : status.groups()) {
+      assertThat(group.partitionCount())
+          .as("groupId=%d", group.id())
+          .isEqualTo(getState(group.id()).getPartitions().size());
+    }
+    assertThat(status.healthy()).as("%s", status).isTrue();
+  }
+
+  private AdminResponse.TopicDescription describeTopic(String name) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.DescribeTopic(name), AdminResponse.TopicDescription.class);
+  }
+
+  private List<String> listTopicNames() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
+        .topics()
+        .stream()
+        .map(AdminResponse.TopicSummary::name)
+        .toList();
+  }
+}
