@@ -3,9 +3,11 @@ package io.flotilla.partition;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,25 +29,36 @@ public final class SurvivorReplay {
   private final int groupId;
   private final long branchId;
   private final Set<SegmentId> damagedIds;
+  private final Map<SegmentId, SegmentInfo> intactPrefixesById = new HashMap<>();
 
-  private SurvivorReplay(GroupState state, SegmentStore store, int groupId, long branchId) {
+  private SurvivorReplay(
+      GroupState state,
+      SegmentStore store,
+      int groupId,
+      long branchId,
+      List<SegmentInfo> intactPrefixes) {
     this.groupId = groupId;
     this.damagedIds = new HashSet<>(store.listPendingRepairs());
     this.state = state;
     this.store = store;
     this.branchId = branchId;
+    intactPrefixes.forEach(prefix -> intactPrefixesById.put(prefix.id(), prefix));
   }
 
   /** {@code fenceEpoch} is 0 at format version 1, which has no branches. */
   public static SurvivorReplay begin(
-      GroupState state, SegmentStore store, int groupId, int fenceEpoch) {
+      GroupState state,
+      SegmentStore store,
+      int groupId,
+      int fenceEpoch,
+      List<SegmentInfo> intactPrefixes) {
     if (fenceEpoch == 0) {
-      return new SurvivorReplay(state, store, groupId, 0);
+      return new SurvivorReplay(state, store, groupId, 0, intactPrefixes);
     }
     long branchId = RecoveryLedger.getReplayBranchId(fenceEpoch, groupId);
     // An interrupted attempt can have replayed another log.
     store.delete(store.listSegments().stream().filter(id -> id.branchId() == branchId).toList());
-    var replay = new SurvivorReplay(state, store, groupId, branchId);
+    var replay = new SurvivorReplay(state, store, groupId, branchId, intactPrefixes);
     replay.beginBranches();
     return replay;
   }
@@ -104,11 +117,20 @@ public final class SurvivorReplay {
   }
 
   private List<SegmentInfo> selectStored(List<SegmentInfo> segments) {
-    return segments.stream().filter(this::isStored).toList();
+    return segments.stream().flatMap(segment -> findIntactPart(segment).stream()).toList();
   }
 
   private boolean isStored(SegmentInfo segment) {
-    return store.getLength(segment.id()) >= segment.sizeBytes()
-        && !damagedIds.contains(segment.id());
+    return findIntactPart(segment).filter(segment::equals).isPresent();
+  }
+
+  private Optional<SegmentInfo> findIntactPart(SegmentInfo segment) {
+    long length = store.getLength(segment.id());
+    if (length >= segment.sizeBytes() && !damagedIds.contains(segment.id())) {
+      return Optional.of(segment);
+    }
+    return Optional.ofNullable(intactPrefixesById.get(segment.id()))
+        .filter(prefix -> length >= prefix.sizeBytes())
+        .map(prefix -> prefix.sizeBytes() < segment.sizeBytes() ? prefix : segment);
   }
 }

@@ -197,7 +197,7 @@ class GroupStateTest {
     survivor.state = new GroupState(first.groupId, store, first.state.captureSnapshot().get());
     first.apply(new AllocateProducerIds(5_000));
 
-    SurvivorReplay.begin(survivor.state, store, first.groupId, 10_000).finishReplay();
+    SurvivorReplay.begin(survivor.state, store, first.groupId, 10_000, List.of()).finishReplay();
     survivor.apply(new AllocateProducerIds(5_000));
 
     assertThat(survivor.state.getLatestProducerIdBlock())

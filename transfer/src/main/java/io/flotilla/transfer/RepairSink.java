@@ -6,8 +6,8 @@ import io.flotilla.storage.segment.SegmentStore;
 import java.util.List;
 
 /**
- * Overwrites one stored extent from its start. The intact parts of the local copy never go away, so
- * copies that are damaged in different blocks repair each other.
+ * Overwrites one stored extent from a given position. The intact parts of the local copy never go
+ * away, so copies that are damaged in different blocks repair each other.
  */
 final class RepairSink implements SegmentSink {
   private static final int MAX_PENDING_WRITES = 4;
@@ -17,9 +17,10 @@ final class RepairSink implements SegmentSink {
   private long repairedLength;
   private int pendingWriteCount;
 
-  RepairSink(SegmentStore store, SegmentExtent extent) {
+  RepairSink(SegmentStore store, SegmentExtent extent, long startPosition) {
     this.store = store;
     this.extent = extent;
+    repairedLength = startPosition;
   }
 
   @Override

@@ -10,9 +10,9 @@ import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.TransferProtocol.ProbeResponse;
 import io.flotilla.transfer.TransferProtocol.ReadByOffset;
 import io.flotilla.transfer.TransferProtocol.ReadByTimestamp;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -27,13 +27,15 @@ import java.util.stream.Stream;
  * nodes and nodes that lack the data.
  */
 public final class SegmentTransfer {
+  private record Repair(long sizeBytes, Download download) {}
+
   private final SegmentStore store;
   private final TransferContext context;
   private final BlobServer blobServer;
   private final Pacer pacer;
   private final SyncBatcher urgentSyncs;
   private final SyncBatcher pacedSyncs;
-  private final Set<SegmentId> repairingIds = new HashSet<>();
+  private final Map<SegmentId, Repair> repairs = new HashMap<>();
   private Predicate<Priority> diskSpaceCheck = _ -> true;
 
   /**
@@ -96,8 +98,7 @@ public final class SegmentTransfer {
    * the segment is deleted.
    */
   public void repair(SegmentExtent extent, Supplier<List<Integer>> sourceNodeIds) {
-    if (repairingIds.add(extent.id())) {
-      SegmentSink sink = new RepairSink(store, extent);
+    if (!isRepairing(extent.id())) {
       // The local copy is the last resort for the blocks in which only the other copies are
       // damaged.
       Supplier<List<Integer>> sources =
@@ -106,14 +107,37 @@ public final class SegmentTransfer {
                       listPeers(sourceNodeIds.get(), Priority.REPAIR).stream(),
                       Stream.of(context.messenger().getLocalNodeId()))
                   .toList();
-      new SegmentDownload(
-              context, List.of(extent), sources, sink, () -> repairingIds.remove(extent.id()))
-          .start(Priority.REPAIR);
+      Download download = overwriteExtent(extent, 0, sources, () -> repairs.remove(extent.id()));
+      repairs.put(extent.id(), new Repair(extent.sizeBytes(), download));
+    }
+  }
+
+  /**
+   * Pulls {@code extent} from {@code startPosition} and overwrites the local copy, which must be at
+   * least as long. It can overlap with {@link #repair}, and retries until it is cancelled.
+   */
+  public Download overwriteExtent(
+      SegmentExtent extent,
+      long startPosition,
+      Supplier<List<Integer>> sourceNodeIds,
+      Runnable onDurable) {
+    var sink = new RepairSink(store, extent, startPosition);
+    var download = new SegmentDownload(context, List.of(extent), sourceNodeIds, sink, onDurable);
+    download.start(Priority.REPAIR);
+    return download;
+  }
+
+  /** Ends the repair of {@code id} if its extent is longer than {@code maxSizeBytes}. */
+  public void cancelLongerRepair(SegmentId id, long maxSizeBytes) {
+    Repair repair = repairs.get(id);
+    if (repair != null && repair.sizeBytes > maxSizeBytes) {
+      repair.download.cancel();
+      repairs.remove(id);
     }
   }
 
   public boolean isRepairing(SegmentId id) {
-    return repairingIds.contains(id);
+    return repairs.containsKey(id);
   }
 
   /**

@@ -24,9 +24,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -224,12 +226,20 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
-  public List<SegmentInfo> listClosedSegments(List<Entry> entries) {
+  public List<SegmentInfo> listSurvivorSegments(List<Entry> entries) {
     Map<SegmentId, SegmentInfo> segmentsById = new LinkedHashMap<>();
-    Consumer<SegmentInfo> collector = segment -> segmentsById.put(segment.id(), segment);
+    Consumer<SegmentInfo> collector =
+        segment ->
+            segmentsById.merge(
+                segment.id(),
+                segment,
+                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes)));
     streamSegments()
-        .filter(SegmentInfo.class::isInstance)
-        .map(SegmentInfo.class::cast)
+        .map(
+            segment ->
+                segment instanceof ActiveSegment.State open
+                    ? SegmentInfo.createPrefix(open)
+                    : (SegmentInfo) segment)
         .forEach(collector);
     for (Entry entry : entries) {
       if (entry.payload() instanceof Payload.Command command
@@ -244,9 +254,11 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
-  public void replaySurvivingEntries(List<Entry> entries, int fenceEpoch) {
+  public void replaySurvivingEntries(
+      List<Entry> entries, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
     SurvivorReplay replay =
-        SurvivorReplay.begin(state, context.getStore(), replica.getGroupId(), fenceEpoch);
+        SurvivorReplay.begin(
+            state, context.getStore(), replica.getGroupId(), fenceEpoch, intactPrefixes);
     for (Entry entry : entries) {
       if (entry.payload() instanceof Payload.Command command) {
         applyCommand(entry.index(), entry.term(), command.data());

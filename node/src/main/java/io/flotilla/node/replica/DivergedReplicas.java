@@ -99,7 +99,8 @@ public final class DivergedReplicas {
     if (replica.getGroupId() != Topology.CATALOG_GROUP_ID) {
       replica
           .getGroup()
-          .replaySurvivingEntries(manifest.raftState().entries(), /* fenceEpoch= */ 0);
+          .replaySurvivingEntries(
+              manifest.raftState().entries(), /* fenceEpoch= */ 0, /* intactPrefixes= */ List.of());
     }
     var export = new Export(manifest, listLogFiles(replica, directory));
     long clusterId = context.getClusterId();

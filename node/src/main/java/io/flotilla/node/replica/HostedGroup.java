@@ -42,13 +42,20 @@ public interface HostedGroup extends StateMachine {
     return IntSet.of();
   }
 
-  /** Returns the closed segments that the state or a handoff in {@code entries} refers to. */
-  default List<SegmentInfo> listClosedSegments(List<Entry> entries) {
+  /**
+   * Returns the segments that the state or a handoff in {@code entries} refers to, the open ones as
+   * prefixes.
+   */
+  default List<SegmentInfo> listSurvivorSegments(List<Entry> entries) {
     return List.of();
   }
 
-  /** On the survivor of the recovery with {@code fenceEpoch}: applies the rest of its log. */
-  default void replaySurvivingEntries(List<Entry> entries, int fenceEpoch) {
+  /**
+   * On the survivor of the recovery with {@code fenceEpoch}: applies the rest of its log. {@code
+   * intactPrefixes} are those of its incomplete or damaged segments.
+   */
+  default void replaySurvivingEntries(
+      List<Entry> entries, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
     for (Entry entry : entries) {
       if (entry.payload() instanceof Payload.Command command) {
         applyCommand(entry.index(), entry.term(), command.data());

@@ -15,6 +15,7 @@ import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.storage.segment.SegmentInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,7 @@ public final class ReplicaRecovery {
     messenger.serve(
         Recovery.RECOVER,
         (_, request, responder) ->
-            recovery.handleRequest(request, /* copyingFinished= */ false, responder));
+            recovery.handleRequest(request, /* intactPrefixes= */ null, responder));
     messenger.serve(
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
@@ -86,17 +87,20 @@ public final class ReplicaRecovery {
     return new Recovery.Inspection(cluster.getTopology().version(), position);
   }
 
+  /** {@code intactPrefixes} is null until {@link SurvivorCopier} has finished. */
   private void handleRequest(
-      Recovery.RecoverReplica request, boolean copyingFinished, Consumer<GroupResponse> responder) {
+      Recovery.RecoverReplica request,
+      @Nullable List<SegmentInfo> intactPrefixes,
+      Consumer<GroupResponse> responder) {
     setAsideReplicas.loadManifest(
         request.groupId(),
-        setAside -> recoverReplica(request, setAside, copyingFinished, responder));
+        setAside -> recoverReplica(request, setAside, intactPrefixes, responder));
   }
 
   private void recoverReplica(
       Recovery.RecoverReplica request,
       @Nullable Manifest setAside,
-      boolean copyingFinished,
+      @Nullable List<SegmentInfo> intactPrefixes,
       Consumer<GroupResponse> responder) {
     Member member = request.configuration().voters().getFirst();
     long index = request.configuration().index();
@@ -109,14 +113,14 @@ public final class ReplicaRecovery {
         || (old != null && (old.isFrozen() || old.getRaft().getLastIndex() >= index))) {
       responder.accept(
           new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
-    } else if (!copyingFinished) {
+    } else if (intactPrefixes == null) {
       copySegmentsAndRecover(request, old, setAside, responder);
     } else {
       LOGGER.warn(
           "Recovering a group: groupId={} configuration={}",
           request.groupId(),
           request.configuration());
-      Replica recovered = substituteReplica(request, old, setAside);
+      Replica recovered = substituteReplica(request, old, setAside, intactPrefixes);
       if (request.fenceEpoch() > 0) {
         // Lost appends are on another branch than later ones, so they cannot be mistaken for them.
         host.publishSubstitution(
@@ -144,14 +148,14 @@ public final class ReplicaRecovery {
       Consumer<GroupResponse> responder) {
     Replica survivor = setAside == null ? old : host.createClosedReplica(setAside);
     if (survivor == null) {
-      recoverReplica(request, setAside, /* copyingFinished= */ true, responder);
+      recoverReplica(request, setAside, /* intactPrefixes= */ List.of(), responder);
       return;
     }
     copier.copyMissingSegments(
         survivor,
-        finished -> {
-          if (finished) {
-            handleRequest(request, /* copyingFinished= */ true, responder);
+        intactPrefixes -> {
+          if (intactPrefixes != null) {
+            handleRequest(request, intactPrefixes, responder);
           } else {
             responder.accept(
                 new GroupResponse.Refused(
@@ -164,7 +168,10 @@ public final class ReplicaRecovery {
    * Entries that are not known to be committed are applied too, because they can be acknowledged.
    */
   private Replica substituteReplica(
-      Recovery.RecoverReplica request, @Nullable Replica old, @Nullable Manifest setAside) {
+      Recovery.RecoverReplica request,
+      @Nullable Replica old,
+      @Nullable Manifest setAside,
+      List<SegmentInfo> intactPrefixes) {
     if (old != null) {
       old.close();
     }
@@ -177,7 +184,8 @@ public final class ReplicaRecovery {
     if (survivor != null) {
       survivor
           .getGroup()
-          .replaySurvivingEntries(survivor.getRaft().listUnappliedEntries(), request.fenceEpoch());
+          .replaySurvivingEntries(
+              survivor.getRaft().listUnappliedEntries(), request.fenceEpoch(), intactPrefixes);
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -75,9 +77,19 @@ final class ReuseVerifier {
   }
 
   private void startRound() {
-    verifyNextSegment(
+    List<SegmentExtent> segments =
         host.listReplicas().stream()
             .flatMap(SegmentReferences::streamSegments)
+            .filter(segment -> unverifiedLengths.containsKey(segment.id()))
+            .toList();
+    // A recovery shortens a segment to its intact prefix, and no source has the remaining bytes.
+    segments.stream()
+        .collect(
+            Collectors.toMap(
+                SegmentExtent::id, SegmentExtent::sizeBytes, Math::max, LinkedHashMap::new))
+        .forEach(context.getTransfer()::cancelLongerRepair);
+    verifyNextSegment(
+        segments.stream()
             .filter(
                 segment ->
                     getUnverifiedBytes(segment) > 0

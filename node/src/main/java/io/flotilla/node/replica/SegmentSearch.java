@@ -14,9 +14,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Answers one request to {@link Recovery#FIND_SEGMENTS}. */
+/** Finds the durable and intact prefixes of a list of segments in the local store. */
 final class SegmentSearch {
+  private final NodeContext context;
   private final SegmentStore store;
   private final List<Recovery.SegmentQuery> queries;
   private final Consumer<Recovery.StoredPrefixes> responder;
@@ -27,45 +30,71 @@ final class SegmentSearch {
   private final ArrayDeque<Integer> partialIndexes = new ArrayDeque<>();
 
   private SegmentSearch(
-      SegmentStore store,
+      NodeContext context,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
-    this.store = store;
+    this.context = context;
+    this.store = context.getStore();
     this.queries = queries;
     this.responder = responder;
   }
 
+  /**
+   * Answers a request to {@link Recovery#FIND_SEGMENTS}. It omits a segment that the group's
+   * replica does not name, which can be deleted at any time.
+   */
   static void findSegments(
       NodeContext context,
       ReplicaHost host,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
-    SegmentStore store = context.getStore();
-    boolean canEncodePrefixes = context.getMessenger().getFormatVersion() >= 2;
-    store.syncUrgently(
-        queries.stream().map(query -> query.segment().id()).distinct().toList(),
-        () -> new SegmentSearch(store, queries, responder).answerQueries(host, canEncodePrefixes));
+    Map<Integer, Set<SegmentId>> namedIdsByGroup = new HashMap<>();
+    new SegmentSearch(context, queries, responder)
+        .startSearch(
+            query ->
+                namedIdsByGroup
+                    .computeIfAbsent(
+                        query.groupId(), groupId -> collectNamedIds(host.findReplica(groupId)))
+                    .contains(query.segment().id()));
   }
 
-  /** A segment that the group's replica does not name can be deleted at any time. */
-  private void answerQueries(ReplicaHost host, boolean canEncodePrefixes) {
-    Map<Integer, Set<SegmentId>> namedIdsByGroup = new HashMap<>();
-    for (Replica replica : host.listReplicas()) {
-      namedIdsByGroup.put(
-          replica.getGroupId(), new HashSet<>(SegmentReferences.listSegmentIds(replica)));
-    }
-    Set<SegmentId> damagedIds = new HashSet<>(store.listPendingRepairs());
+  /** Like {@link #findSegments}, but includes the segments that no replica names. */
+  static void findStoredSegments(
+      NodeContext context,
+      List<Recovery.SegmentQuery> queries,
+      Consumer<Recovery.StoredPrefixes> responder) {
+    new SegmentSearch(context, queries, responder).startSearch(_ -> true);
+  }
+
+  /** Returns a test of whether a stored segment is known to have missing or corrupt bytes. */
+  static Predicate<SegmentId> createDamageTest(NodeContext context) {
+    Set<SegmentId> pendingIds = new HashSet<>(context.getStore().listPendingRepairs());
+    return id -> pendingIds.contains(id) || context.getTransfer().isRepairing(id);
+  }
+
+  private static Set<SegmentId> collectNamedIds(@Nullable Replica replica) {
+    return replica == null ? Set.of() : new HashSet<>(SegmentReferences.listSegmentIds(replica));
+  }
+
+  private void startSearch(Predicate<Recovery.SegmentQuery> isEligible) {
+    store.syncUrgently(
+        queries.stream().map(query -> query.segment().id()).distinct().toList(),
+        () -> answerQueries(isEligible));
+  }
+
+  private void answerQueries(Predicate<Recovery.SegmentQuery> isEligible) {
+    boolean canEncodePrefixes = context.getMessenger().getFormatVersion() >= 2;
+    Predicate<SegmentId> isDamaged = createDamageTest(context);
     for (int index = 0; index < queries.size(); index++) {
       Recovery.SegmentQuery query = queries.get(index);
       SegmentInfo segment = query.segment();
       long length = store.getDurableLength(segment.id());
-      if (length == 0
-          || !namedIdsByGroup.getOrDefault(query.groupId(), Set.of()).contains(segment.id())) {
+      if (length == 0 || !isEligible.test(query)) {
         continue;
       }
       if (length >= segment.sizeBytes()
           && segment.endOffset() <= query.maxEndOffset()
-          && !damagedIds.contains(segment.id())) {
+          && !isDamaged.test(segment.id())) {
         prefixes.put(index, segment);
       } else if (canEncodePrefixes) {
         partialIndexes.add(index);

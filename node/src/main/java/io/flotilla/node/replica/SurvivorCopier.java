@@ -5,22 +5,29 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Member;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import io.flotilla.transfer.SegmentTransfer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the segments that the survivor of a recovery lacks from the group's other reachable
  * replicas, which are deleted once the survivor leads. The survivor has the most up-to-date log,
- * but it can be a learner without adopted history, or behind in copying remote history.
+ * but it can be a learner without adopted history, be behind in copying remote history, or have
+ * damaged files.
  */
 final class SurvivorCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(SurvivorCopier.class);
@@ -29,6 +36,12 @@ final class SurvivorCopier {
 
   /** The peers are queried again after this duration, so a failed source blocks no recovery. */
   private static final long DOWNLOAD_DURATION_NANOS = SECONDS.toNanos(4);
+
+  private record Round(
+      int groupId,
+      List<Integer> peerNodeIds,
+      Recovery.SegmentQueries request,
+      Consumer<@Nullable List<SegmentInfo>> callback) {}
 
   private final NodeContext context;
   private final Checkpointer checkpointer;
@@ -40,65 +53,109 @@ final class SurvivorCopier {
   }
 
   /**
-   * Runs one round of copying. {@code callback} gets true if no reachable peer has bytes that
-   * {@code survivor} lacks, and false if a further round is needed.
+   * Runs one round of copying. {@code callback} gets null if a further round is needed. Once no
+   * reachable peer has bytes that {@code survivor} lacks, it gets the intact prefixes of the
+   * segments that remain incomplete or damaged.
    */
-  void copyMissingSegments(Replica survivor, Consumer<Boolean> callback) {
+  void copyMissingSegments(Replica survivor, Consumer<@Nullable List<SegmentInfo>> callback) {
     int groupId = survivor.getGroupId();
+    Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(context);
     List<Recovery.SegmentQuery> queries =
-        survivor.getGroup().listClosedSegments(survivor.getRaft().listUnappliedEntries()).stream()
-            .filter(this::isIncomplete)
+        survivor.getGroup().listSurvivorSegments(survivor.getRaft().listUnappliedEntries()).stream()
+            .filter(segment -> isIncomplete(segment) || isDamaged.test(segment.id()))
             .map(segment -> new Recovery.SegmentQuery(groupId, segment, segment.endOffset()))
             .toList();
-    if (queries.isEmpty() || !busyGroupIds.add(groupId)) {
-      callback.accept(queries.isEmpty());
-      return;
+    if (queries.isEmpty()) {
+      callback.accept(List.of());
+    } else if (busyGroupIds.add(groupId)) {
+      var round =
+          new Round(
+              groupId, listPeerNodes(survivor), new Recovery.SegmentQueries(queries), callback);
+      SegmentSearch.findStoredSegments(context, queries, local -> findReachablePeers(round, local));
+    } else {
+      callback.accept(null);
     }
+  }
 
+  /** The timeout of a search grows with the segments, so lost members are excluded first. */
+  private void findReachablePeers(Round round, Recovery.StoredPrefixes local) {
     context
         .getMessenger()
         .callAll(
-            listPeerNodes(survivor),
-            Recovery.FIND_SEGMENTS,
-            new Recovery.SegmentQueries(queries),
+            round.peerNodeIds,
+            Recovery.INSPECT,
+            new Recovery.InspectReplica(round.groupId),
             QUERY_TIMEOUT_NANOS,
-            responses -> callback.accept(!tryStartDownload(groupId, responses)));
+            inspections -> queryPeers(round, local, List.copyOf(inspections.keySet())));
   }
 
-  /** Returns whether a peer has any missing bytes. */
-  private boolean tryStartDownload(int groupId, Map<Integer, Recovery.StoredPrefixes> responses) {
-    for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
-      List<SegmentInfo> segments =
-          response.getValue().prefixes().values().stream().filter(this::isIncomplete).toList();
-      if (!segments.isEmpty()) {
-        startDownload(groupId, response.getKey(), segments);
-        return true;
-      }
+  private void queryPeers(Round round, Recovery.StoredPrefixes local, List<Integer> nodeIds) {
+    context
+        .getMessenger()
+        .callAll(
+            nodeIds,
+            Recovery.FIND_SEGMENTS,
+            round.request,
+            QUERY_TIMEOUT_NANOS,
+            responses -> {
+              for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
+                if (tryStartDownloads(
+                    round.groupId, response.getKey(), response.getValue(), local)) {
+                  round.callback.accept(null);
+                  return;
+                }
+              }
+              busyGroupIds.remove(round.groupId);
+              round.callback.accept(
+                  responses.size() == nodeIds.size()
+                      ? List.copyOf(local.prefixes().values())
+                      : null);
+            });
+  }
+
+  /** Returns whether {@code source} has any bytes that {@code local} lacks. */
+  private boolean tryStartDownloads(
+      int groupId,
+      int sourceNodeId,
+      Recovery.StoredPrefixes source,
+      Recovery.StoredPrefixes local) {
+    SegmentTransfer transfer = context.getTransfer();
+    Supplier<List<Integer>> sourceNodeIds = () -> List.of(sourceNodeId);
+    List<Download> downloads = new ArrayList<>();
+    List<SegmentInfo> incomplete = new ArrayList<>();
+    source
+        .prefixes()
+        .forEach(
+            (index, segment) -> {
+              SegmentInfo intact = local.prefixes().get(index);
+              long intactBytes = intact == null ? 0 : intact.sizeBytes();
+              if (isIncomplete(segment)) {
+                incomplete.add(segment);
+              } else if (intactBytes < segment.getFooterPosition()) {
+                downloads.add(
+                    transfer.overwriteExtent(segment, intactBytes, sourceNodeIds, () -> {}));
+              }
+            });
+    if (!incomplete.isEmpty()) {
+      checkpointer.pinSegments(groupId, incomplete.stream().map(SegmentInfo::id).toList());
+      downloads.add(transfer.fetch(incomplete, sourceNodeIds, Priority.REPAIR, () -> {}));
     }
-    busyGroupIds.remove(groupId);
-    return false;
-  }
-
-  private void startDownload(int groupId, int sourceNodeId, List<SegmentInfo> segments) {
+    if (downloads.isEmpty()) {
+      return false;
+    }
     LOGGER.warn(
-        "A recovery waits for segments of another replica: groupId={} sourceNodeId={}"
-            + " segmentCount={}",
+        "A recovery waits for segments of another replica: groupId={} sourceNodeId={}",
         groupId,
-        sourceNodeId,
-        segments.size());
-    checkpointer.pinSegments(groupId, segments.stream().map(SegmentInfo::id).toList());
-    Download download =
-        context
-            .getTransfer()
-            .fetch(segments, () -> List.of(sourceNodeId), Priority.REPAIR, () -> {});
+        sourceNodeId);
     context
         .getScheduler()
         .schedule(
             DOWNLOAD_DURATION_NANOS,
             () -> {
-              download.cancel();
+              downloads.forEach(Download::cancel);
               busyGroupIds.remove(groupId);
             });
+    return true;
   }
 
   private List<Integer> listPeerNodes(Replica survivor) {

@@ -1,0 +1,96 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The survivor of a recovery has a segment file that lacks bytes. */
+class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsOpenSegmentFromOutdatedVoter(boolean checkpointsLastBatch) throws IOException {
+    SimulatedNode learner = cluster.addNodes(1).getFirst();
+    List<SimulatedNode> voters = cluster.listVoters(DESTINATION);
+    movePartition(DESTINATION);
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    cluster.submitReplacement(voters.getFirst(), learner);
+    cluster.waitUntil(() -> cluster.isCaughtUp(learner, DESTINATION));
+    client.appendBatches(2);
+    cluster.runFor(CHECKPOINT_DURATION);
+    SegmentId openId = findPartition(DESTINATION).getActiveSegment().getId();
+    long sharedEndOffset = client.getEndOffset();
+    cluster.transferLeadership(DESTINATION, voters.get(1));
+    frames.dropFrames(
+        frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(voters.getLast()));
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    client.appendBatches(1);
+    cluster.runFor(checkpointsLastBatch ? CHECKPOINT_DURATION : ofMillis(100));
+    voters.subList(0, 2).forEach(node -> node.getMachine().crashProcess());
+    restartWithTruncatedFile(learner, openId, 0);
+
+    assertThat(requestRecovery(DESTINATION, false, AdminResponse.RecoveryPlan.class).node())
+        .isEqualTo(learner.getNodeId());
+    cluster.runFor(ofSeconds(8));
+    frames.stopDropping();
+    recoverGroups();
+    resumePartitions();
+    waitForVoters(DESTINATION);
+
+    if (checkpointsLastBatch) {
+      client.expectGap(sharedEndOffset, client.getEndOffset());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsIntactPrefixOfSegment(boolean movesPartition) throws IOException {
+    movePartition(DESTINATION);
+    ProducedBatch firstBatch = client.createBatch();
+    client.appendBatch(firstBatch);
+    long intactEndOffset = client.getEndOffset();
+    client.appendBatches(1);
+    SegmentId id = findPartition(DESTINATION).getActiveSegment().getId();
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    if (movesPartition) {
+      activateMove(SOURCE);
+    }
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> voters = cluster.listVoters(DESTINATION);
+    crashNodes(voters.subList(0, 2));
+    restartWithTruncatedFile(voters.getLast(), id, firstBatch.bytes().length + 1);
+
+    recoverGroups(DESTINATION);
+    frames.stopDropping();
+    resumePartitions();
+    waitForVoters(DESTINATION);
+
+    client.expectGap(intactEndOffset, client.getEndOffset());
+    client.assertCompleteLog(client::findLeader);
+    OwnedPartition partition = findPartition(movesPartition ? SOURCE : DESTINATION);
+    cluster.waitUntil(() -> partition.getRemoteHistory().isEmpty());
+  }
+
+  private void restartWithTruncatedFile(SimulatedNode node, SegmentId id, long sizeBytes)
+      throws IOException {
+    String path = node.findNode().getSegmentStore().findPath(id);
+    crashNodes(List.of(node));
+    try (DiskFile file = cluster.getDisk(node.getNodeId()).open(path)) {
+      file.truncate(SegmentStore.FILE_HEADER_BYTES + sizeBytes);
+    }
+    cluster.startNode(node);
+    cluster.runFor(ofSeconds(2));
+  }
+}
