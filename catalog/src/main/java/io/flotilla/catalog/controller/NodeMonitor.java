@@ -56,6 +56,9 @@ final class NodeMonitor {
   private final IntSet unreachableIds = new IntOpenHashSet();
   private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
 
+  /** When the first report of format version 2 arrived. Only such a report names a release. */
+  private @Nullable Long firstReleaseNanos;
+
   NodeMonitor(Scheduler scheduler, long downTimeoutNanos) {
     this.scheduler = scheduler;
     this.downTimeoutNanos = downTimeoutNanos;
@@ -92,6 +95,9 @@ final class NodeMonitor {
           new Contact(report, now, now, (last == null ? report : last.report()).processId()));
     }
     unreachableIds.remove(nodeId);
+    if (firstReleaseNanos == null && report.release() != null) {
+      firstReleaseNanos = now;
+    }
     if (getUsableDiskBytes(nodeId) < 0) {
       fullSinceNanos.putIfAbsent(nodeId, now);
     } else {
@@ -164,6 +170,17 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().release() : null;
   }
 
+  /** Returns whether the node keeps reporting at format version 1 after the upgrade. */
+  boolean hasOutdatedRelease(int nodeId) {
+    if (!isUp(nodeId) || firstReleaseNanos == null) {
+      return false;
+    }
+    Contact contact = contacts.get(nodeId);
+    return contact.report().release() == null
+        && contact.receivedNanos() - firstReleaseNanos >= downTimeoutNanos
+        && contact.receivedNanos() - contact.upSinceNanos() >= downTimeoutNanos;
+  }
+
   List<NodeReport.DivergedReplica> listDivergedReplicas(int nodeId) {
     Contact contact = contacts.get(nodeId);
     return contact == null ? List.of() : contact.report().divergedReplicas();
@@ -199,6 +216,12 @@ final class NodeMonitor {
   long getStoredBytes(int groupId) {
     Leader leader = leaders.get(groupId);
     return leader == null ? 0 : leader.leadership().storedBytes();
+  }
+
+  /** Returns the highest term in which a leader of the group has reported, or 0. */
+  long getLastLeaderTerm(int groupId) {
+    Leader leader = leaders.get(groupId);
+    return leader == null ? 0 : leader.term();
   }
 
   NodeReport.@Nullable Replica findReplica(int groupId, Member member) {

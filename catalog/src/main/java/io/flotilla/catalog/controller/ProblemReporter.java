@@ -46,6 +46,7 @@ final class ProblemReporter {
     new PlacementProblems(context.getFleet(), problems, messenger.getFormatVersion()).addProblems();
     addRecoveryProblems(problems);
     addFullDisks(problems);
+    context.getFleet().listNodes().forEach(node -> addOutdatedRelease(problems, node));
     addConsumerGroupLimits(problems);
     context.getFleet().listNodes().forEach(node -> addProducerLimit(problems, node.getNodeId()));
     context.getFleet().listNodes().forEach(node -> addDivergedReplicas(problems, node.getNodeId()));
@@ -106,6 +107,17 @@ final class ProblemReporter {
             problems.selectPartitionsOfNode(nodeId),
             "flotilla node retire " + nodeId);
       }
+    }
+  }
+
+  private void addOutdatedRelease(ProblemCollector problems, CatalogNode node) {
+    if (!node.retired() && context.nodes().hasOutdatedRelease(node.getNodeId())) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.UPGRADE_PENDING,
+          "Node %d runs a release that cannot read messages of format version %d. Restart it with the new release"
+              .formatted(node.getNodeId(), messenger.getFormatVersion()),
+          problems.selectPartitionsOfNode(node.getNodeId()),
+          "flotilla status");
     }
   }
 
