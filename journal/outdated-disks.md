@@ -83,8 +83,8 @@ Other faults and workloads were added between the two columns.
   that the topology still lists in the group.
 - **"A regressed replica that restarts can simply catch up."** It did, and the controller still deleted it for the repair
   that it had begun, just as another disk was lost. The group stayed without a majority
-  (`#regressedVoterThatHasCaughtUpSinceIsNotDeleted`). The controller now abandons that repair. From format version 2 on,
-  the deletion also names the leader's term, so a delayed one is refused.
+  (`#regressedVoterThatHasCaughtUpSinceIsNotDeleted`). The controller now abandons that repair.
+  The deletion also names the leader's term, so a delayed one is refused.
 - **"The voters of the latest known configuration are enough to ask."** One voter had missed a replacement, a second was
   restored to before it, and the third had been removed. After the reboot timeout the two elected a leader, although the
   new voter was running (`StartupTest#rebootedMajorityOfOutdatedConfigurationHearsFromPromotedVoter`). A starting replica
@@ -102,9 +102,13 @@ Other faults and workloads were added between the two columns.
 - **A harness error.** The next loss could begin while a restored node had no group ID limit yet. That node must treat even a
   new group as of unknown age, so the group had two losses at once, and correctly elected no leader. The repair of a loss now
   includes that limit.
-
-## Open cases
-
-Each left a group without a leader in one seed of about 100,000.
-
-- At format version 1, a replayed `DeleteReplica` deletes a voter that has caught up since, while another disk is lost.
+- **"Format version 1 must keep the deletion without a term."** Replayed, it deleted a voter that had caught up, also after
+  `upgrade finish`. With the next lost disk the group had no majority, in three of about 200,000 seeds
+  (`InPlaceRepairTest#replayedDeletionKeepsVoterThatHasCaughtUp`). A new endpoint needs no format version, so the controller now always
+  calls the one with a term, and at version 1 the old one too. A node refuses the old request if the topology lists it as a
+  voter, unless its replica is of unknown age. Calling the old endpoint only after a timeout was rejected, since lost messages
+  cause timeouts too. A node of bc162b8 still obeys a replayed request.
+- **"A voter that its running node does not report is lost."** The creation of an initial voter was only delayed. Its successor
+  took the node's one slot for the group, so the group had two voters until the promotion, and then lost one
+  (`InPlaceRepairTest#initialVoterWhoseCreationWasDelayedVotesAfterLossOfLeader`). The successor is now created only after
+  the node has refused the initial voter.

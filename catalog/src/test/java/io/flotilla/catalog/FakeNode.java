@@ -90,12 +90,6 @@ final class FakeNode implements Cluster.Listener {
     messenger.serve(
         ControlEndpoints.DELETE_REPLICA,
         (_, request, responder) -> responder.accept(deleteReplica(request)));
-    messenger.serve(
-        ControlEndpoints.DELETE_FAILED_VOTER,
-        (_, request, responder) ->
-            responder.accept(
-                deleteReplica(
-                    new ControlEndpoints.DeleteReplica(request.groupId(), request.replicaId()))));
     process
         .getScheduler()
         .scheduleRepeatedly(Duration.ofMillis(20).toNanos(), this::updateCatalogReplica);

@@ -182,14 +182,6 @@ public final class Node {
     messenger.serve(
         ControlEndpoints.CREATE_REPLICA,
         (_, request, responder) -> host.createReplica(request, responder));
-    messenger.serve(
-        ControlEndpoints.DELETE_REPLICA,
-        (_, request, responder) ->
-            host.getRemovalCheck()
-                .deleteUnlessDiverged(
-                    request.groupId(),
-                    request.replicaId(),
-                    () -> responder.accept(new GroupResponse.Accepted())));
     DataRequestHandler.serveEndpoints(context, host::findReplica);
     new OwnershipQueryHandler(host::findReplica, router).serveEndpoint(messenger);
     context

@@ -55,7 +55,7 @@ public final class Controller {
             new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
-    var membership = new MembershipReconciler(context, environment.messenger());
+    var membership = new MembershipReconciler(context);
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
@@ -131,10 +131,12 @@ public final class Controller {
       if (context.isRemoved(replica)) {
         context
             .steps()
-            .callNode(
+            .deleteReplica(
                 nodeId,
-                ControlEndpoints.DELETE_REPLICA,
-                new ControlEndpoints.DeleteReplica(replica.groupId(), replica.replicaId()));
+                new ControlEndpoints.DeleteReplica(
+                    replica.groupId(),
+                    replica.replicaId(),
+                    ControlEndpoints.DeleteReplica.ANY_TERM));
       } else if (replica.leadership() != null) {
         environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
       }

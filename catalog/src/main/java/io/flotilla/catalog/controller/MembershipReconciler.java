@@ -10,7 +10,6 @@ import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
-import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.HashMap;
@@ -34,13 +33,11 @@ final class MembershipReconciler {
   private final ControllerContext context;
   private final NodeMonitor nodes;
   private final Steps steps;
-  private final Messenger messenger;
 
   /** Why the group's leader last refused each promotion. */
   private final Map<Replacement, String> refusals = new HashMap<>();
 
-  MembershipReconciler(ControllerContext context, Messenger messenger) {
-    this.messenger = messenger;
+  MembershipReconciler(ControllerContext context) {
     this.context = context;
     this.nodes = context.nodes();
     this.steps = context.steps();
@@ -148,7 +145,7 @@ final class MembershipReconciler {
         && nodes.findReplica(groupId, outgoing) != null) {
       deleteRegressedReplica(group, leader, replacement);
     } else if (nodes.findReplica(groupId, incoming) == null) {
-      createReplica(group, incoming, List.of());
+      createLearner(group, replacement);
     } else if (mayRemoveOnlyCopy(leader, replacement)) {
       refusals.put(
           replacement,
@@ -171,6 +168,34 @@ final class MembershipReconciler {
   }
 
   /**
+   * A successor on the node of a missing initial voter would prevent its creation, which can be
+   * merely delayed. The group would then have lost a voter, so the node must refuse it first.
+   */
+  private void createLearner(CatalogGroup group, Replacement replacement) {
+    Member incoming = replacement.incoming();
+    Member outgoing = replacement.outgoing();
+    if (incoming.nodeId() != outgoing.nodeId() || !group.initialVoters().contains(outgoing)) {
+      createReplica(group, incoming, List.of());
+      return;
+    }
+    var request =
+        new ControlEndpoints.CreateReplica(group.groupId(), outgoing, group.initialVoters());
+    steps.runStep(
+        request,
+        onComplete ->
+            steps.sendToNode(
+                outgoing.nodeId(),
+                ControlEndpoints.CREATE_REPLICA,
+                request,
+                response -> {
+                  if (response instanceof GroupResponse.Refused) {
+                    createReplica(group, incoming, List.of());
+                  }
+                  onComplete.run();
+                }));
+  }
+
+  /**
    * A node hosts one replica of a group, so a regressed one must go before its successor. A delayed
    * node report can begin the repair of an intact voter, so the leader must confirm the regression.
    */
@@ -184,18 +209,9 @@ final class MembershipReconciler {
             .hasQuorum(voter -> !voter.equals(outgoing) && leader.isCurrent(voter))) {
       return;
     }
-    if (messenger.getFormatVersion() >= 2) {
-      steps.callNode(
-          outgoing.nodeId(),
-          ControlEndpoints.DELETE_FAILED_VOTER,
-          new ControlEndpoints.DeleteFailedVoter(
-              group.groupId(), outgoing.replicaId(), leader.term()));
-    } else {
-      steps.callNode(
-          outgoing.nodeId(),
-          ControlEndpoints.DELETE_REPLICA,
-          new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId()));
-    }
+    steps.deleteReplica(
+        outgoing.nodeId(),
+        new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId(), leader.term()));
   }
 
   /** A learner needs no remote history for its promotion, because the holders have it. */

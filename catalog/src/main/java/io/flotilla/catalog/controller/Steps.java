@@ -129,6 +129,16 @@ final class Steps {
     runStep(request, onComplete -> sendToNode(nodeId, endpoint, request, _ -> onComplete.run()));
   }
 
+  void deleteReplica(int nodeId, ControlEndpoints.DeleteReplica request) {
+    callNode(nodeId, ControlEndpoints.DELETE_REPLICA, request);
+    if (getMessenger().getFormatVersion() < 2) {
+      callNode(
+          nodeId,
+          ControlEndpoints.LEGACY_DELETE_REPLICA,
+          new ControlEndpoints.LegacyDeleteReplica(request.groupId(), request.replicaId()));
+    }
+  }
+
   /** Calls a node without a key. */
   <Q> void sendToNode(
       int nodeId,

@@ -18,14 +18,15 @@ public final class ControlEndpoints {
   public static final Endpoint<CreateReplica, GroupResponse> CREATE_REPLICA =
       Endpoint.create("create-replica", Lane.CONTROL, CreateReplica.class, GroupResponse.class);
 
-  /** Served by every node. Answers Accepted once the tombstone is durable. */
+  /** Not served by release 0.1. Answers Accepted once the tombstone is durable, or Refused. */
   public static final Endpoint<DeleteReplica, GroupResponse> DELETE_REPLICA =
-      Endpoint.create("delete-replica", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
-
-  /** Served by every node from format version 2 on. Answers Accepted or Refused. */
-  public static final Endpoint<DeleteFailedVoter, GroupResponse> DELETE_FAILED_VOTER =
       Endpoint.create(
-          "delete-failed-voter", Lane.CONTROL, DeleteFailedVoter.class, GroupResponse.class);
+          "delete-replica-up-to-term", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
+
+  /** Served by every node, and called only at format version 1. Answers like the former. */
+  public static final Endpoint<LegacyDeleteReplica, GroupResponse> LEGACY_DELETE_REPLICA =
+      Endpoint.create(
+          "delete-replica", Lane.CONTROL, LegacyDeleteReplica.class, GroupResponse.class);
 
   /**
    * Sent by every node and served by the catalog module. Answers NotLeader, or Encoded {@link
@@ -68,13 +69,19 @@ public final class ControlEndpoints {
 
   /**
    * Deletes the node's replica of the group if its ID is at most {@code replicaId}, and forbids
-   * creating such a replica. Send it only when the removal, or the group's deletion, is committed.
+   * creating such a replica.
+   *
+   * @param maxTerm a replica in a later term is kept, because it can have caught up since the
+   *     leader of this term was unable to use it
    */
-  public record DeleteReplica(int groupId, long replicaId) {}
+  public record DeleteReplica(int groupId, long replicaId, long maxTerm) {
+    /** The {@code maxTerm} of a replica whose removal, or whose group's deletion, is committed. */
+    public static final long ANY_TERM = Long.MAX_VALUE;
+  }
 
   /**
-   * Deletes a voter that the leader of {@code term} cannot use, before its successor is created on
-   * the same node. A voter in a later term is not deleted, because it can have caught up since.
+   * The {@link DeleteReplica} of release 0.1. It does not show whether it is outdated, so it is
+   * refused for a replica that can be an intact voter.
    */
-  public record DeleteFailedVoter(int groupId, long replicaId, long term) {}
+  public record LegacyDeleteReplica(int groupId, long replicaId) {}
 }

@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.EntryId;
 import java.util.Collection;
 import java.util.HashSet;
@@ -41,8 +42,13 @@ public final class RemovalCheck {
     context
         .getMessenger()
         .serve(
-            ControlEndpoints.DELETE_FAILED_VOTER,
-            (_, request, responder) -> deleteFailedVoter(request, responder));
+            ControlEndpoints.DELETE_REPLICA,
+            (_, request, responder) -> handleDeletion(request, responder));
+    context
+        .getMessenger()
+        .serve(
+            ControlEndpoints.LEGACY_DELETE_REPLICA,
+            (_, request, responder) -> handleLegacyDeletion(request, responder));
   }
 
   /**
@@ -60,14 +66,39 @@ public final class RemovalCheck {
     }
   }
 
-  private void deleteFailedVoter(
-      ControlEndpoints.DeleteFailedVoter request, Consumer<GroupResponse> responder) {
+  private void handleLegacyDeletion(
+      ControlEndpoints.LegacyDeleteReplica request, Consumer<GroupResponse> responder) {
     Replica replica = host.findReplica(request.groupId());
-    if (replica != null && replica.getTerm() > request.term()) {
+    if (replica != null && canBeIntactVoter(replica)) {
+      responder.accept(
+          new GroupResponse.Refused("The replica can be an intact voter: " + replica.getMember()));
+    } else {
+      handleDeletion(
+          new ControlEndpoints.DeleteReplica(
+              request.groupId(), request.replicaId(), ControlEndpoints.DeleteReplica.ANY_TERM),
+          responder);
+    }
+  }
+
+  /** A regressed replica is of unknown age until it has caught up, also after a restart. */
+  private boolean canBeIntactVoter(Replica replica) {
+    int groupId = replica.getGroupId();
+    return host.getDiskVerifier().getStatus(groupId, replica.getMember()) != DiskStatus.UNKNOWN_AGE
+        && context.getTopology().groups().stream()
+            .anyMatch(
+                group ->
+                    group.groupId() == groupId
+                        && group.voterNodeIds().contains(context.getNodeId()));
+  }
+
+  private void handleDeletion(
+      ControlEndpoints.DeleteReplica request, Consumer<GroupResponse> responder) {
+    Replica replica = host.findReplica(request.groupId());
+    if (replica != null && replica.getTerm() > request.maxTerm()) {
       responder.accept(
           new GroupResponse.Refused(
-              "The replica is in a later term: term=%d requestTerm=%d"
-                  .formatted(replica.getTerm(), request.term())));
+              "The replica is in a later term: term=%d maxTerm=%d"
+                  .formatted(replica.getTerm(), request.maxTerm())));
     } else {
       deleteUnlessDiverged(
           request.groupId(),

@@ -226,7 +226,7 @@ final class RestoredDiskTest {
     Configuration expected = cluster.getConfiguration(GROUP_ID);
     PeerFrames frames = PeerFrames.install(cluster.getNetwork());
     List<PeerFrames.Frame> deletions =
-        frames.dropFrames(frame -> frame.hasEndpoint(ControlEndpoints.DELETE_FAILED_VOTER.name()));
+        frames.dropFrames(frame -> frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name()));
     SimulatedDisk backup = dataDisk.copy();
     client.appendBatches(3);
     cluster.runFor(ofMillis(100));
