@@ -27,6 +27,16 @@ returning member drops retained segments that are longer than the group's, or th
 the existing verification and repair. That was at first believed to suffice, but verification trusted the bytes that were
 still in memory ([review](review-of-features.md)), so a discarded replica's buffers are now evicted first.
 
+## What the topology does not show
+
+We had assumed that the topology supplies all that matters of the catalog's lost entries. Two omissions were found by reading, and
+`OutdatedCatalogRecoveryTest` reproduced each in 2 of 2 seeds.
+
+| The survivor has missed | Effect | Now |
+| --- | --- | --- |
+| The first election of a group | While its nodes were down, the group was created again, and its acknowledged appends were deleted | Every group counts as created. One that never elects a leader needs `group recover` |
+| Recoveries of data groups | The fence epoch 20,001 was used twice. A group ignores the steps of an epoch that it has resumed or exceeded | The epoch rises by the margin of 100 recoveries |
+
 ## Evidence and limits
 
 This describes format version 1. [surviving-history.md](surviving-history.md) removes the first two limits.

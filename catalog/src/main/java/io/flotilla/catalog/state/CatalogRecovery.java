@@ -30,6 +30,7 @@ final class CatalogRecovery {
       adoptTopology(state, command.topology());
     }
     state.getRecovery().beginGeneration(fleet.getGroup(CATALOG_GROUP_ID), command.configuration());
+    beginReconciliation(state);
   }
 
   /** The state and the topology can both have changes of their own, so no topic is deleted. */
@@ -47,7 +48,7 @@ final class CatalogRecovery {
     state.getPartitions().reassignPartitions(id -> fleet.findGroup(id) == null, firstGroupId);
     state.getTopics().mergeTopics(topology.topics(), firstGroupId);
     state.getPartitions().skipIds(topology.nextPartitionId());
-    state.getRecovery().beginReconciliation();
+    beginReconciliation(state);
   }
 
   private static void mergeGroups(Fleet fleet, CatalogCommand.MergeTopology command) {
@@ -62,12 +63,20 @@ final class CatalogRecovery {
       if (command.deletedGroupIds().contains(group.groupId())
           && fleet.listDataGroups().size() > 1) {
         fleet.removeGroup(group.groupId());
-      } else if (!group.isCreated()) {
+      }
+    }
+  }
+
+  private static void beginReconciliation(CatalogState state) {
+    Fleet fleet = state.getFleet();
+    for (CatalogGroup group : fleet.listDataGroups()) {
+      if (!group.isCreated()) {
         // Lost entries can have moved partitions to it, so RecreateGroup must not delete it.
         var configuration = new Configuration(0, group.initialVoters(), List.of(), List.of());
         fleet.putGroup(group.withConfiguration(configuration));
       }
     }
+    state.getRecovery().beginReconciliation();
   }
 
   /** Their plans can name groups and members that no longer exist. */

@@ -16,7 +16,7 @@ public final class RecoveryTable {
   private static final int EPOCH_MARGIN = 10_000;
 
   /** Also exceeds the recoveries that a lost part of the log can have begun. */
-  private static final int MERGE_EPOCH_MARGIN = 100 * EPOCH_MARGIN;
+  private static final int LOST_ENTRIES_EPOCH_MARGIN = 100 * EPOCH_MARGIN;
 
   record Snapshot(int fenceEpoch, List<Integer> groupIds, List<Integer> readOnlyIds) {
     static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
@@ -82,10 +82,10 @@ public final class RecoveryTable {
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
   }
 
-  /** Reconciles ownership with a catalog that has lost entries and kept its members. */
+  /** Reconciles ownership with a catalog that has lost entries. */
   void beginReconciliation() {
     groupIds.add(Topology.CATALOG_GROUP_ID);
-    fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + MERGE_EPOCH_MARGIN;
+    fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + LOST_ENTRIES_EPOCH_MARGIN;
   }
 
   void finishRecovery(CatalogCommand.FinishRecovery command) {
