@@ -85,35 +85,17 @@ public final class AdminClient implements TopicService {
       fetchView(request, status -> status, callback);
     } else if (request instanceof AdminRequest.ListProblems) {
       fetchView(request, this::listStaleProblems, callback);
-    } else if (request instanceof AdminRequest.RecoverGroup recover
-        && !recover.acceptDataLoss()
-        && !recover.dryRun()) {
-      callback.accept(
-          new AdminResponse.Failure(
-              AdminResponse.FailureKind.INVALID_REQUEST,
-              "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
-    } else if (request instanceof AdminRequest.RecoverGroup recover
-        && (recover.generation() != null || recover.lastIndex() != null)
-        && messenger.getFormatVersion() < 2) {
-      callback.accept(
-          new AdminResponse.Failure(
-              AdminResponse.FailureKind.INVALID_REQUEST,
-              "generation=%d and last_index=%d need format version 2: omit them until the upgrade is finished"
-                  .formatted(recover.generation(), recover.lastIndex())));
-    } else if (request instanceof AdminRequest.RecoverGroup recover
-        && recover.group() == CATALOG_GROUP_ID) {
-      new CatalogRecoveryClient(cluster, messenger).recoverCatalog(recover.dryRun(), callback);
+    } else if (request instanceof AdminRequest.RecoverGroup recover) {
+      recoverGroup(recover, callback);
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       scrubNode(scrub, callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {
-      finishUpgrade(lostNodeIds, callback);
+      // The catalog can lack a quorum, because its recovery needs the new version.
+      refreshTopics(_ -> upgrades.finishUpgrade(lostNodeIds, callback));
     } else if (request instanceof AdminRequest.ChangeAccess) {
       changeAccess(request, callback);
     } else {
-      callLeader(
-          request,
-          REQUEST_TIMEOUT_NANOS,
-          response -> callback.accept(response == null ? NO_CATALOG : response));
+      forwardRequest(request, callback);
     }
   }
 
@@ -167,15 +149,52 @@ public final class AdminClient implements TopicService {
     CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
   }
 
-  private void finishUpgrade(List<Integer> lostNodeIds, Consumer<AdminResponse> callback) {
-    refreshTopics(
-        current -> {
-          if (current || !lostNodeIds.isEmpty()) {
-            upgrades.finishUpgrade(lostNodeIds, callback);
-          } else {
-            callback.accept(NO_CATALOG);
-          }
-        });
+  private void forwardRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+    callLeader(
+        request,
+        REQUEST_TIMEOUT_NANOS,
+        response -> callback.accept(response == null ? NO_CATALOG : response));
+  }
+
+  private void recoverGroup(AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback) {
+    if (!request.acceptDataLoss() && !request.dryRun()) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.INVALID_REQUEST,
+              "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
+    } else if (messenger.getFormatVersion() < 2) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.REFUSED,
+              "At format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first"));
+    } else if (request.group() == CATALOG_GROUP_ID) {
+      new CatalogRecoveryClient(cluster, messenger).recoverCatalog(request, callback);
+    } else if (request.dryRun() || request.lastIndex() != null) {
+      forwardRequest(request, callback);
+    } else {
+      // A forwarded request can be delayed or duplicated, so it always names a plan.
+      forwardRequest(
+          new AdminRequest.RecoverGroup(
+              request.group(),
+              true,
+              /* dryRun= */ true,
+              request.generation(),
+              /* lastIndex= */ null),
+          response -> {
+            if (response instanceof AdminResponse.RecoveryPlan plan) {
+              forwardRequest(
+                  new AdminRequest.RecoverGroup(
+                      request.group(),
+                      true,
+                      /* dryRun= */ false,
+                      request.generation(),
+                      plan.lastIndex()),
+                  callback);
+            } else {
+              callback.accept(response);
+            }
+          });
+    }
   }
 
   private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {

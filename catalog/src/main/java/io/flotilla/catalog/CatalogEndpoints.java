@@ -64,7 +64,8 @@ final class CatalogEndpoints {
 
   /** Served by every node. */
   static final Endpoint<Endpoint.Empty, Endpoint.Empty> PING =
-      Endpoint.create("catalog-ping", Lane.CONTROL, Endpoint.Empty.class, Endpoint.Empty.class);
+      Endpoint.create("catalog-ping", Lane.CONTROL, Endpoint.Empty.class, Endpoint.Empty.class)
+          .withoutVersion();
 
   private CatalogEndpoints() {}
 }

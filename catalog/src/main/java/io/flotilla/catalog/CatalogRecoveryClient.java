@@ -3,6 +3,7 @@ package io.flotilla.catalog;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.RefusalException;
@@ -35,14 +36,14 @@ final class CatalogRecoveryClient {
   /**
    * Members that are merely slow can miss a survey, so a leader gets the chance to answer first.
    */
-  void recoverCatalog(boolean dryRun, Consumer<AdminResponse> callback) {
+  void recoverCatalog(AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback) {
     CatalogEndpoints.TOPOLOGY_VERSION.callLeader(
         cluster.getGroupClient(),
         new Endpoint.Empty(),
         LEADER_TIMEOUT_NANOS,
         version -> {
           if (version == null) {
-            surveyReplicas(dryRun, callback);
+            surveyReplicas(request, callback);
           } else {
             callback.accept(
                 new AdminResponse.Failure(
@@ -52,14 +53,14 @@ final class CatalogRecoveryClient {
         });
   }
 
-  private void surveyReplicas(boolean dryRun, Consumer<AdminResponse> callback) {
+  private void surveyReplicas(AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback) {
     ReplicaSurvey.surveyNodes(
         messenger,
         cluster.getTopology().nodes(),
         CATALOG_GROUP_ID,
         survey -> {
           try {
-            restartSurvivor(survey, dryRun, callback);
+            restartSurvivor(survey, request, callback);
           } catch (RefusalException e) {
             callback.accept(e.toFailure());
           }
@@ -67,7 +68,7 @@ final class CatalogRecoveryClient {
   }
 
   private void restartSurvivor(
-      ReplicaSurvey survey, boolean dryRun, Consumer<AdminResponse> callback)
+      ReplicaSurvey survey, AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback)
       throws RefusalException {
     Topology topology = cluster.getTopology();
     Recovery.ReplicaPosition survivor = survey.findSurvivor();
@@ -77,12 +78,10 @@ final class CatalogRecoveryClient {
           AdminResponse.FailureKind.REFUSED,
           "No running node has a copy of the catalog; start one of its members, from a backup if necessary");
     }
-    if (survey.getTopologyVersion() > topology.version()) {
-      throw new RefusalException(
-          AdminResponse.FailureKind.UNAVAILABLE,
-          "Another node has a newer topology than this one; try again");
-    }
+    survey.checkTopology(topology);
     Member old = survivor.member();
+    long index =
+        Recovery.getNextGenerationIndex(Math.max(topology.version(), survivor.lastEntry().index()));
     var plan =
         new AdminResponse.RecoveryPlan(
             CATALOG_GROUP_ID,
@@ -90,14 +89,16 @@ final class CatalogRecoveryClient {
             true,
             survey.listLostNodeIds(CatalogState.listNodeIds(survivor.configuration().listVoters())),
             List.of(),
-            /* generation= */ null,
-            /* lastIndex= */ null);
-    if (dryRun) {
+            Recovery.getGeneration(index),
+            survivor.lastEntry().index());
+    if (request.dryRun()) {
       callback.accept(plan);
       return;
     }
-    long index =
-        Recovery.getNextGenerationIndex(Math.max(topology.version(), survivor.lastEntry().index()));
+    if ((request.lastIndex() != null && !request.lastIndex().equals(plan.lastIndex()))
+        || (request.generation() != null && !request.generation().equals(plan.generation()))) {
+      throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
+    }
     var configuration =
         new Configuration(
             index,
@@ -110,7 +111,12 @@ final class CatalogRecoveryClient {
         old.nodeId(),
         Recovery.RECOVER,
         new Recovery.RecoverReplica(
-            CATALOG_GROUP_ID, configuration, command, new int[0], /* fenceEpoch= */ 0),
+            CATALOG_GROUP_ID,
+            configuration,
+            command,
+            new int[0],
+            /* fenceEpoch= */ 0,
+            survivor.lastEntry()),
         RECOVER_TIMEOUT_NANOS,
         response ->
             callback.accept(

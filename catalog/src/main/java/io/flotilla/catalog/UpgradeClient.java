@@ -3,10 +3,13 @@ package io.flotilla.catalog;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.NodeState;
 import io.flotilla.catalog.admin.AdminResponse.NodeStatus;
+import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.FormatUpgrade;
 import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.schema.FormatVersion;
@@ -22,8 +25,6 @@ import java.util.function.Consumer;
 final class UpgradeClient {
   private static final long SURVEY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final long PING_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Cluster cluster;
   private final Messenger messenger;
 
@@ -32,26 +33,40 @@ final class UpgradeClient {
     this.messenger = messenger;
   }
 
-  /** Refuses if one of {@code lostNodeIds} answers, because it could run the older release. */
+  /**
+   * Refuses if one of {@code lostNodeIds} answers, or if the local topology can lack a node,
+   * because such a node could run the older release.
+   */
   void finishUpgrade(List<Integer> lostNodeIds, Consumer<AdminResponse> callback) {
-    List<Integer> nodeIds = Topologies.listUnretiredNodeIds(cluster.getTopology());
-    messenger.callAll(
-        nodeIds.stream().filter(lostNodeIds::contains).toList(),
-        CatalogEndpoints.PING,
-        new Endpoint.Empty(),
-        PING_TIMEOUT_NANOS,
-        responses -> {
-          if (responses.isEmpty()) {
+    Topology topology = cluster.getTopology();
+    ReplicaSurvey.surveyNodes(
+        messenger,
+        Topologies.listUnretiredNodes(topology),
+        Topology.CATALOG_GROUP_ID,
+        survey -> {
+          try {
+            checkLostNodes(lostNodeIds, survey);
+            survey.checkTopology(topology);
             raiseVersion(
-                nodeIds.stream().filter(id -> !lostNodeIds.contains(id)).toList(), callback);
-          } else {
-            callback.accept(
-                new AdminResponse.Failure(
-                    AdminResponse.FailureKind.REFUSED,
-                    "Nodes %s are running, so without_nodes must not name them"
-                        .formatted(Names.formatList(List.copyOf(responses.keySet())))));
+                Topologies.listUnretiredNodeIds(topology).stream()
+                    .filter(id -> !lostNodeIds.contains(id))
+                    .toList(),
+                callback);
+          } catch (RefusalException e) {
+            callback.accept(e.toFailure());
           }
         });
+  }
+
+  private static void checkLostNodes(List<Integer> lostNodeIds, ReplicaSurvey survey)
+      throws RefusalException {
+    List<Integer> runningIds = lostNodeIds.stream().filter(survey::hasAnswered).toList();
+    if (!runningIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "Nodes %s are running, so without_nodes must not name them"
+              .formatted(Names.formatList(runningIds)));
+    }
   }
 
   private void raiseVersion(List<Integer> nodeIds, Consumer<AdminResponse> callback) {

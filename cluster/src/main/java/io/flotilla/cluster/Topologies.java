@@ -50,7 +50,7 @@ public final class Topologies {
     return listUnretiredNodes(topology).stream().map(NodeInfo::nodeId).toList();
   }
 
-  static List<NodeInfo> listUnretiredNodes(Topology topology) {
+  public static List<NodeInfo> listUnretiredNodes(Topology topology) {
     var retiredNodeIds = new HashSet<>(topology.retiredNodeIds());
     return topology.nodes().stream().filter(n -> !retiredNodeIds.contains(n.nodeId())).toList();
   }

@@ -143,7 +143,7 @@ public sealed interface AdminRequest {
    * @param generation from the plan of a dry run. The request has no effect once the group has
    *     reached it.
    * @param lastIndex from the same plan. The request is refused if the surviving log ends
-   *     elsewhere.
+   *     elsewhere. If it is null, the node that receives the request makes the plan.
    */
   @Tag(0x7e7aeb9b)
   record RecoverGroup(

@@ -64,7 +64,9 @@ final class ProblemReporter {
     if (recovery.isRunning()) {
       problems.addProblem(
           AdminResponse.ProblemKind.RECOVERY_PENDING,
-          "A recovery is reconciling ownership, which needs a leader in every group",
+          messenger.getFormatVersion() >= 2
+              ? "A recovery is reconciling ownership, which needs a leader in every group"
+              : "A recovery that the previous release has begun waits for 'flotilla upgrade finish'",
           partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
           "flotilla status --problems");
     }

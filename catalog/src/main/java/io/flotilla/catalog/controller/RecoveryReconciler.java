@@ -5,7 +5,6 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.planner.OwnershipPlanner;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
-import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.RecoveryTable;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupRequest;
@@ -41,14 +40,18 @@ final class RecoveryReconciler {
     if (!context.hasNodeStates()) {
       return;
     }
+    // Only the previous release begins a recovery at format version 1, which cannot store a gap.
+    boolean recovering = recovery.isRunning() && messenger.getFormatVersion() >= 2;
     for (CatalogGroup group : context.getFleet().listGroups()) {
       if (context.hasRecordedLeader(group)) {
         addVoter(group);
-      } else if (recovery.includesGroup(group.groupId()) && group.groupId() != CATALOG_GROUP_ID) {
+      } else if (recovering
+          && recovery.includesGroup(group.groupId())
+          && group.groupId() != CATALOG_GROUP_ID) {
         restartGroup(group);
       }
     }
-    if (recovery.isRunning()
+    if (recovering
         && context.getFleet().listDataGroups().stream().allMatch(context::hasRecordedLeader)) {
       steps.runStep(
           List.of("reconcile-ownership"),
@@ -81,21 +84,11 @@ final class RecoveryReconciler {
                       group.groupId(),
                       configuration,
                       new byte[0],
-                      listAffectedPartitions(context.getPartitions(), group.groupId()).toIntArray(),
-                      supportsBranches() ? recovery.getFenceEpoch() : 0),
+                      new int[0],
+                      recovery.getFenceEpoch(),
+                      /* lastEntry= */ null),
                   _ -> onComplete.run()));
     }
-  }
-
-  /** Returns the partitions that the group owns, or that are moving to it. */
-  static IntSet listAffectedPartitions(PartitionTable partitions, int groupId) {
-    IntSet partitionIds =
-        IntOpenHashSet.toSet(
-            partitions.streamPartitionIds().filter(id -> partitions.getOwner(id) == groupId));
-    partitions.listOpenMoves().stream()
-        .filter(move -> move.destinationGroupId() == groupId)
-        .forEach(move -> partitionIds.add(move.partitionId()));
-    return partitionIds;
   }
 
   /** Sends each group its step, and continues for as long as all answer. */
@@ -138,8 +131,7 @@ final class RecoveryReconciler {
       onComplete.run();
       return;
     }
-    var planner =
-        new OwnershipPlanner(context.state(), inventories, survey, messenger.getFormatVersion());
+    var planner = new OwnershipPlanner(context.state(), inventories, survey);
     Map<Integer, Recovery.Step> plannedSteps = planner.planSteps();
     if (survey.hasUnsentQueries()) {
       survey.sendQueries(
@@ -159,9 +151,5 @@ final class RecoveryReconciler {
               context.tuning().reconcileIntervalNanos() / 2,
               () -> runRound(fenceEpoch, plannedSteps, onComplete));
     }
-  }
-
-  private boolean supportsBranches() {
-    return messenger.getFormatVersion() >= 2;
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -31,6 +33,12 @@ final class RecoveryRequests {
   private final ControllerContext context;
   private final Messenger messenger;
   private final RecoveryTable recovery;
+
+  /**
+   * The term of each group's last leader at its latest dry run. It exposes a quorum since then that
+   * the surviving log does not show, because the survivor was absent or there is none.
+   */
+  private final Map<Integer, Long> plannedTermsByGroup = new TreeMap<>();
 
   RecoveryRequests(ControllerContext context, Messenger messenger) {
     this.context = context;
@@ -152,7 +160,8 @@ final class RecoveryRequests {
       callback.handleResponse(null);
       return;
     }
-    Configuration recorded = context.getFleet().getGroup(groupId).configuration();
+    CatalogGroup group = context.getFleet().getGroup(groupId);
+    Configuration recorded = group.configuration();
     Member firstVoter = recorded.voters().getFirst();
     boolean repeated =
         (request.generation() != null
@@ -170,13 +179,6 @@ final class RecoveryRequests {
               .formatted(groupId));
     }
     long survivingIndex = survivor == null ? 0 : survivor.lastEntry().index();
-    if (!repeated && request.lastIndex() != null && request.lastIndex() != survivingIndex) {
-      // A delayed request must not recover a group that has regained its quorum in between.
-      throw new RefusalException(
-          AdminResponse.FailureKind.REFUSED,
-          "The plan for group %d is outdated: last_index=%d, but the surviving log ends at %d; check 'flotilla status', and try again"
-              .formatted(groupId, request.lastIndex(), survivingIndex));
-    }
     int nodeId;
     if (repeated) {
       nodeId = firstVoter.nodeId();
@@ -193,16 +195,28 @@ final class RecoveryRequests {
             nodeId,
             repeated || survivor != null,
             survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
-            listNames(
-                RecoveryReconciler.listAffectedPartitions(context.getPartitions(), groupId)
-                    ::contains),
-            messenger.getFormatVersion() >= 2
-                ? Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1)
-                : null,
-            messenger.getFormatVersion() >= 2 ? survivingIndex : null);
+            listNames(listAffectedPartitions(context.getPartitions(), groupId)::contains),
+            Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
+            survivingIndex);
+    Long leaderTerm = context.nodes().getLastLeaderTerm(groupId);
+    if (request.dryRun() && !repeated) {
+      plannedTermsByGroup.put(groupId, leaderTerm);
+    }
     if (request.dryRun() || repeated) {
       callback.handleResponse(plan);
       return;
+    }
+    if (!Objects.equals(request.lastIndex(), survivingIndex)
+        || !leaderTerm.equals(plannedTermsByGroup.get(groupId))) {
+      throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
+    }
+    if (request.generation() == null
+        && Recovery.getGeneration(recorded.index()) > 0
+        && recorded.voters().size() < group.initialVoters().size()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"
+              .formatted(groupId, Names.formatList(plan.lostNodes()), plan.generation()));
     }
 
     context
@@ -211,6 +225,17 @@ final class RecoveryRequests {
             new CatalogCommand.BeginRecovery(
                 groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
             applied -> callback.handleResponse(applied ? plan : null));
+  }
+
+  /** Returns the partitions that the group owns, or that are moving to it. */
+  private static IntSet listAffectedPartitions(PartitionTable partitions, int groupId) {
+    IntSet partitionIds =
+        IntOpenHashSet.toSet(
+            partitions.streamPartitionIds().filter(id -> partitions.getOwner(id) == groupId));
+    partitions.listOpenMoves().stream()
+        .filter(move -> move.destinationGroupId() == groupId)
+        .forEach(move -> partitionIds.add(move.partitionId()));
+    return partitionIds;
   }
 
   private List<String> listNames(IntPredicate matchesId) {

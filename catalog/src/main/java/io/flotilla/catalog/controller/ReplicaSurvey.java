@@ -2,18 +2,21 @@ package io.flotilla.catalog.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,20 +47,57 @@ public final class ReplicaSurvey {
         inspections -> callback.accept(new ReplicaSurvey(groupId, inspections)));
   }
 
-  /** Returns the highest topology version of the nodes. */
-  public long getTopologyVersion() {
-    return inspectionsByNode.values().stream()
-        .mapToLong(Recovery.Inspection::topologyVersion)
-        .max()
-        .orElse(0);
+  /** {@code plan} follows from a newer survey than the plan that {@code request} names. */
+  public static RefusalException createOutdatedPlanRefusal(
+      AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan) {
+    return new RefusalException(
+        AdminResponse.FailureKind.REFUSED,
+        "The plan for %s is outdated, because a leader or the surviving log has changed: generation=%d last_index=%d, and the log now ends at %d. Check 'flotilla status', and begin again with a dry run"
+            .formatted(
+                Names.formatGroup(plan.group()),
+                request.generation(),
+                request.lastIndex(),
+                plan.lastIndex()));
+  }
+
+  public boolean hasAnswered(int nodeId) {
+    return inspectionsByNode.containsKey(nodeId);
+  }
+
+  /** Throws if a node has a newer topology than {@code topology}. */
+  public void checkTopology(Topology topology) throws RefusalException {
+    List<Integer> nodeIds =
+        listNodeIds(inspection -> inspection.topologyVersion() > topology.version());
+    if (!nodeIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "Node %d has a newer topology than this one; try again, or send the request to that node"
+              .formatted(nodeIds.getFirst()));
+    }
+  }
+
+  private List<Integer> listNodeIds(Predicate<Recovery.Inspection> condition) {
+    return inspectionsByNode.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**
    * Returns the replica with the most up-to-date log, or null if none is left.
    *
-   * @throws RefusalException if the group can continue without a recovery
+   * @throws RefusalException if the group can continue without a recovery, or if a replica runs at
+   *     format version 1
    */
   public Recovery.@Nullable ReplicaPosition findSurvivor() throws RefusalException {
+    List<Integer> outdatedIds =
+        listNodeIds(inspection -> inspection.replica() != null && inspection.formatVersion() < 2);
+    if (!outdatedIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "Nodes %s are running with replicas of %s, but at format version 1. Restart them with the new release, and run 'flotilla upgrade finish'"
+              .formatted(Names.formatList(outdatedIds), Names.formatGroup(groupId)));
+    }
     Recovery.ReplicaPosition best =
         replicas.stream()
             .max(

@@ -3,6 +3,7 @@ package io.flotilla.catalog.controller;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.catalog.planner.SurvivingHistory;
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
@@ -36,7 +37,7 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   private final Map<Recovery.SegmentQuery, SegmentInfo> prefixes = new HashMap<>();
   private final Map<Recovery.SegmentQuery, Integer> lastLeaderEpochs = new HashMap<>();
   private final Map<Integer, Set<Member>> surveyedVotersByGroup = new HashMap<>();
-  private int pendingCount;
+  private int pendingGroupCount;
   private boolean complete = true;
 
   SegmentSurvey(ControllerContext context, Messenger messenger) {
@@ -75,46 +76,42 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
           surveyedVotersByGroup
               .computeIfAbsent(groupId, _ -> new LinkedHashSet<>())
               .addAll(configuration.voters());
-          for (Member voter : configuration.voters()) {
-            queryNode(voter.nodeId(), queries, callback);
-          }
+          queryNodes(CatalogState.listNodeIds(configuration.voters()), queries, callback);
         });
     unsentQueriesByGroup.clear();
   }
 
-  private void queryNode(
-      int nodeId, List<Recovery.SegmentQuery> queries, Consumer<Boolean> callback) {
-    // At format version 1, a node can run a release without the endpoint.
-    boolean required = context.isUp(nodeId) && messenger.getFormatVersion() >= 2;
+  private void queryNodes(
+      List<Integer> nodeIds, List<Recovery.SegmentQuery> queries, Consumer<Boolean> callback) {
+    List<Integer> requiredIds = nodeIds.stream().filter(context::isUp).toList();
     long sizeBytes = queries.stream().mapToLong(query -> query.segment().sizeBytes()).sum();
-    pendingCount++;
-    messenger.call(
-        nodeId,
+    pendingGroupCount++;
+    messenger.callAll(
+        nodeIds,
         Recovery.FIND_SEGMENTS,
         new Recovery.SegmentQueries(queries),
         context.tuning().callTimeoutNanos()
             + SECONDS.toNanos(Math.min(sizeBytes / MIN_SCAN_BYTES_PER_SECOND, MAX_SCAN_SECONDS)),
-        response -> {
-          if (response == null) {
-            complete &= !required;
-          } else {
-            response
-                .prefixes()
-                .forEach(
-                    (index, prefix) ->
-                        prefixes.merge(
-                            queries.get(index),
-                            prefix,
-                            (a, b) -> a.sizeBytes() >= b.sizeBytes() ? a : b));
-            // Leader epochs never decrease in a segment, so the longest prefix has the highest.
-            response
-                .lastLeaderEpochs()
-                .forEach(
-                    (index, epoch) -> lastLeaderEpochs.merge(queries.get(index), epoch, Math::max));
-          }
-          if (--pendingCount == 0) {
+        responses -> {
+          complete &= responses.keySet().containsAll(requiredIds);
+          responses.values().forEach(response -> mergeResponse(queries, response));
+          if (--pendingGroupCount == 0) {
             callback.accept(complete);
           }
         });
+  }
+
+  private void mergeResponse(
+      List<Recovery.SegmentQuery> queries, Recovery.StoredPrefixes response) {
+    response
+        .prefixes()
+        .forEach(
+            (index, prefix) ->
+                prefixes.merge(
+                    queries.get(index), prefix, (a, b) -> a.sizeBytes() >= b.sizeBytes() ? a : b));
+    // Leader epochs never decrease in a segment, so the longest prefix has the highest.
+    response
+        .lastLeaderEpochs()
+        .forEach((index, epoch) -> lastLeaderEpochs.merge(queries.get(index), epoch, Math::max));
   }
 }

@@ -12,8 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -33,17 +31,14 @@ public final class OwnershipPlanner {
   private final Map<Integer, List<Recovery.Copy>> heldCopies = new HashMap<>();
   private final Map<Integer, Recovery.Seal> latestSeals = new HashMap<>();
   private final SurvivingHistory.VoterSegments voterSegments;
-  private final boolean supportsGaps;
 
   /** {@code inventories} are by group ID, and follow the fence of the running recovery. */
   public OwnershipPlanner(
       CatalogState state,
       SortedMap<Integer, Recovery.Inventory> inventories,
-      SurvivingHistory.VoterSegments voterSegments,
-      int formatVersion) {
+      SurvivingHistory.VoterSegments voterSegments) {
     this.state = state;
     this.voterSegments = voterSegments;
-    this.supportsGaps = formatVersion >= 2;
     this.inventories = inventories;
     inventories.forEach(
         (groupId, inventory) -> {
@@ -79,7 +74,7 @@ public final class OwnershipPlanner {
     if (steps.isEmpty()) {
       steps = planRestorations();
     }
-    if (steps.isEmpty() && supportsGaps) {
+    if (steps.isEmpty()) {
       steps = planForEachGroup(this::planHistoryReplacement);
     }
     return steps.isEmpty() ? planForEachGroup(this::planFinish) : steps;
@@ -190,9 +185,7 @@ public final class OwnershipPlanner {
   }
 
   private List<Recovery.Copy> assembleHistory(int partitionId) {
-    return supportsGaps
-        ? createSurvivingHistory(partitionId).assembleHistory(latestSeals.get(partitionId))
-        : DenseHistory.assembleHistory(listHeldCopies(partitionId));
+    return createSurvivingHistory(partitionId).assembleHistory(latestSeals.get(partitionId));
   }
 
   private Recovery.@Nullable Step planHistoryReplacement(
@@ -222,15 +215,8 @@ public final class OwnershipPlanner {
             .filter(this::isOrphan)
             .map(copy -> new GroupRequest.Move(copy.partitionId(), copy.epoch()))
             .toList();
-    Map<Integer, Long> lostBelowOffsets = new TreeMap<>();
-    for (Recovery.Ownership ownership : inventory.ownerships()) {
-      long lostBelowOffset = supportsGaps ? -1 : findGapEnd(groupId, ownership).orElse(-1);
-      if (lostBelowOffset > Objects.requireNonNullElse(ownership.lostBelowOffset(), -1L)) {
-        lostBelowOffsets.put(ownership.partitionId(), lostBelowOffset);
-      }
-    }
-    return inventory.suspended() || !orphans.isEmpty() || !lostBelowOffsets.isEmpty()
-        ? new Recovery.Step.Finish(orphans, lostBelowOffsets)
+    return inventory.suspended() || !orphans.isEmpty()
+        ? new Recovery.Step.Finish(orphans, Map.of())
         : null;
   }
 
@@ -242,16 +228,6 @@ public final class OwnershipPlanner {
             .noneMatch(
                 range ->
                     range.epoch() == copy.epoch() && range.holderGroupId() == copy.holderGroupId());
-  }
-
-  private OptionalLong findGapEnd(int groupId, Recovery.Ownership ownership) {
-    return DenseHistory.findGapEnd(
-        groupId,
-        ownership.remoteHistory().stream()
-            .filter(range -> state.getRecovery().includesGroup(range.holderGroupId()))
-            .toList(),
-        listHeldCopies(ownership.partitionId()),
-        voterSegments);
   }
 
   private List<Recovery.Copy> listHeldCopies(int partitionId) {

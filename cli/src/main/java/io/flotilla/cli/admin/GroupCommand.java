@@ -44,7 +44,6 @@ public final class GroupCommand {
           "a recovery can lose acknowledged appends. Start the group's nodes if their disks exist; otherwise add --accept-data-loss. --dry-run shows the plan.");
     }
     AdminConnection connection = admin.createConnection();
-    checkFormatVersion(connection);
     var plan =
         connection.execute(
             new AdminRequest.RecoverGroup(groupId, acceptDataLoss, true),
@@ -73,17 +72,6 @@ public final class GroupCommand {
                     ? "the groups are reconciling their ownership"
                     : null);
     output.printResult(new Outcome(plan, status), formatPlan(plan) + formatStatus(status));
-  }
-
-  private static void checkFormatVersion(AdminConnection connection) throws InterruptedException {
-    Integer version =
-        connection
-            .execute(new AdminRequest.GetStatus(), AdminResponse.Status.class)
-            .formatVersion();
-    if (version == null || version < 2) {
-      throw new CommandException(
-          "at format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first.");
-    }
   }
 
   private static int parseGroup(String group) {

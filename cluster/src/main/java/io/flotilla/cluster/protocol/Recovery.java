@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Recovery {
   /** Served by every node. */
   public static final Endpoint<InspectReplica, Inspection> INSPECT =
-      Endpoint.create("inspect-replica", Lane.CONTROL, InspectReplica.class, Inspection.class);
+      Endpoint.create("inspect-replica", Lane.CONTROL, InspectReplica.class, Inspection.class)
+          .withoutVersion();
 
   /** Served by every node. Answers Accepted once the new replica is durable, or Refused. */
   public static final Endpoint<RecoverReplica, GroupResponse> RECOVER =
@@ -52,8 +53,12 @@ public final class Recovery {
 
   public record InspectReplica(int groupId) {}
 
-  /** {@code replica} is null if the node has no state of the group. */
-  public record Inspection(long topologyVersion, @Nullable ReplicaPosition replica) {}
+  /**
+   * {@code replica} is null if the node has no state of the group. {@code formatVersion} is the one
+   * that the node uses, or 0 for the first.
+   */
+  public record Inspection(
+      long topologyVersion, @Nullable ReplicaPosition replica, @Since(2) int formatVersion) {}
 
   /** {@code active} means that the replica takes part in elections. */
   public record ReplicaPosition(
@@ -64,15 +69,17 @@ public final class Recovery {
    * configuration}. Without a replica, the group starts empty.
    *
    * @param catalogCommand for the catalog: the command to apply before the first election
-   * @param partitionIds for a data group: the partitions that it can own
+   * @param partitionIds empty; only release 0.1 uses it
    * @param fenceEpoch for a data group: the epoch of the recovery
+   * @param lastEntry for the catalog: where the surviving log ended at the survey
    */
   public record RecoverReplica(
       int groupId,
       Configuration configuration,
       byte[] catalogCommand,
       int[] partitionIds,
-      @Since(2) int fenceEpoch) {}
+      @Since(2) int fenceEpoch,
+      @Since(2) @Nullable EntryId lastEntry) {}
 
   /**
    * What a data group owns and holds.
@@ -161,7 +168,7 @@ public final class Recovery {
 
     /**
      * Drops {@code orphans}, makes the keys of {@code lostBelowOffsets} read-only and ends a
-     * suspension.
+     * suspension. Only release 0.1 sends such offsets.
      */
     @Tag(0x7d6e78b3)
     record Finish(List<GroupRequest.Move> orphans, Map<Integer, Long> lostBelowOffsets)

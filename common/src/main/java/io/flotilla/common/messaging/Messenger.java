@@ -157,12 +157,7 @@ public final class Messenger implements Transport.Listener {
   public <Q> void send(int nodeId, Endpoint<Q, ?> endpoint, Q message) {
     String address = addresses.get(nodeId);
     if (address != null && addressFilter.test(address)) {
-      sendFrame(
-          address,
-          nodeId,
-          endpoint,
-          0,
-          endpoint.requestCodec().encode(message, HEADER_BYTES, formatVersion));
+      sendFrame(address, nodeId, endpoint, 0, encodeRequest(endpoint, message));
     }
   }
 
@@ -277,12 +272,12 @@ public final class Messenger implements Transport.Listener {
     long callId = nextCallId++;
     Scheduler.Timer timer = scheduler.schedule(timeoutNanos, () -> failCall(callId));
     pendingCalls.put(callId, new PendingCall<>(address, endpoint.responseCodec(), callback, timer));
-    sendFrame(
-        address,
-        nodeId,
-        endpoint,
-        callId,
-        endpoint.requestCodec().encode(request, HEADER_BYTES, formatVersion));
+    sendFrame(address, nodeId, endpoint, callId, encodeRequest(endpoint, request));
+  }
+
+  private <Q> byte[] encodeRequest(Endpoint<Q, ?> endpoint, Q request) {
+    int minVersion = endpoint.unversioned() ? FormatVersion.FIRST : formatVersion;
+    return endpoint.requestCodec().encode(request, HEADER_BYTES, minVersion);
   }
 
   private void failCall(long callId) {

@@ -4,13 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
-import io.flotilla.storage.segment.SegmentRange;
 import io.flotilla.storage.segment.SegmentStore;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,36 +29,9 @@ final class LeftoverSegments {
     this.host = host;
     this.replica = replica;
     verifier = host.getVerifier();
-    addSharedSegments();
-  }
-
-  private void addSharedSegments() {
     host.listReplicas().stream()
         .filter(other -> other.getGroupId() != replica.getGroupId())
         .forEach(other -> sharedIds.addAll(SegmentReferences.listSegmentIds(other)));
-  }
-
-  /** On the survivor, where an unfinished catch-up can have copied more than its log covers. */
-  void truncateOpenSegments(Runnable callback) {
-    truncateSegments(
-        replica.getGroup().listStoredSegments().stream().filter(this::hasExcessBytes).iterator(),
-        callback);
-  }
-
-  /** On the survivor: deletes the segments of these partitions that its state does not name. */
-  void deleteUnnamedSegments(int[] partitionIds) {
-    // Other replicas have gained segments while the manifest was written.
-    addSharedSegments();
-    IntSet selectedIds = new IntOpenHashSet(partitionIds);
-    Set<SegmentId> namedIds = new HashSet<>(SegmentReferences.listSegmentIds(replica));
-    deleteSegments(
-        store.listSegments().stream()
-            .filter(
-                id ->
-                    selectedIds.contains(id.partitionId())
-                        && !namedIds.contains(id)
-                        && !sharedIds.contains(id))
-            .toList());
   }
 
   /**
@@ -86,32 +55,11 @@ final class LeftoverSegments {
         excessIds.remove(segment.id());
       }
     }
-    deleteSegments(List.copyOf(excessIds));
-  }
-
-  private void deleteSegments(List<SegmentId> ids) {
-    store.delete(ids);
-    ids.forEach(verifier::forgetSegment);
+    store.delete(List.copyOf(excessIds));
+    excessIds.forEach(verifier::forgetSegment);
   }
 
   private boolean hasExcessBytes(SegmentExtent segment) {
     return store.getLength(segment.id()) > segment.sizeBytes() && !sharedIds.contains(segment.id());
-  }
-
-  /** The store only appends, so the prefix is written again. */
-  private void truncateSegments(Iterator<SegmentExtent> segments, Runnable callback) {
-    if (!segments.hasNext()) {
-      callback.run();
-      return;
-    }
-    SegmentExtent segment = segments.next();
-    List<SegmentId> ids = List.of(segment.id());
-    store.readRanges(
-        List.of(new SegmentRange(segment.id(), 0, Math.toIntExact(segment.sizeBytes()))),
-        ranges -> {
-          deleteSegments(ids);
-          store.write(segment.id(), 0, ranges.getFirst(), 0, ranges.getFirst().length);
-          store.syncUrgently(ids, () -> truncateSegments(segments, callback));
-        });
   }
 }

@@ -15,6 +15,7 @@ import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.schema.FormatVersion;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,10 @@ public final class ReplicaRecovery {
               status.configuration(),
               status.lifecycle() == Lifecycle.ACTIVE);
     }
-    return new Recovery.Inspection(cluster.getTopology().version(), position);
+    return new Recovery.Inspection(
+        cluster.getTopology().version(),
+        position,
+        FormatVersion.toComponent(context.getMessenger().getFormatVersion()));
   }
 
   /** {@code intactPrefixes} is null until {@link SurvivorCopier} has finished. */
@@ -109,6 +113,7 @@ public final class ReplicaRecovery {
       responder.accept(new GroupResponse.Accepted());
     } else if (member.directoryId() != context.getNodeInfo().directoryId()
         || host.getCheckpointer().getRegistry().isDeleted(request.groupId(), member.replicaId())
+        || isOutdated(request)
         || host.getDivergedReplicas().isExporting(request.groupId())
         || (old != null && (old.isFrozen() || old.getRaft().getLastIndex() >= index))) {
       responder.accept(
@@ -121,23 +126,21 @@ public final class ReplicaRecovery {
           request.groupId(),
           request.configuration());
       Replica recovered = substituteReplica(request, old, setAside, intactPrefixes);
-      if (request.fenceEpoch() > 0) {
-        // Lost appends are on another branch than later ones, so they cannot be mistaken for them.
-        host.publishSubstitution(
-            old, recovered, () -> responder.accept(new GroupResponse.Accepted()));
-        return;
-      }
-      var leftovers = new LeftoverSegments(context.getStore(), host, recovered);
-      leftovers.truncateOpenSegments(
-          () ->
-              host.publishSubstitution(
-                  old,
-                  recovered,
-                  () -> {
-                    leftovers.deleteUnnamedSegments(request.partitionIds());
-                    responder.accept(new GroupResponse.Accepted());
-                  }));
+      host.publishSubstitution(
+          old, recovered, () -> responder.accept(new GroupResponse.Accepted()));
     }
+  }
+
+  /**
+   * A delayed request must not restart a catalog that has had a leader since. Release 0.1 sends
+   * neither component, and without a fence epoch, lost and later appends would share a branch.
+   */
+  private boolean isOutdated(Recovery.RecoverReplica request) {
+    if (request.groupId() != CATALOG_GROUP_ID) {
+      return request.fenceEpoch() == 0;
+    }
+    Recovery.ReplicaPosition position = inspectReplica(CATALOG_GROUP_ID).replica();
+    return position == null || !position.lastEntry().equals(request.lastEntry());
   }
 
   /** The controller repeats a refused request. */

@@ -83,7 +83,6 @@ final class SegmentSearch {
   }
 
   private void answerQueries(Predicate<Recovery.SegmentQuery> isEligible) {
-    boolean canEncodePrefixes = context.getMessenger().getFormatVersion() >= 2;
     Predicate<SegmentId> isDamaged = createDamageTest(context);
     for (int index = 0; index < queries.size(); index++) {
       Recovery.SegmentQuery query = queries.get(index);
@@ -96,7 +95,7 @@ final class SegmentSearch {
           && segment.endOffset() <= query.maxEndOffset()
           && !isDamaged.test(segment.id())) {
         prefixes.put(index, segment);
-      } else if (canEncodePrefixes) {
+      } else {
         partialIndexes.add(index);
       }
     }

@@ -28,7 +28,7 @@ public final class RecoveryOperator {
   private final AdminCaller admin;
   private final Set<Integer> recoveredGroupIds = new HashSet<>();
 
-  /** From the first dry run, so that a repeated request takes effect once. */
+  /** From the first dry run of each data group, so that a repeated request takes effect once. */
   private final Map<Integer, Long> generationsByGroup = new HashMap<>();
 
   private @Nullable OperationRun retirement;
@@ -109,7 +109,9 @@ public final class RecoveryOperator {
                   groupId,
                   true,
                   /* dryRun= */ false,
-                  generationsByGroup.computeIfAbsent(groupId, _ -> plan.generation()),
+                  groupId == CATALOG_GROUP_ID
+                      ? plan.generation()
+                      : generationsByGroup.computeIfAbsent(groupId, _ -> plan.generation()),
                   plan.lastIndex()))
           instanceof AdminResponse.RecoveryPlan accepted) {
         cluster

@@ -2,6 +2,7 @@ package io.flotilla.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Lane;
@@ -23,6 +24,7 @@ final class PeerFrames {
 
   private static final String COMMIT_ENDPOINT = "commit-command";
   private static final Codec<CommandRequest> COMMAND_CODEC = Codec.create(CommandRequest.class);
+  private static final Codec<AdminRequest> ADMIN_CODEC = Codec.create(AdminRequest.class);
   private static final Codec<GroupRequest> GROUP_REQUEST_CODEC = Codec.create(GroupRequest.class);
 
   /** Has the encoding of a request to {@link #COMMIT_ENDPOINT}. */
@@ -50,6 +52,17 @@ final class PeerFrames {
       return hasEndpoint("group") && !isResponse()
           ? GROUP_REQUEST_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION))
           : null;
+    }
+
+    /** Returns the request that a node forwards to the catalog's leader, or null. */
+    AdminRequest findAdminRequest() {
+      return hasEndpoint("catalog-admin") && !isResponse()
+          ? ADMIN_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION))
+          : null;
+    }
+
+    int getFormatVersion() {
+      return Codec.peekVersion(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION));
     }
 
     boolean isCommandResponseOf(SimulatedNode node) {

@@ -1,44 +1,38 @@
 package io.flotilla.simulator.scenario;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.common.runtime.Lane;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Recoveries before an upgrade is finished, when a history cannot have gaps or branches. */
+/** A majority is lost before an upgrade is finished. */
 class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
   @Override
   int getFormatVersion() {
     return FormatVersion.FIRST;
   }
 
-  @Test
-  void dropsHistoryThatOnlyTheLostSourceHeld() {
-    List<Long> operationIds = new ArrayList<>();
-    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
-    List<SimulatedNode> receivers = cluster.listVoters(DESTINATION);
-    loseMajorityAfter(
-        voters,
-        () -> {
-          client.appendBatches(5);
-          frames.dropFrames(
-              frame -> frame.lane() == Lane.BULK && voters.stream().anyMatch(frame::isAddressedTo));
-          operationIds.add(activateMove(DESTINATION));
-        });
-    frames.stopDropping();
-    assertThat(recoverGroups(SOURCE)).hasSize(1);
-    resumePartitions();
-    cluster.waitForSuccess(operationIds.getFirst());
-    assertThat(receivers).contains(client.findLeader());
-    assertThat(findPartition(DESTINATION).getStartOffset()).isEqualTo(client.getEndOffset());
-    client = cluster.createTopic("later", 1).getFirst();
+  @ParameterizedTest
+  @ValueSource(ints = {CATALOG, SOURCE})
+  void refusesRecovery(int groupId) {
+    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
+    crashNodes(majority);
+
+    assertThat(requestRecovery(groupId, false, AdminResponse.Failure.class).message())
+        .contains("upgrade finish --without-nodes");
+    majority.forEach(cluster::startNode);
   }
 
   @Test
@@ -63,29 +57,114 @@ class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
   }
 
   @Test
-  void partialCopyOnVoterDoesNotRaiseFormatVersion() {
-    loseSourceAfterCopyOfFirstBatch();
+  void continuesRecoveryOfPreviousReleaseAfterUpgrade() {
+    List<Integer> lostNodeIds = cluster.listVoterNodeIds(SOURCE);
+    StoredBatch firstBatch = loseSourceAfterCopyOfFirstBatch();
+    SimulatedNode catalogLeader = cluster.waitForLeader(CATALOG);
+    var command =
+        new CatalogCommand.BeginRecovery(
+            SOURCE, catalogLeader.getNodeId(), Recovery.getNextGenerationIndex(0));
+    ScenarioCluster.findReplica(catalogLeader, CATALOG)
+        .propose(CatalogCommand.CODEC.encode(command), _ -> {});
+    cluster.runFor(ofSeconds(10));
+    assertThat(listProblemCauses())
+        .anyMatch(cause -> cause.contains("waits for 'flotilla upgrade finish'"));
 
-    recoverGroups(SOURCE);
+    cluster.finishUpgrade(lostNodeIds);
+    recoverGroups();
     finishMoves();
 
-    assertThat(fetchFormatVersion()).isEqualTo(FormatVersion.FIRST);
-    client = cluster.createTopic("later", 1).getFirst();
+    assertThat(findPartition(DESTINATION).getStartOffset()).isZero();
+    client.expectGap(firstBatch.getEndOffset(), client.getEndOffset());
   }
 
   @Test
-  void requestWithGenerationDoesNotRaiseFormatVersion() {
-    var request = new AdminRequest.RecoverGroup(SOURCE, true, /* dryRun= */ true, 1L, null);
+  void finishesUpgradeWithoutCatalogIfAllNodesRun() {
+    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
+    frames.dropFrames(
+        frame ->
+            (frame.hasEndpoint("raft-control") || frame.hasEndpoint("raft-replication"))
+                && voters.stream().anyMatch(frame::isAddressedTo));
+    cluster.waitUntil(() -> cluster.findLeader(CATALOG) == null);
 
-    var failure = cluster.executeAdminRequest(request, AdminResponse.Failure.class);
-
-    assertThat(fetchFormatVersion()).isEqualTo(FormatVersion.FIRST);
-    assertThat(failure.message()).contains("generation=1");
+    cluster.finishUpgrade(List.of());
+    frames.stopDropping();
   }
 
-  private int fetchFormatVersion() {
+  @Test
+  void refusesUpgradeFromOutdatedTopology() {
+    SimulatedNode coordinator = cluster.waitForLeader(DESTINATION);
+    frames.dropFrames(
+        frame -> frame.hasEndpoint("fetch-topology") && frame.isAddressedTo(coordinator));
+    SimulatedNode unlisted = cluster.addNodes(1).getFirst();
+    frames.dropFrames(frame -> frame.hasEndpoint("get-release") && frame.isAddressedTo(unlisted));
+    cluster.runFor(ofSeconds(1));
+    List<SimulatedNode> majority = cluster.listVoters(CATALOG).subList(0, 2);
+    crashNodes(majority);
+
+    CompletableFuture<AdminResponse> response = new CompletableFuture<>();
+    coordinator
+        .findNode()
+        .getAdminClient()
+        .execute(new AdminRequest.FinishUpgrade(listNodeIds(majority)), response::complete);
+
+    assertThat(cluster.waitForResult(response).toString()).contains("newer topology");
+    frames.stopDropping();
+    majority.forEach(cluster::startNode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {CATALOG, SOURCE})
+  void refusesRecoveryWhileMajorityRunsPreviousRelease(int groupId) {
+    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
+    finishUpgradeWithout(majority);
+    majority.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(requestRecovery(groupId, false, AdminResponse.Failure.class).message())
+        .contains("Restart them with the new release");
+
+    frames.stopDropping();
+    cluster.waitForFullReplication();
+  }
+
+  @Test
+  void reportsNodeWithPreviousReleaseUntilItIsUpgraded() {
+    SimulatedNode node = cluster.listVoters(SOURCE).getFirst();
+    finishUpgradeWithout(List.of(node));
+    cluster.startNode(node);
+    cluster.runFor(ofSeconds(10));
+    client.appendBatches(3);
+
+    assertThat(listProblemCauses())
+        .anyMatch(cause -> cause.startsWith("Node %d runs a release".formatted(node.getNodeId())));
+
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(10));
+    assertThat(listProblemCauses()).isEmpty();
+  }
+
+  /** Stops {@code nodes}. Like the previous release, they then read no frame of the new version. */
+  private void finishUpgradeWithout(List<SimulatedNode> nodes) {
+    cluster.setAdminNode(cluster.waitForLeader(DESTINATION));
+    crashNodes(nodes);
+    frames.dropFrames(
+        frame ->
+            frame.getFormatVersion() > FormatVersion.FIRST
+                && nodes.stream().anyMatch(frame::isAddressedTo));
+    cluster.finishUpgrade(listNodeIds(nodes));
+  }
+
+  private static List<Integer> listNodeIds(List<SimulatedNode> nodes) {
+    return nodes.stream().map(SimulatedNode::getNodeId).toList();
+  }
+
+  private List<String> listProblemCauses() {
     return cluster
-        .executeAdminRequest(new AdminRequest.GetStatus(), AdminResponse.Status.class)
-        .formatVersion();
+        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+        .problems()
+        .stream()
+        .map(AdminResponse.Problem::cause)
+        .toList();
   }
 }
