@@ -196,6 +196,11 @@ final class InMemoryCluster implements TopicService {
     return callOnNodeThread(readers::size);
   }
 
+  /** Leaves the stored batches as the release of format version 1 stored those of Sarama. */
+  void unsetMaxTimestamps(int partitionId) {
+    runOnNodeThread(() -> partitions.get(partitionId).unsetMaxTimestamps());
+  }
+
   long getEndOffset(int partitionId) {
     return callOnNodeThread(() -> partitions.get(partitionId).endOffset);
   }
@@ -351,13 +356,17 @@ final class InMemoryCluster implements TopicService {
 
       @Override
       public void findBatch(
-          int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+          int partitionId,
+          int expectedLeaderEpoch,
+          long timestamp,
+          TimestampParser parser,
+          Consumer<FoundBatch> callback) {
         LogError error = checkRead(nodeId, partitionId, expectedLeaderEpoch);
         callback.accept(
             new FoundBatch(
                 error,
                 error == LogError.NONE
-                    ? partitions.get(partitionId).findBatch(timestamp)
+                    ? partitions.get(partitionId).findBatch(timestamp, parser)
                     : new byte[0]));
       }
 

@@ -5,6 +5,8 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,16 +88,28 @@ final class InMemoryPartition {
         .orElse(endOffset);
   }
 
-  byte[] findBatch(long timestamp) {
+  void unsetMaxTimestamps() {
+    batchesByOffset.values().forEach(batch -> RecordBatches.setMaxTimestamp(batch, -1));
+  }
+
+  byte[] findBatch(long timestamp, LogService.TimestampParser parser) {
     long target =
         timestamp == LogService.MAX_TIMESTAMP
             ? batchesByOffset.values().stream()
-                .mapToLong(batch -> RecordBatches.getMaxTimestamp(batch, 0))
+                .mapToLong(batch -> computeMaxTimestamp(batch, parser))
                 .reduce(0, Math::max)
             : timestamp;
     return batchesByOffset.values().stream()
-        .filter(batch -> RecordBatches.getMaxTimestamp(batch, 0) >= target)
+        .filter(batch -> computeMaxTimestamp(batch, parser) >= target)
         .findFirst()
         .orElse(new byte[0]);
+  }
+
+  private static long computeMaxTimestamp(byte[] batch, LogService.TimestampParser parser) {
+    try {
+      return parser.computeMaxTimestamp(batch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

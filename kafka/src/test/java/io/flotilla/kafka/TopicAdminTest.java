@@ -168,6 +168,16 @@ class TopicAdminTest {
     assertThat(findOffset(OffsetSpec.maxTimestamp())).containsExactly(4L, 50L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void findsRecordsInBatchesWithoutMaxTimestamp(String codec) throws Exception {
+    appendTimestamps(codec, 0, 10, 30, 20);
+    appendTimestamps(codec, 0, 25, 50, 40);
+    servers.cluster.unsetMaxTimestamps(topic.partitionIds()[0]);
+    assertThat(findOffset(OffsetSpec.forTimestamp(20))).containsExactly(1L, 30L);
+    assertThat(findOffset(OffsetSpec.maxTimestamp())).containsExactly(4L, 50L);
+  }
+
   @Test
   void findsTimestampsInMorePartitionsThanRunAtOnce() throws Exception {
     admin.createPartitions(Map.of("auth", NewPartitions.increaseTo(50))).all().get();

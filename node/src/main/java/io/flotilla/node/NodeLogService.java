@@ -34,8 +34,12 @@ record NodeLogService(
 
   @Override
   public void findBatch(
-      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
-    reads.findBatch(partitionId, expectedLeaderEpoch, timestamp, callback);
+      int partitionId,
+      int expectedLeaderEpoch,
+      long timestamp,
+      TimestampParser parser,
+      Consumer<FoundBatch> callback) {
+    reads.findBatch(partitionId, expectedLeaderEpoch, timestamp, parser, callback);
   }
 
   @Override

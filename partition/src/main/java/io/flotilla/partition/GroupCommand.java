@@ -25,12 +25,15 @@ public sealed interface GroupCommand {
   /**
    * With a {@code firstLeaderEpoch} above the epochs of a deleted topic of the same name, that
    * topic's consumers find their position truncated to offset 0.
+   *
+   * @param timestampsValidated no node can run the release of format version 1 any more
    */
   @Tag(0x3cfd0105)
-  record CreatePartitions(int[] partitionIds, @Since(2) int firstLeaderEpoch)
+  record CreatePartitions(
+      int[] partitionIds, @Since(2) int firstLeaderEpoch, @Since(2) boolean timestampsValidated)
       implements GroupCommand {
     public CreatePartitions(int[] partitionIds) {
-      this(partitionIds, 0);
+      this(partitionIds, 0, false);
     }
   }
 

@@ -142,7 +142,9 @@ public final class GroupState {
           PartitionEpoch ownership = new PartitionEpoch(partitionId, 1);
           if (ledger.isOpen(ownership)) {
             addPartition(
-                OwnedPartition.createEmpty(ownership, create.firstLeaderEpoch() - term), listener);
+                OwnedPartition.createEmpty(
+                    ownership, create.firstLeaderEpoch() - term, create.timestampsValidated()),
+                listener);
           }
         }
       }

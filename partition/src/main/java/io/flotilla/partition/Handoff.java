@@ -24,4 +24,5 @@ public record Handoff(
     ProducerRows producerChanges,
     List<HistoryRange> history,
     @Since(2) long branchId,
-    @Since(2) @Nullable AppendAges ages) {}
+    @Since(2) @Nullable AppendAges ages,
+    @Since(2) @Nullable Long unvalidatedEndOffset) {}

@@ -25,6 +25,7 @@ public final class OwnedPartition {
    * @param clockBaseMillis the partition's clock minus the group's
    * @param activeFirstTimestamp read only by the release of format version 1
    * @param ages null until the first step
+   * @param unvalidatedEndOffset null until a command of format version 2 has applied to it
    */
   record State(
       PartitionEpoch ownership,
@@ -38,7 +39,8 @@ public final class OwnedPartition {
       long activeFirstTimestamp,
       ProducerRows producers,
       @Since(2) long branchId,
-      @Since(2) @Nullable AppendAges ages) {}
+      @Since(2) @Nullable AppendAges ages,
+      @Since(2) @Nullable Long unvalidatedEndOffset) {}
 
   private final PartitionEpoch ownership;
   private final long leaderEpochBase;
@@ -53,6 +55,7 @@ public final class OwnedPartition {
   private @Nullable ActiveSegment activeSegment;
   private long activeFirstTimestamp;
   private @Nullable AppendAges ages;
+  private @Nullable Long unvalidatedEndOffset;
 
   /** The {@link SegmentId#branchId} of the next segment. */
   private long branchId;
@@ -75,10 +78,12 @@ public final class OwnedPartition {
     activeSegment = state.activeSegment == null ? null : new ActiveSegment(state.activeSegment);
     activeFirstTimestamp = state.activeFirstTimestamp;
     ages = state.ages;
+    unvalidatedEndOffset = state.unvalidatedEndOffset;
     producers = new ProducerTable(state.producers);
   }
 
-  static OwnedPartition createEmpty(PartitionEpoch ownership, long leaderEpochBase) {
+  static OwnedPartition createEmpty(
+      PartitionEpoch ownership, long leaderEpochBase, boolean timestampsValidated) {
     return new OwnedPartition(
         new State(
             ownership,
@@ -92,7 +97,8 @@ public final class OwnedPartition {
             -1,
             ProducerRows.EMPTY,
             /* branchId= */ 0,
-            /* ages= */ null));
+            /* ages= */ null,
+            /* unvalidatedEndOffset= */ timestampsValidated ? 0L : null));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -115,7 +121,8 @@ public final class OwnedPartition {
                 -1,
                 base.producers(),
                 handoff.branchId(),
-                handoff.ages()));
+                handoff.ages(),
+                handoff.unvalidatedEndOffset()));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
   }
@@ -161,7 +168,17 @@ public final class OwnedPartition {
     return ages == null ? AppendAges.EMPTY : ages;
   }
 
+  /**
+   * Returns the offset below which the release of format version 1 can have stored batches. It did
+   * not compare the highest timestamp in a header with the records.
+   */
+  public long getUnvalidatedEndOffset() {
+    return unvalidatedEndOffset == null ? endOffset : unvalidatedEndOffset;
+  }
+
   void advanceAges(long elapsedMillis) {
+    // A step needs format version 2, so no later entry is from the earlier release.
+    unvalidatedEndOffset = getUnvalidatedEndOffset();
     ages = getAges().advanceAges(elapsedMillis, this);
   }
 
@@ -289,7 +306,8 @@ public final class OwnedPartition {
         producers.getRowsSince(prepared.baseOffset(), endOffset),
         List.copyOf(history),
         branchId,
-        ages == null ? null : ages.skipNextStep());
+        ages == null ? null : ages.skipNextStep(),
+        unvalidatedEndOffset);
   }
 
   /**
@@ -355,6 +373,7 @@ public final class OwnedPartition {
     Supplier<ProducerRows> rows = producers.captureRows();
     long firstTimestamp = activeFirstTimestamp;
     AppendAges capturedAges = ages;
+    Long unvalidatedEnd = unvalidatedEndOffset;
     long start = startOffset;
     long end = endOffset;
     long branch = branchId;
@@ -374,7 +393,8 @@ public final class OwnedPartition {
             firstTimestamp,
             rows.get(),
             branch,
-            capturedAges);
+            capturedAges,
+            unvalidatedEnd);
   }
 
   private static List<SegmentInfo> listSegments(List<HistoryRange> history) {

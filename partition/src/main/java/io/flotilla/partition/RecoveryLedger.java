@@ -281,7 +281,8 @@ public final class RecoveryLedger {
             ProducerRows.EMPTY,
             history,
             /* branchId= */ 0,
-            /* ages= */ null),
+            /* ages= */ null,
+            /* unvalidatedEndOffset= */ null),
         target);
   }
 

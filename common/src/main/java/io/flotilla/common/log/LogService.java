@@ -1,5 +1,6 @@
 package io.flotilla.common.log;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -30,6 +31,12 @@ public interface LogService {
     }
   }
 
+  /** Parses records, which are opaque to a node. Callable from any thread. */
+  interface TimestampParser {
+    /** Returns the highest timestamp of the records of {@code batch}, whatever its header says. */
+    long computeMaxTimestamp(byte[] batch) throws IOException;
+  }
+
   /** The bounds of a partition. {@code endOffset} is exclusive. Offsets are -1 after an error. */
   record Offsets(LogError error, long startOffset, long endOffset, @Nullable Route route) {}
 
@@ -51,14 +58,18 @@ public interface LogService {
   void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback);
 
   /**
-   * Finds the first batch whose highest timestamp is at least {@code timestamp}. The search
+   * Finds the first batch with a record whose timestamp is at least {@code timestamp}. The search
    * includes every append acknowledged before this call, and history that another group still
    * holds.
    *
    * @param timestamp at least 0, or {@link #MAX_TIMESTAMP}
    */
   void findBatch(
-      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback);
+      int partitionId,
+      int expectedLeaderEpoch,
+      long timestamp,
+      TimestampParser parser,
+      Consumer<FoundBatch> callback);
 
   /**
    * Like {@link #getOffsets}, but the end offset is that of the first record with an epoch above

@@ -2,8 +2,11 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
-import io.flotilla.common.log.RecordBatches;
+import io.flotilla.kafka.batch.BatchValidator;
+import io.flotilla.kafka.batch.InvalidBatchException;
 import io.flotilla.kafka.batch.TimestampSearch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimestampLookup {
   private static final int MAX_CONCURRENT_QUERIES = 8;
+  private static final ThreadLocal<BatchValidator> VALIDATORS =
+      ThreadLocal.withInitial(BatchValidator::new);
 
   /** Receives the outcome. {@code match} is null if no record matches, or after an error. */
   interface ResultConsumer {
@@ -65,7 +70,12 @@ final class TimestampLookup {
         callback ->
             backend
                 .logService()
-                .findBatch(query.partitionId(), leaderEpoch, query.timestamp(), callback),
+                .findBatch(
+                    query.partitionId(),
+                    leaderEpoch,
+                    query.timestamp(),
+                    TimestampLookup::computeMaxTimestamp,
+                    callback),
         found -> {
           var search =
               CompletableFuture.supplyAsync(
@@ -90,11 +100,21 @@ final class TimestampLookup {
     if (batch.length == 0) {
       return Optional.empty();
     }
-    return Optional.of(
-        TimestampSearch.findRecord(
-            batch,
-            timestamp == LogService.MAX_TIMESTAMP
-                ? RecordBatches.getMaxTimestamp(batch, 0)
-                : timestamp));
+    try {
+      return Optional.of(
+          TimestampSearch.findRecord(
+              batch,
+              timestamp == LogService.MAX_TIMESTAMP ? computeMaxTimestamp(batch) : timestamp));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long computeMaxTimestamp(byte[] batch) throws IOException {
+    try {
+      return VALIDATORS.get().computeMaxTimestamp(batch);
+    } catch (InvalidBatchException e) {
+      throw new IOException(e);
+    }
   }
 }

@@ -47,6 +47,12 @@ public final class BatchValidator {
     return decompressedBytes;
   }
 
+  /** Returns the highest timestamp of the records of a stored batch. */
+  public long computeMaxTimestamp(byte[] batch) throws InvalidBatchException {
+    long _ = parseRecords(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE, null);
+    return maxTimestamp;
+  }
+
   /** Returns a digest of the keys, values and headers of a valid batch, without its timestamps. */
   public byte[] digestRecords(byte[] batch, long maxDecompressedBytes)
       throws InvalidBatchException {

@@ -86,7 +86,11 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
 
   @Override
   public void findBatch(
-      int partitionId, int expectedLeaderEpoch, long timestamp, Consumer<FoundBatch> callback) {
+      int partitionId,
+      int expectedLeaderEpoch,
+      long timestamp,
+      TimestampParser parser,
+      Consumer<FoundBatch> callback) {
     callback.accept(new FoundBatch(LogError.NONE, new byte[0]));
   }
 

@@ -63,7 +63,9 @@ public final class DataRequestHandler {
           commitCommand(
               group,
               new GroupCommand.CreatePartitions(
-                  create.partitionIds(), chooseFirstLeaderEpoch(group.getContext(), create)),
+                  create.partitionIds(),
+                  chooseFirstLeaderEpoch(group.getContext(), create),
+                  group.getContext().getMessenger().getFormatVersion() >= 2),
               GroupResponse.Accepted::new,
               responder);
       case GroupRequest.DeletePartitions delete ->

@@ -4,6 +4,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
@@ -20,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReadService {
   private final NodeContext context;
   private final PartitionRouter router;
+  private final TimestampSummaries timestampSummaries;
+  private final IoExecutor scanExecutor;
   private final Int2ObjectMap<List<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
 
   private ReadService(NodeContext context, PartitionRouter router) {
     this.context = context;
     this.router = router;
+    timestampSummaries = new TimestampSummaries(context);
+    scanExecutor = context.getRuntime().createIoExecutor("timestamp-scan");
   }
 
   public static ReadService create(NodeContext context, PartitionRouter router) {
@@ -75,14 +80,28 @@ public final class ReadService {
       int partitionId,
       int expectedLeaderEpoch,
       long timestamp,
+      LogService.TimestampParser parser,
       Consumer<LogService.FoundBatch> callback) {
+    var scanner =
+        new TimestampScanner(
+            scanExecutor,
+            parser,
+            () -> callback.accept(new LogService.FoundBatch(LogError.UNAVAILABLE, new byte[0])));
     confirmOwnership(
         partitionId,
         expectedLeaderEpoch,
         getHoldDeadlineNanos(),
         (error, _) -> callback.accept(new LogService.FoundBatch(error, new byte[0])),
         (group, partition) ->
-            TimestampReads.findBatch(context, group.getReplica(), partition, timestamp, callback));
+            new TimestampReads(
+                    context,
+                    group.getReplica(),
+                    partition,
+                    timestampSummaries,
+                    scanner,
+                    timestamp,
+                    batch -> callback.accept(new LogService.FoundBatch(LogError.NONE, batch)))
+                .searchSegments());
   }
 
   static LogError checkLeaderEpoch(Route route, int expectedLeaderEpoch) {

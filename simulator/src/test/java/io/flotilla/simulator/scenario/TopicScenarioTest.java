@@ -201,6 +201,9 @@ final class TopicScenarioTest extends ScenarioBase {
             target.getPartitionId(),
             LogService.ANY_LEADER_EPOCH,
             timestamp < 0 ? timestamp : SimulatedProcess.INITIAL_WALL_CLOCK_MILLIS + timestamp,
+            _ -> {
+              throw new AssertionError("A partition of format version 2 needs no scan");
+            },
             result::complete);
     return cluster.waitForResult(result);
   }
