@@ -29,7 +29,7 @@ public final class SpaceReserve {
   private final Disk disk;
   private final long reservedBytes;
   private volatile long lastAvailableBytes;
-  private volatile boolean started;
+  private boolean started;
 
   SpaceReserve(Disk disk, long reservedBytes) {
     this.disk = disk;
@@ -99,7 +99,7 @@ public final class SpaceReserve {
           throw e;
         }
         if (!releaseBytes(stepBytes)) {
-          throw started ? new ReserveExhaustedException(e) : e;
+          throw hasStarted() ? new ReserveExhaustedException(e) : e;
         }
         LOGGER.warn(
             "Released reserved space on a full disk: remainingBytes={} cause={}",
@@ -109,8 +109,12 @@ public final class SpaceReserve {
     }
   }
 
+  private synchronized boolean hasStarted() {
+    return started;
+  }
+
   private long getMinBytes() {
-    return started ? Blocks.alignUp(getTargetBytes(reservedBytes) / START_DIVISOR) : 0;
+    return hasStarted() ? Blocks.alignUp(getTargetBytes(reservedBytes) / START_DIVISOR) : 0;
   }
 
   /** Returns false if the file has its minimum size. */
