@@ -37,11 +37,20 @@ error in librdkafka if the batch was a retry. It is rarely paid, because no prod
 
 **The highest timestamp.** Sarama before 1.45.1 leaves that header field unset, so lookups skipped its batches. The
 validator already parses each record, so it computes the field, and rewrites it and the CRC only if it differs. Batches
-that the first release stored keep their header, and lookups still skip them. The index cannot find them: it has only the
-running maximum of that field per block and per segment, so an unset field after any set one leaves no trace. An exact
-lookup would read every earlier segment and decompress the affected batches. A corrected index would change footers, whose
-checksums are replicated state that all copies must match. Scanning only the segments whose maximum is -1 would miss mixed
-segments, and would read a partition that only Sarama wrote up to the match, on every lookup. None of these was built.
+that the first release stored keep their header. The index cannot find them: it has only the running maximum of that field per
+block and per segment, so an unset field after any set one leaves no trace.
+
+| Option for the old batches | Result |
+| --- | --- |
+| Correct the indexes | Not built. It changes footers, whose checksums are replicated state that all copies must match |
+| Scan only the segments whose maximum is -1 | Not built. It misses mixed segments |
+| Scan everything after the upgrade, and replicate the results | Not built. Every cluster would read all its data, also one that never looks up a timestamp |
+| **A lookup parses the old segments before its match, and the node saves a summary of each** | Chosen. The price is a slow first lookup on each node, also if all headers are correct |
+
+A partition records where its old batches end: at 0 if it is created at format version 2, and otherwise at its first step of ages.
+A marker in each append would be exact, but adds work to the append path. The first release stored 2 GB of uncompressed records
+without the field, and then answered a lookup in the last batch with offset -1. The new one found it in 8.6 s, again in 0.05 s, and in
+0.4 s after a restart, in one run of `kcat -Q` each at load 75 on 32 cores. Without the scan, `UnvalidatedTimestampTest` gets offset 83 for 0.
 
 | Fault | Test | Before the fix |
 | --- | --- | --- |
