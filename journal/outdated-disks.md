@@ -92,8 +92,13 @@ Other faults and workloads were added between the two columns.
 - **A checker error.** `CommitNeedsMajorities` read the log of a follower that had acknowledged index 938, was rolled back to
   906, and ran again 8 ms later, when the leader committed. For a damaged disk it now also counts the acknowledgment that was sent.
 - **"A repair proves that its voter has failed."** A delayed report of an erased directory registered that directory again,
-  which began the repair of an intact voter. The next report made the controller delete it, in 8 failed seeds
-  (8 of 8 in `#delayedReportOfErasedDirectoryDeletesNoIntactVoter`). The leader must now report the voter as regressed.
+  which began the repair of an intact voter. The next report made the controller delete it, in 8 failed seeds.
+  The leader must now report the voter as regressed.
+- **"Then a delayed report is harmless."** That fix had left the wrong registration. A group that was created during it got a
+  voter in the erased directory, and lost its majority with one further disk. Process IDs and directory IDs are random, so reports
+  have no order. The controller now calls the node before a report brings it up or replaces its process, at an endpoint that
+  bc162b8 has too. A list of former directories was rejected: a backup can bring one back, and a dead node would still count as up.
+  Three tests of `DelayedReportTest` failed in 8 of 8 seeds before. The fourth does if a late answer can displace a later process.
 - **"An initial voter with a replacement need not be created."** A restored voter waited for its answer, and the
   replacement for a leader. It is now created while the group has no leader.
 - **"Each replica has its own reboot timeout."** A replica that the catalog created after its own timeout waited for the same

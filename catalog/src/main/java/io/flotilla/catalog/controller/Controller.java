@@ -7,6 +7,7 @@ import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.ProcessProbe;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
@@ -118,7 +119,32 @@ public final class Controller {
     }
   }
 
+  /**
+   * A late report of an ended process would register a lost directory, or give replicas to a dead
+   * node. So a process must answer a call before its report brings a node up or replaces a process.
+   */
   public void handleReport(NodeReport report) {
+    int nodeId = report.node().nodeId();
+    long knownProcessId = context.nodes().getProcessId(nodeId);
+    if (report.processId() == knownProcessId && context.nodes().isUp(nodeId)) {
+      acceptReport(report);
+      return;
+    }
+    ProcessProbe.confirmProcess(
+        environment.messenger(),
+        report.node().peerAddress(),
+        report.processId(),
+        context.tuning().callTimeoutNanos(),
+        () -> {
+          // The answer can be late too, and must not displace a process confirmed since the call.
+          long latestProcessId = context.nodes().getProcessId(nodeId);
+          if (latestProcessId == knownProcessId || latestProcessId == report.processId()) {
+            acceptReport(report);
+          }
+        });
+  }
+
+  private void acceptReport(NodeReport report) {
     if (context.nodes().isOutdated(report) || context.lostEntries().withholdReport(report)) {
       return;
     }

@@ -45,8 +45,7 @@ final class NodeMonitor {
     }
   }
 
-  private record Contact(
-      NodeReport report, long receivedNanos, long upSinceNanos, long previousProcessId) {}
+  private record Contact(NodeReport report, long receivedNanos, long upSinceNanos) {}
 
   private final Scheduler scheduler;
   private final long downTimeoutNanos;
@@ -65,15 +64,15 @@ final class NodeMonitor {
     this.startNanos = scheduler.getNanoTime();
   }
 
+  /** Returns the process of the node's last recorded report, or 0 without one. */
+  long getProcessId(int nodeId) {
+    return hasReported(nodeId) ? contacts.get(nodeId).report().processId() : 0;
+  }
+
   boolean isOutdated(NodeReport report) {
     int nodeId = report.node().nodeId();
-    Contact contact = contacts.get(nodeId);
-    if (contact == null) {
-      return false;
-    }
-    return report.processId() == contact.report().processId()
-        ? report.sequence() <= contact.report().sequence()
-        : report.processId() == contact.previousProcessId() && isUp(nodeId);
+    return report.processId() == getProcessId(nodeId)
+        && report.sequence() <= contacts.get(nodeId).report().sequence();
   }
 
   /** Records a report, and returns whether it shows a change of replicas, leaders or members. */
@@ -84,15 +83,10 @@ final class NodeMonitor {
     boolean changed;
     if (last != null && last.report().processId() == report.processId()) {
       changed = !listReplicaIds(last.report()).equals(listReplicaIds(report));
-      contacts.put(
-          nodeId,
-          new Contact(
-              report, now, isUp(nodeId) ? last.upSinceNanos() : now, last.previousProcessId()));
+      contacts.put(nodeId, new Contact(report, now, isUp(nodeId) ? last.upSinceNanos() : now));
     } else {
       changed = true;
-      contacts.put(
-          nodeId,
-          new Contact(report, now, now, (last == null ? report : last.report()).processId()));
+      contacts.put(nodeId, new Contact(report, now, now));
     }
     unreachableIds.remove(nodeId);
     if (firstReleaseNanos == null && report.release() != null) {

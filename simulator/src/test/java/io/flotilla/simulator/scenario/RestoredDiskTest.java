@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -247,35 +246,6 @@ final class RestoredDiskTest {
 
     assertThat(cluster.getConfiguration(GROUP_ID).listMembers()).isEqualTo(expected.voters());
     assertThat(cluster.isFullyReplicated()).isTrue();
-  }
-
-  @Test
-  void delayedReportOfErasedDirectoryDeletesNoIntactVoter() {
-    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
-    Predicate<PeerFrames.Frame> isReport =
-        frame ->
-            frame.hasEndpoint(ControlEndpoints.REPORT.name())
-                && frame.senderAddress().equals(restored.getMachine().getAddress());
-    List<PeerFrames.Frame> delayedReports = frames.dropFrames(isReport);
-    cluster.waitUntil(() -> !delayedReports.isEmpty());
-    frames.stopDropping();
-    restored.getMachine().losePower();
-    dataDisk.erase();
-    cluster.startNode(restored);
-    cluster.waitForFullReplication();
-    // The controller recognizes only the reports of the previous process as outdated.
-    restartProcess(restored);
-    cluster.runFor(ofSeconds(3));
-    Configuration expected = cluster.getConfiguration(GROUP_ID);
-
-    frames.replayFrames(delayedReports);
-    frames.dropFrames(isReport);
-    cluster.waitUntil(() -> !cluster.getConfiguration(GROUP_ID).learners().isEmpty());
-    cluster.runFor(ofMillis(100));
-    frames.stopDropping();
-    cluster.runFor(ofSeconds(10));
-
-    assertThat(cluster.getConfiguration(GROUP_ID).listMembers()).isEqualTo(expected.voters());
   }
 
   /** Restarts the leader too, so that the replica catches up instead of being replaced. */
