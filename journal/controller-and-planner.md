@@ -71,3 +71,10 @@ about 0.1 s for the data replicas of that node, twice per operation (at submissi
 
 New groups take the emptiest nodes, and different zones among equally empty ones, so that added nodes
 get the load. A successor keeps the group's zones first, and is the emptiest node second.
+
+## A retirement outlasts the disk
+
+In bc162b8 a new directory ID ended a retirement, so that node IDs could be reused. But a wiped machine that merely restarts
+then takes replicas, while its operator believes that it can be switched off. Forbidding the reuse would break a fleet that
+grows onto the same IDs each season, so `flotilla node reinstate` states the intent. Both need format version 2.
+`MaintenanceScenarioTest.retiredNodeWithEmptyDiskStaysRetiredUntilItIsReinstated` showed the node as `up` before.

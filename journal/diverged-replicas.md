@@ -54,6 +54,7 @@ one, because nodes take only a topology of a higher version. That came too late 
 | Three replacements | `membersOfLostReplacementsAreKept` | A resize reissues their replica IDs, and the controller deletes all three replicas of the group |
 | A move | `lostMoveIsReconciled` | `status` counts the partition in its former group |
 | A resize | `groupOfLostResizeKeepsItsIdAndRecords`, `groupThatLostResizeHasDeletedIsRemoved` | `status` omits a group with records, or lists a deleted one |
+| A group's first election | `silentGroupWhoseFirstElectionIsLostIsNotRecreated` | The group, which has records, is replaced by an empty one |
 | A longer retention | `longerRetentionStays` | The shorter one applies again |
 
 These options were compared on paper. Only the last was built.
@@ -78,6 +79,7 @@ The first version compared epochs without a ReadIndex round. In 1 of 300 seeds a
 These limits remain:
 
 - Operation IDs are reissued.
+- A lost partition whose topic no reachable node knows keeps its ID and records, but gets no topic.
 - If the catalog exceeds the lost version first, and no ID was lost, nothing restores lost retention limits or users.
 - If a data group's majority also loses a move's seal, two groups own the partition. Neither copy is deleted.
 

@@ -87,6 +87,11 @@ public final class AdminClient implements TopicService {
       fetchView(request, this::listStaleProblems, callback);
     } else if (request instanceof AdminRequest.RecoverGroup recover) {
       recoverGroup(recover, callback);
+    } else if (request instanceof AdminRequest.ReinstateNodes && messenger.getFormatVersion() < 2) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.REFUSED,
+              "Reinstating a node needs format version 2; run 'flotilla upgrade finish'"));
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       scrubNode(scrub, callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {

@@ -128,6 +128,11 @@ public sealed interface AdminRequest {
   record SetMaintenance(List<Integer> nodes, String zone, boolean enabled)
       implements MaintenanceRequest {}
 
+  /** Ends the retirement of {@code nodes}. Answered with {@link AdminResponse.Status}. */
+  @Tag(140)
+  @Since(2)
+  record ReinstateNodes(List<Integer> nodes) implements MaintenanceRequest {}
+
   /** Answered with {@link AdminResponse.ProblemList}. */
   @Tag(0x0e707c92)
   record ListProblems() implements MaintenanceRequest {}

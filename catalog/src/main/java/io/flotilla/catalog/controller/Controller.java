@@ -151,7 +151,11 @@ public final class Controller {
     int nodeId = report.node().nodeId();
     CatalogNode known = context.getFleet().findNode(nodeId);
     if (known == null || !known.info().equals(report.node())) {
-      context.steps().propose(new CatalogCommand.RegisterNode(report.node()));
+      context
+          .steps()
+          .propose(
+              new CatalogCommand.RegisterNode(
+                  report.node(), environment.messenger().getFormatVersion() >= 2));
     }
     for (NodeReport.Replica replica : report.replicas()) {
       if (context.isRemoved(replica)) {

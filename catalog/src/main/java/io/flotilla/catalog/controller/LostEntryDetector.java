@@ -89,7 +89,22 @@ final class LostEntryDetector {
             .formatted(Names.formatGroup(group.groupId()));
       }
     }
-    return null;
+    return hasPendingComparison()
+        ? "Waiting for the groups to list their partitions; try again"
+        : null;
+  }
+
+  /** Returns whether a group with a leader has yet to list its partitions in this term. */
+  boolean hasPendingComparison() {
+    return state.getFleet().listDataGroups().stream()
+        .anyMatch(group -> needsComparison(group.groupId()));
+  }
+
+  private boolean needsComparison(int groupId) {
+    return steps.getMessenger().getFormatVersion() >= 2
+        && !comparedGroupIds.contains(groupId)
+        && nodes.findLeader(groupId) != null
+        && !state.getRecovery().isRunning();
   }
 
   void reconcile() {
@@ -102,7 +117,8 @@ final class LostEntryDetector {
   }
 
   private boolean isAhead(NodeReport report) {
-    if (summary.version() != state.getTopologyVersion()) {
+    if (summary.version() != state.getTopologyVersion()
+        || summary.nextPartitionId() != state.getPartitions().getIdLimit()) {
       summary = TopologySummary.create(state.createTopology());
     }
     return report.topology() != null
@@ -129,10 +145,7 @@ final class LostEntryDetector {
 
   /** Finds lost moves also if the catalog has since exceeded the version of the lost topology. */
   private void comparePartitions(int groupId) {
-    if (steps.getMessenger().getFormatVersion() < 2
-        || comparedGroupIds.contains(groupId)
-        || nodes.findLeader(groupId) == null
-        || state.getRecovery().isRunning()) {
+    if (!needsComparison(groupId)) {
       return;
     }
     steps.runStep(

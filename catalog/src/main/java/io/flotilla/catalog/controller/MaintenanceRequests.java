@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -42,6 +43,7 @@ final class MaintenanceRequests {
           callback.handleResponse(null);
         }
       }
+      case AdminRequest.ReinstateNodes(List<Integer> nodeIds) -> reinstateNodes(nodeIds, callback);
       case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
       case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
@@ -50,6 +52,29 @@ final class MaintenanceRequests {
       case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }
+  }
+
+  private void reinstateNodes(List<Integer> nodeIds, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    if (nodeIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST, "nodes is empty: name at least one node");
+    }
+    SpecChecks.checkNodes(context.state(), nodeIds);
+    for (int nodeId : nodeIds) {
+      if (context.getOperations().isRetiring(nodeId)) {
+        throw new RefusalException(
+            AdminResponse.FailureKind.REFUSED,
+            "Node %d is being retired; cancel that operation, or wait for it".formatted(nodeId));
+      }
+    }
+    context
+        .steps()
+        .commitCommand(
+            new CatalogCommand.ReinstateNodes(nodeIds),
+            applied ->
+                callback.handleResponse(
+                    applied ? new StatusReporter(context).createStatus() : null));
   }
 
   private AdminResponse listSettings() {

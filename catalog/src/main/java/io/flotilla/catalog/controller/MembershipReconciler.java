@@ -92,11 +92,12 @@ final class MembershipReconciler {
    * its marker, waits for the answers of all. The group holds nothing yet, so it is replaced.
    */
   private void recreateIfLost(CatalogGroup group) {
-    if (group.configuration().voters().stream()
-        .allMatch(
-            voter ->
-                !context.hasTimedOut(voter.nodeId())
-                    && !context.getFleet().hasLostDirectory(voter))) {
+    if (context.lostEntries().findIdBlocker() != null
+        || group.configuration().voters().stream()
+            .allMatch(
+                voter ->
+                    !context.hasTimedOut(voter.nodeId())
+                        && !context.getFleet().hasLostDirectory(voter))) {
       return;
     }
     try {

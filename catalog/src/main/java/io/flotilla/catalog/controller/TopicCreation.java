@@ -40,7 +40,9 @@ public final class TopicCreation {
     } else if (blocker != null) {
       // Without a response, the requester repeats the request while the first reports arrive.
       callback.handleResponse(
-          context.hasNodeStates() ? evaluateTopics(state, topics, blocker) : null);
+          context.hasNodeStates() && !context.lostEntries().hasPendingComparison()
+              ? evaluateTopics(state, topics, blocker)
+              : null);
     } else {
       context
           .steps()

@@ -29,9 +29,17 @@ public sealed interface CatalogCommand {
   @Tag(0x040ea762)
   record Found(Founding founding, List<List<Integer>> groupNodeIds) implements CatalogCommand {}
 
-  /** Adds a node or updates its description. */
+  /**
+   * Adds a node or updates its description. Without {@code keepsRetirement}, a new directory ends a
+   * retirement.
+   */
   @Tag(0xa3fe9b65)
-  record RegisterNode(NodeInfo node) implements CatalogCommand {}
+  record RegisterNode(NodeInfo node, @Since(2) boolean keepsRetirement) implements CatalogCommand {}
+
+  /** Ends the retirement of these nodes. */
+  @Tag(40)
+  @Since(2)
+  record ReinstateNodes(List<Integer> nodeIds) implements CatalogCommand {}
 
   /** Records a configuration that the group has committed. */
   @Tag(0x4f3c4c05)

@@ -204,7 +204,8 @@ public final class CatalogState {
     }
     switch (command) {
       case CatalogCommand.Found c -> fleetCommands.foundCluster(c);
-      case CatalogCommand.RegisterNode c -> fleetCommands.registerNode(c.node());
+      case CatalogCommand.RegisterNode c -> fleetCommands.registerNode(c);
+      case CatalogCommand.ReinstateNodes c -> fleetCommands.reinstateNodes(c);
       case CatalogCommand.RecordConfiguration c -> fleetCommands.recordConfiguration(c);
       case CatalogCommand.BeginReplacement c -> fleetCommands.beginReplacement(c);
       case CatalogCommand.AbandonReplacement c -> fleetCommands.abandonReplacement(c);
@@ -272,6 +273,7 @@ public final class CatalogState {
   private static boolean affectsTopology(CatalogCommand command) {
     return command instanceof CatalogCommand.Found
         || command instanceof CatalogCommand.RegisterNode
+        || command instanceof CatalogCommand.ReinstateNodes
         || command instanceof CatalogCommand.ChangeAccess
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup

@@ -24,16 +24,28 @@ final class FleetCommands {
   }
 
   void foundCluster(CatalogCommand.Found command) {
-    command.founding().nodes().forEach(this::registerNode);
+    command
+        .founding()
+        .nodes()
+        .forEach(node -> fleet.putNode(new CatalogNode(node, /* retired= */ false)));
     fleet.addCatalogGroup(command.founding().catalogVoters());
     command.groupNodeIds().forEach(fleet::addGroup);
   }
 
-  void registerNode(NodeInfo info) {
+  void registerNode(CatalogCommand.RegisterNode command) {
+    NodeInfo info = command.node();
     CatalogNode known = fleet.findNode(info.nodeId());
     boolean retired =
-        known != null && known.retired() && known.info().directoryId() == info.directoryId();
+        known != null
+            && known.retired()
+            && (command.keepsRetirement() || known.info().directoryId() == info.directoryId());
     fleet.putNode(new CatalogNode(info, retired));
+  }
+
+  void reinstateNodes(CatalogCommand.ReinstateNodes command) {
+    for (int nodeId : command.nodeIds()) {
+      fleet.putNode(new CatalogNode(fleet.getNode(nodeId).info(), /* retired= */ false));
+    }
   }
 
   void recordConfiguration(CatalogCommand.RecordConfiguration command) {

@@ -83,7 +83,7 @@ class PlannerTest {
   void rebalanceSpreadsReplicasOverNewNodes(int zoneCount) throws RefusalException {
     List<NodeInfo> nodes = StateBuilder.createNodes(6, 1, zoneCount);
     StateBuilder builder = new StateBuilder(nodes.subList(0, 3), 4);
-    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node)));
+    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node, true)));
     List<Plan.ReplicaMove> moves =
         createPlan(builder, new OperationSpec.Rebalance()).replicaMoves();
     assertThat(moves)
@@ -98,7 +98,7 @@ class PlannerTest {
   void growsAThousandNodesByATenth() throws RefusalException {
     List<NodeInfo> nodes = StateBuilder.createNodes(1098, 1, 3);
     StateBuilder builder = new StateBuilder(nodes.subList(0, 999), 333);
-    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node)));
+    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node, true)));
     builder.createTopic("t", 100_000);
     Plan plan = createPlan(builder, new OperationSpec.Resize(366, List.of()));
     assertThat(plan.newGroups().stream().flatMap(group -> group.nodeIds().stream()))

@@ -3,6 +3,7 @@ package io.flotilla.cli.admin;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.planner.Names;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code flotilla node}. */
 @Command(
     name = "node",
-    description = "Replace, retire, maintain and scrub nodes.",
+    description = "Replace, retire, reinstate, maintain and scrub nodes.",
     subcommands = MaintenanceCommand.class)
 public final class NodeCommand {
   @Command(name = "replace", description = "Move the replicas of a live or dead node to another.")
@@ -36,6 +37,19 @@ public final class NodeCommand {
       @Mixin SubmissionOptions submission)
       throws IOException, InterruptedException {
     submission.submitOperation(new OperationSpec.RetireNodes(nodeIds));
+  }
+
+  @Command(name = "reinstate", description = "Let retired nodes take replicas again.")
+  void reinstateNodes(
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") List<Integer> nodeIds,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    output.printResult(
+        admin
+            .createConnection()
+            .execute(new AdminRequest.ReinstateNodes(nodeIds), AdminResponse.Status.class),
+        "Nodes %s can take replicas again.".formatted(Names.formatList(nodeIds)));
   }
 
   @Command(

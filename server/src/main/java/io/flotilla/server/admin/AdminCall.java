@@ -25,6 +25,7 @@ public record AdminCall(String method, String path, byte[] body) {
       case AdminRequest.ListProblems _ -> createGet("/v1/problems");
       case AdminRequest.SetMaintenance _ -> createPost("/v1/nodes/maintenance", request);
       case AdminRequest.FinishUpgrade _ -> createPost("/v1/upgrade/finish", request);
+      case AdminRequest.ReinstateNodes _ -> createPost("/v1/nodes/reinstate", request);
       case AdminRequest.ScrubNode _ -> createPost("/v1/nodes/scrub", request);
       case AdminRequest.ListBusiestPartitions _ -> createPost("/v1/partitions/top", request);
       case AdminRequest.RecoverGroup _ -> createPost("/v1/recovery", request);

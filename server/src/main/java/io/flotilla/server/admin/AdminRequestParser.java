@@ -45,6 +45,8 @@ final class AdminRequestParser {
           Optional.of(
               parseBody(
                   call, AdminRequest.FinishUpgrade.class, Map.of("without_nodes", List.of())));
+      case "POST /v1/nodes/reinstate" ->
+          Optional.of(parseBody(call, AdminRequest.ReinstateNodes.class, Map.of()));
       case "POST /v1/nodes/scrub" ->
           Optional.of(
               parseBody(

@@ -71,6 +71,7 @@ class AdminServerTest {
         new AdminRequest.SubmitOperation("d", new OperationSpec.Move(List.of("auth:1"), 2), false),
         new AdminRequest.SubmitOperation("e", new OperationSpec.ReplaceNode(1, 2), false),
         new AdminRequest.SubmitOperation("f", new OperationSpec.RetireNodes(List.of(3)), false),
+        new AdminRequest.ReinstateNodes(List.of(3)),
         new AdminRequest.ListOperations(),
         new AdminRequest.GetOperation(9),
         new AdminRequest.ControlOperation(9, AdminRequest.Action.RESUME));

@@ -23,6 +23,10 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
   @BeforeEach
   void createBackups() {
     cluster.runFor(ofSeconds(3));
+    copyDisks();
+  }
+
+  private void copyDisks() {
     restoredNodes = List.of(cluster.getNode(1), cluster.getNode(2));
     for (SimulatedNode node : restoredNodes) {
       List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
@@ -133,6 +137,30 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     restoreBackups();
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+  }
+
+  @Test
+  void silentGroupWhoseFirstElectionIsLostIsNotRecreated() {
+    List<SimulatedNode> spares = cluster.addNodes(4);
+    spares.forEach(cluster::isolateNode);
+    long operationId = cluster.submitOperation(new OperationSpec.Resize(4, List.of()));
+    cluster.runFor(ofSeconds(1));
+    copyDisks();
+    // This node never gets the lost topology, so the catalog has three nodes for a substitute.
+    SimulatedNode outdatedNode = spares.getLast();
+    outdatedNode.getMachine().crashProcess();
+    cluster.getNetwork().heal();
+    cluster.waitForSuccess(operationId);
+    assertThat(cluster.listVoters(4)).doesNotContain(outdatedNode);
+    movePartition(4);
+    cluster.listNodes().stream()
+        .filter(node -> !restoredNodes.contains(node) && !node.equals(outdatedNode))
+        .forEach(cluster::isolateNode);
+    restoreBackups();
+    cluster.startNode(outdatedNode);
+    cluster.runFor(ofSeconds(15));
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4);
   }
 
   @Test

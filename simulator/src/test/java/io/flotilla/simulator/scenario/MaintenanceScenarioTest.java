@@ -50,6 +50,23 @@ class MaintenanceScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void retiredNodeWithEmptyDiskStaysRetiredUntilItIsReinstated() {
+    SimulatedNode node = cluster.waitForLeader(SOURCE);
+    SimulatedNode spare = cluster.addNodes(1).getFirst();
+    cluster.waitForSuccess(cluster.submitReplacement(node, spare));
+    node.getMachine().crashProcess();
+    node.getMachine().getDataDisk().erase();
+    cluster.startNode(node);
+    cluster.runFor(ofSeconds(5));
+    assertThat(getNodeState(node)).isEqualTo(AdminResponse.NodeState.RETIRED);
+
+    cluster.executeAdminRequest(
+        new AdminRequest.ReinstateNodes(List.of(node.getNodeId())), AdminResponse.Status.class);
+    assertThat(getNodeState(node)).isEqualTo(AdminResponse.NodeState.UP);
+    cluster.waitForSuccess(cluster.submitReplacement(spare, node));
+  }
+
+  @Test
   void ignoresEquallySlowDisksAndShortStalls() {
     List<SimulatedNode> voters = cluster.listVoters(SOURCE);
     client.startLoad();
