@@ -16,7 +16,8 @@ public final class ProcessProbe {
       Runnable onConfirmed) {
     messenger.callAddress(
         peerAddress,
-        Discovery.SURVEY,
+        // A node that still runs the previous release must be reported as such, and not as down.
+        Discovery.SURVEY.withoutVersion(),
         new Endpoint.Empty(),
         timeoutNanos,
         survey -> {

@@ -69,6 +69,34 @@ final class InPlaceRepairTest extends ScenarioBase {
 
   @Test
   void initialVoterWhoseCreationWasDelayedVotesAfterLossOfLeader() {
+    SimulatedNode lateNode = delayCreationUntilRepairBegins();
+    cluster.waitUntil(() -> cluster.isCaughtUp(lateNode, NEW_GROUP_ID));
+
+    cluster.waitForLeader(NEW_GROUP_ID).getMachine().losePower();
+
+    assertThat(cluster.measureDuration(() -> cluster.waitForLeader(NEW_GROUP_ID)))
+        .isLessThan(MAX_PAUSE);
+  }
+
+  @Test
+  void repairDeletesNoVoterThatLeaderHasNotFoundRegressed() {
+    SimulatedNode lateNode = delayCreationUntilRepairBegins();
+    List<Member> expected = cluster.getConfiguration(NEW_GROUP_ID).voters();
+    // The controller abandons the repair once the voter answers its leader.
+    frames.dropFrames(
+        frame ->
+            (frame.hasEndpoint("raft-control") || frame.hasEndpoint("raft-replication"))
+                && frame.isAddressedTo(lateNode));
+    cluster.runFor(ofSeconds(3));
+
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.getConfiguration(NEW_GROUP_ID).listMembers()).isEqualTo(expected);
+  }
+
+  /** Adds a group, and returns the node of the initial voter that does not exist yet. */
+  private SimulatedNode delayCreationUntilRepairBegins() {
     SimulatedNode lateNode = cluster.addNodes(3).getLast();
     frames.dropFrames(
         frame ->
@@ -79,12 +107,7 @@ final class InPlaceRepairTest extends ScenarioBase {
     var leader = ScenarioCluster.findReplica(cluster.waitForLeader(NEW_GROUP_ID), NEW_GROUP_ID);
     cluster.waitUntil(() -> !leader.getAppliedConfiguration().learners().isEmpty());
     frames.stopDropping();
-    cluster.waitUntil(() -> cluster.isCaughtUp(lateNode, NEW_GROUP_ID));
-
-    cluster.waitForLeader(NEW_GROUP_ID).getMachine().losePower();
-
-    assertThat(cluster.measureDuration(() -> cluster.waitForLeader(NEW_GROUP_ID)))
-        .isLessThan(MAX_PAUSE);
+    return lateNode;
   }
 
   private void rollBackDisk(SimulatedNode node) {

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +76,28 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
     cluster.startNode(voters.getLast());
     recoverGroups();
     resumePartitions();
+  }
+
+  @Test
+  void survivorRefusesRestartWithoutFenceEpoch() {
+    SimulatedNode node = cluster.listVoters(SOURCE).getLast();
+    Member voter = ScenarioCluster.findReplica(node, SOURCE).getMember();
+    var successor = new Member(voter.replicaId() + 100, voter.nodeId(), voter.directoryId());
+    var configuration =
+        new Configuration(
+            Recovery.getNextGenerationIndex(0), List.of(successor), List.of(), List.of());
+    var request =
+        new Recovery.RecoverReplica(
+            SOURCE,
+            configuration,
+            new byte[0],
+            new int[0],
+            /* fenceEpoch= */ 0,
+            /* lastEntry= */ null);
+
+    assertThat(cluster.callNode(node, Recovery.RECOVER, request))
+        .isInstanceOf(GroupResponse.Refused.class);
+    assertNoRecovery(List.of());
   }
 
   private static AdminRequest createRequest(AdminResponse.RecoveryPlan plan) {
