@@ -95,6 +95,26 @@ Rejected, by reasoning:
 - Surveying held segments again in each round. A voter that is restarting would turn intact history into a gap.
 - Requiring remote history for every promotion. A lost holder would then block the repair of a healthy group.
 
+## A survivor with damaged files
+
+These faults were found by reading. The tests are in `DamagedSurvivorScenarioTest`.
+
+| Fault | Fix | Test | Before the fix |
+| --- | --- | --- | --- |
+| A truncated open segment has its full length after a restart, so the survivor did not wait for its repair, and the peer that had the bytes was deleted | The survivor scans its damaged segments and overwrites them from a peer's longer prefix. Waiting for the ordinary repair was rejected: an outdated peer cannot supply its last block | `repairsOpenSegmentFromOutdatedVoter` | Batches were missing from the log |
+| A holder dropped all of a truncated segment | It holds the intact prefix | `keepsIntactPrefixOfSegment`, with a move | The same |
+| The repair of a shortened segment never ended, and blocked the verification of its prefix | A repair that is longer than every extent of its segment is cancelled | The same, without a move | No adoption within 60 s |
+
+## Requests from before a fence
+
+These too were found by reading. The tests are in `RecoveryFenceScenarioTest`.
+
+| Fault | Fix | Rejected, by reasoning | Test | Before the fix |
+| --- | --- | --- | --- | --- |
+| A returned majority confirmed a release | The release names its sender's fence, and a leader that knows only lower epochs refuses it. Handoffs pass the fence to groups that are created later | The holder's generation in each history range: every recovery would rewrite all ranges | `lostMajorityRefusesReleaseOfRecoveredCopy`, `groupThatIsCreatedLaterInheritsFence` | The recovered group kept the copy |
+| A lost catalog deleted a restored partition, and a delayed resumption applied to a later recovery | Creations, deletions and resumptions name the catalog's fence, and a leader with a higher one refuses them | Restoring the partition again: its records stay deleted | `refusesDeletionOfRestoredPartitionByLostCatalog`, `refusesResumptionOfEarlierRecovery` | The reconciliation did not end; the partition was writable |
+| Two recoveries from one backup of the catalog had the same fence | Each generation of the catalog starts 10 million epochs above the previous one | Reading the groups' fences: an equal one looks like the running recovery | `secondRecoveryFromSameCatalogBackupHasHigherFence` | Epoch 1,020,001 twice |
+
 ## Wrong guesses
 
 - Forbidding adoption during a suspension seemed sufficient. But that adoption had saved history that the lost members had
@@ -112,11 +132,8 @@ Rejected, by reasoning:
 - Where no committed copy contradicts them, the survivor's uncommitted entries can fill the offsets of lost records.
 - A group that restarts empty has only the clock to avoid the producer IDs of its lost members.
 - A request without `last_index`, and one for the catalog, is not compared with its plan.
-- A release names no generation. If a returned majority answers it before it is fenced, the recovered group keeps that copy, and
-  cannot be removed, until another recovery. This was found by reading, and no seed has shown it.
-- If a lost catalog's deletion reaches a restored partition during the reconciliation, the partition cannot be restored again in
-  that fence epoch, and the reconciliation does not end. This too was found by reading.
 - At format version 1, requests name no generation, so a returned majority can still take a move.
+- If a segment file of the survivor lacks bytes that no peer has, the later batches of that segment are lost too.
 - A corrupt block on the survivor that no peer has keeps the group at one voter. Runs with a flipped bit have no recovery.
 - Format version 1 has no gaps, branches, fenced releases or remembered seals. Random recoveries at that version lost
   surviving records before a gap in 9 of 9,600 seeds, so they now run only after the upgrade. One more seed left an unlisted

@@ -99,9 +99,12 @@ public sealed interface GroupCommand {
    * In a holder: drops the named copies.
    *
    * @param senderEpoch unless 0, the highest ownership or fence epoch that the sender knows
+   * @param fenceEpoch the sender's. A leader that knows only lower epochs was elected by lost
+   *     members.
    */
   @Tag(0x93e66196)
-  record ReleaseRange(List<PartitionEpoch> copies, @Since(2) int senderEpoch)
+  record ReleaseRange(
+      List<PartitionEpoch> copies, @Since(2) int senderEpoch, @Since(2) int fenceEpoch)
       implements GroupCommand {}
 
   /** In the adopting group: the holders have committed ReleaseRange. */

@@ -99,6 +99,16 @@ public final class GroupState {
     return recovery;
   }
 
+  /**
+   * Returns the highest of the fence epoch and the group's epochs of the partitions of {@code
+   * copies}. A group that was created after a recovery can lack its fence, but has higher epochs.
+   */
+  public int getHighestKnownEpoch(List<PartitionEpoch> copies) {
+    return copies.stream()
+        .mapToInt(copy -> ledger.getHighestEpoch(copy.partitionId()))
+        .reduce(recovery.getFenceEpoch(), Math::max);
+  }
+
   /** Returns the lowest leader epoch above those of all partitions that the group has deleted. */
   public int getFirstLeaderEpoch() {
     return firstLeaderEpoch;
@@ -315,7 +325,14 @@ public final class GroupState {
     }
     ledger.undeliveredHandoffs.put(
         move,
-        partition.seal(prepared, groupId, seal.destinationGroupId(), term, clockMillis, store));
+        partition.seal(
+            prepared,
+            groupId,
+            seal.destinationGroupId(),
+            seal.recordsBounds() ? recovery.getFenceEpoch() : 0,
+            term,
+            clockMillis,
+            store));
     if (!partition.getClosedSegments().isEmpty()) {
       ledger.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
     }
@@ -332,6 +349,7 @@ public final class GroupState {
       throw new InvariantViolationError(
           "Seal without Prepare: groupId=%d move=%s".formatted(groupId, handoff.move()));
     }
+    recovery.inheritFence(handoff);
     addPartition(OwnedPartition.activate(handoff, base, term, clockMillis), listener);
   }
 

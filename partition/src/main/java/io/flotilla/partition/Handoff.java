@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis the partition's clock, against which producers expire
  * @param producerChanges the producers that appended at or after {@code baseOffset}
  * @param history all segments, in offset order
+ * @param fenceEpoch the source's, whose recovery has ended before the move began
  */
 public record Handoff(
     PartitionEpoch move,
@@ -24,5 +25,6 @@ public record Handoff(
     ProducerRows producerChanges,
     List<HistoryRange> history,
     @Since(2) long branchId,
+    @Since(2) int fenceEpoch,
     @Since(2) @Nullable AppendAges ages,
     @Since(2) @Nullable Long unvalidatedEndOffset) {}

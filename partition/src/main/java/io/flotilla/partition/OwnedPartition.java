@@ -287,6 +287,7 @@ public final class OwnedPartition {
       GroupCommand.PreparedMove prepared,
       int groupId,
       int destinationGroupId,
+      int fenceEpoch,
       long term,
       long clockMillis,
       SegmentStore store) {
@@ -306,6 +307,7 @@ public final class OwnedPartition {
         producers.getRowsSince(prepared.baseOffset(), endOffset),
         List.copyOf(history),
         branchId,
+        fenceEpoch,
         ages == null ? null : ages.skipNextStep(),
         unvalidatedEndOffset);
   }

@@ -128,6 +128,11 @@ public final class RecoveryLedger {
     return release.senderEpoch() == 0 || (!suspended && release.senderEpoch() >= fenceEpoch);
   }
 
+  /** Lets a group that was created after a recovery name its fence in releases. */
+  void inheritFence(Handoff handoff) {
+    fenceEpoch = Math.max(fenceEpoch, handoff.fenceEpoch());
+  }
+
   State captureState() {
     return new State(
         fenceEpoch,
@@ -281,6 +286,7 @@ public final class RecoveryLedger {
             ProducerRows.EMPTY,
             history,
             /* branchId= */ 0,
+            fenceEpoch,
             /* ages= */ null,
             /* unvalidatedEndOffset= */ null),
         target);

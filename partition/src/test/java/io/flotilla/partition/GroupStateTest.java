@@ -172,7 +172,7 @@ class GroupStateTest {
     movePartition(second, first, 3);
     first.apply(new AdoptRange(1, List.of(getEpoch(3)), /* historyVersion= */ 0));
     movePartition(first, second, 4);
-    first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2));
+    first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2, /* fenceEpoch= */ 0));
     assertThat(first.state.getLedger().getHeldCopies()).containsOnlyKeys(getEpoch(3));
     assertThat(first.state.isDrained()).isFalse();
   }
@@ -186,7 +186,7 @@ class GroupStateTest {
     second.apply(new AdoptRange(1, List.of(getEpoch(2)), /* historyVersion= */ 0));
     assertThat(second.state.getLedger().getUndeliveredReleases())
         .containsExactly(new Release(1, getEpoch(1)));
-    first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2));
+    first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2, /* fenceEpoch= */ 0));
     assertThat(first.state.isDrained()).isTrue();
   }
 

@@ -61,7 +61,8 @@ final class PartitionReconciler {
             groupId,
             partitionIds,
             context.state().getFirstLeaderEpoch(),
-            steps.getGeneration(groupId)),
+            steps.getGeneration(groupId),
+            steps.getFenceEpoch()),
         response ->
             response instanceof GroupResponse.Accepted
                 ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)
@@ -72,7 +73,8 @@ final class PartitionReconciler {
     int[] partitionIds = ids.toIntArray();
     steps.callLeader(
         List.of("delete-partitions", partitionIds[0]),
-        new GroupRequest.DeletePartitions(groupId, partitionIds, steps.getGeneration(groupId)),
+        new GroupRequest.DeletePartitions(
+            groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch()),
         response ->
             switch (response) {
               case GroupResponse.Deleted(int firstLeaderEpoch) ->

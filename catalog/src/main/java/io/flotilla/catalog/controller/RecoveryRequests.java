@@ -125,7 +125,10 @@ final class RecoveryRequests {
         .steps()
         .sendToLeader(
             new GroupRequest.ResumePartitions(
-                next.getKey(), next.getValue(), context.steps().getGeneration(next.getKey())),
+                next.getKey(),
+                next.getValue(),
+                context.steps().getGeneration(next.getKey()),
+                context.steps().getFenceEpoch()),
             response -> {
               if (!(response instanceof GroupResponse.Accepted)) {
                 callback.handleResponse(

@@ -1,7 +1,5 @@
 package io.flotilla.catalog.controller;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.flotilla.catalog.planner.SurvivingHistory;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.Recovery;
@@ -25,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  * their answers.
  */
 final class SegmentSurvey implements SurvivingHistory.VoterSegments {
-  /** A voter reads the segments that it has in part, so its timeout grows with their size. */
-  private static final long MIN_SCAN_BYTES_PER_SECOND = 16 << 20;
-
-  private static final long MAX_SCAN_SECONDS = 120;
 
   private final ControllerContext context;
   private final Messenger messenger;
@@ -84,14 +78,13 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   private void queryNodes(
       List<Integer> nodeIds, List<Recovery.SegmentQuery> queries, Consumer<Boolean> callback) {
     List<Integer> requiredIds = nodeIds.stream().filter(context::isUp).toList();
-    long sizeBytes = queries.stream().mapToLong(query -> query.segment().sizeBytes()).sum();
+    var request = new Recovery.SegmentQueries(queries);
     pendingGroupCount++;
     messenger.callAll(
         nodeIds,
         Recovery.FIND_SEGMENTS,
-        new Recovery.SegmentQueries(queries),
-        context.tuning().callTimeoutNanos()
-            + SECONDS.toNanos(Math.min(sizeBytes / MIN_SCAN_BYTES_PER_SECOND, MAX_SCAN_SECONDS)),
+        request,
+        context.tuning().callTimeoutNanos() + request.getScanTimeoutNanos(),
         responses -> {
           complete &= responses.keySet().containsAll(requiredIds);
           responses.values().forEach(response -> mergeResponse(queries, response));

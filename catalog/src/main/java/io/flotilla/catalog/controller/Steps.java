@@ -51,6 +51,11 @@ final class Steps {
         : Recovery.getGeneration(group.configuration().index());
   }
 
+  /** Returns the value for {@link GroupRequest.FencedRequest#fenceEpoch}. */
+  int getFenceEpoch() {
+    return getMessenger().getFormatVersion() < 2 ? 0 : state.getRecovery().getFenceEpoch();
+  }
+
   void stop() {
     stopped = true;
   }

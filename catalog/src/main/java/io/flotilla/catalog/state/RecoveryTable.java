@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Configuration;
 import java.util.Arrays;
@@ -17,6 +18,9 @@ public final class RecoveryTable {
 
   /** Also exceeds the recoveries that a lost part of the log can have begun. */
   private static final int LOST_ENTRIES_EPOCH_MARGIN = 100 * EPOCH_MARGIN;
+
+  /** Exceeds the epochs that one generation of the catalog uses. */
+  private static final int EPOCHS_PER_GENERATION = 10 * LOST_ENTRIES_EPOCH_MARGIN;
 
   record Snapshot(int fenceEpoch, List<Integer> groupIds, List<Integer> readOnlyIds) {
     static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
@@ -85,6 +89,12 @@ public final class RecoveryTable {
   /** Reconciles ownership with a catalog that has lost entries. */
   void beginReconciliation() {
     groupIds.add(Topology.CATALOG_GROUP_ID);
+    // Two recoveries from one backup differ only in their generation.
+    long generation =
+        Recovery.getGeneration(fleet.getGroup(Topology.CATALOG_GROUP_ID).configuration().index());
+    fenceEpoch =
+        Math.max(
+            fenceEpoch, Math.clamp(generation * EPOCHS_PER_GENERATION, 0, Integer.MAX_VALUE / 2));
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + LOST_ENTRIES_EPOCH_MARGIN;
   }
 

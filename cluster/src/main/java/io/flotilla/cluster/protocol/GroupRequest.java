@@ -26,6 +26,15 @@ public sealed interface GroupRequest {
     long generation();
   }
 
+  /** A request that changes partitions without naming an ownership epoch. */
+  sealed interface FencedRequest extends PartitionRequest {
+    /**
+     * Returns the catalog's fence epoch, or 0 at format version 1. A leader with a higher one
+     * answers {@link GroupResponse.Refused}: the request is delayed, or from a lost catalog.
+     */
+    int fenceEpoch();
+  }
+
   @Tag(0xeb960e30)
   record AddLearner(int groupId, long configurationIndex, Member learner)
       implements MembershipRequest {}
@@ -52,13 +61,18 @@ public sealed interface GroupRequest {
   /** Creates empty partitions with ownership epoch 1. Answered after the commit. */
   @Tag(0x3cfd0105)
   record CreatePartitions(
-      int groupId, int[] partitionIds, @Since(2) int firstLeaderEpoch, @Since(2) long generation)
-      implements PartitionRequest {}
+      int groupId,
+      int[] partitionIds,
+      @Since(2) int firstLeaderEpoch,
+      @Since(2) long generation,
+      @Since(2) int fenceEpoch)
+      implements FencedRequest {}
 
   /** Deletes partitions that have no open move, with their history. Answered after the commit. */
   @Tag(0x758716f4)
-  record DeletePartitions(int groupId, int[] partitionIds, @Since(2) long generation)
-      implements PartitionRequest {}
+  record DeletePartitions(
+      int groupId, int[] partitionIds, @Since(2) long generation, @Since(2) int fenceEpoch)
+      implements FencedRequest {}
 
   /**
    * Asks the source group to run Prepare, Seal and Activate. Answered with {@link
@@ -97,8 +111,9 @@ public sealed interface GroupRequest {
 
   /** Makes partitions that a recovery has left read-only writable. Answered after the commit. */
   @Tag(0xaae69ef6)
-  record ResumePartitions(int groupId, List<Integer> partitionIds, @Since(2) long generation)
-      implements PartitionRequest {}
+  record ResumePartitions(
+      int groupId, List<Integer> partitionIds, @Since(2) long generation, @Since(2) int fenceEpoch)
+      implements FencedRequest {}
 
   /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */
   @Tag(0xb01dd814)

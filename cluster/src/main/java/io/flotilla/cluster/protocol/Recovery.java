@@ -10,6 +10,7 @@ import io.flotilla.schema.Tag;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,19 @@ public final class Recovery {
   /** Asks for the batches of {@code segment}, up to {@code maxEndOffset}, in a group's replica. */
   public record SegmentQuery(int groupId, SegmentInfo segment, long maxEndOffset) {}
 
-  public record SegmentQueries(List<SegmentQuery> queries) {}
+  public record SegmentQueries(List<SegmentQuery> queries) {
+    private static final long MIN_SCAN_BYTES_PER_SECOND = 16 << 20;
+    private static final long MAX_SCAN_SECONDS = 120;
+
+    /**
+     * Returns the addition to a call's timeout for reading the segments that a node has in part.
+     */
+    public long getScanTimeoutNanos() {
+      long sizeBytes = queries.stream().mapToLong(query -> query.segment().sizeBytes()).sum();
+      return TimeUnit.SECONDS.toNanos(
+          Math.min(sizeBytes / MIN_SCAN_BYTES_PER_SECOND, MAX_SCAN_SECONDS));
+    }
+  }
 
   /**
    * The durable part of each segment that has one, by the index of its query.

@@ -201,8 +201,7 @@ final class AdoptionDriver {
     DataEndpoints.deliverCommand(
         context,
         holderGroupId,
-        new GroupCommand.ReleaseRange(
-            releases.stream().map(Release::copy).toList(), getSenderEpoch(releases)),
+        createReleaseCommand(releases.stream().map(Release::copy).toList()),
         result -> {
           if (result == null) {
             releasingGroupIds.remove(holderGroupId);
@@ -214,13 +213,10 @@ final class AdoptionDriver {
         });
   }
 
-  /** A group that was created after a recovery has no fence, but only epochs above that fence. */
-  private int getSenderEpoch(List<Release> releases) {
-    if (context.getMessenger().getFormatVersion() < 2) {
-      return 0;
-    }
-    return releases.stream()
-        .mapToInt(release -> state.getLedger().getHighestEpoch(release.copy().partitionId()))
-        .reduce(state.getRecovery().getFenceEpoch(), Math::max);
+  private GroupCommand createReleaseCommand(List<PartitionEpoch> copies) {
+    return context.getMessenger().getFormatVersion() < 2
+        ? new GroupCommand.ReleaseRange(copies, /* senderEpoch= */ 0, /* fenceEpoch= */ 0)
+        : new GroupCommand.ReleaseRange(
+            copies, state.getHighestKnownEpoch(copies), state.getRecovery().getFenceEpoch());
   }
 }

@@ -57,6 +57,17 @@ public final class DataRequestHandler {
       responder.accept(new GroupResponse.NotLeader(GroupResponse.NO_LEADER));
       return;
     }
+    int fenceEpoch = group.getState().getRecovery().getFenceEpoch();
+    if (request instanceof GroupRequest.FencedRequest fenced
+        && fenced.fenceEpoch() < fenceEpoch
+        && group.getContext().getMessenger().getFormatVersion() >= 2) {
+      responder.accept(
+          new GroupResponse.Refused(
+              "The request precedes a recovery: fenceEpoch=%d groupFenceEpoch=%d"
+                  .formatted(fenced.fenceEpoch(), fenceEpoch)));
+      return;
+    }
+
     DataGroup.LeaderDrivers drivers = requireNonNull(group.getDrivers());
     switch (request) {
       case GroupRequest.CreatePartitions create ->
@@ -122,11 +133,16 @@ public final class DataRequestHandler {
     return Recovery.getGeneration(group.getReplica().getAppliedIndex()) < generation;
   }
 
-  /** A seal does not store its destination's generation, but only that one has its Prepare. */
+  /**
+   * Seals and releases do not store their recipient's generation. But only that one has the seal's
+   * Prepare, and lost members know no epoch from the release's fence on.
+   */
   private static boolean isForLaterGeneration(
       DataGroup group, DataEndpoints.CommandRequest request) {
     GroupState state = group.getState();
     return isBelowGeneration(group, request.minGeneration())
+        || (request.command() instanceof GroupCommand.ReleaseRange release
+            && state.getHighestKnownEpoch(release.copies()) < release.fenceEpoch())
         || (request.command() instanceof GroupCommand.Activate activate
             && !activate.handoffs().stream()
                 .allMatch(

@@ -96,7 +96,7 @@ final class SurvivorCopier {
             nodeIds,
             Recovery.FIND_SEGMENTS,
             round.request,
-            QUERY_TIMEOUT_NANOS,
+            QUERY_TIMEOUT_NANOS + round.request.getScanTimeoutNanos(),
             responses -> {
               for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
                 if (tryStartDownloads(
