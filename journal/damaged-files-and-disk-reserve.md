@@ -35,6 +35,12 @@ The repair would hide a manifest that is published before its segments, so the s
 Its check of the repaired bytes found an older fault, in 9 of 5,600 seeds: the scrubber read the tail buffer, not the file.
 The index cache hid a damaged footer in the same way (`FooterScrubTest`).
 
+`status` said healthy while a repair was pending, so an operator could replace the disk with the last intact copy. A voter now
+includes missing, unverified and corrupt segments in the bytes that its report says it has yet to copy, which needs no new format.
+It lists its segments only while the node has such work or is full (`FileDamageTest#statusReportsSegmentUntilItsRepair`). A temporary
+check found no voter that stayed incomplete in 400 seeds. Damage shows only once a start, a read or the scrubber has found it,
+and `node maintenance start` does not wait for a repair.
+
 ## Other files
 
 A lost manifest becomes a deleted replica in the registry, and the controller replaces it like any missing one. The small

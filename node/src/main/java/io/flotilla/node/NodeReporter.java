@@ -149,14 +149,10 @@ final class NodeReporter {
         replica.isLeading() ? describeLeadership(replica) : null);
   }
 
-  /** A learner verifies the segments that it reuses after its catch-up has ended. */
+  /** A catch-up counts the segments of a later state, which include the present ones. */
   private long getRemainingCopyBytes(Replica replica) {
     long remainingBytes = host.getRemainingCopyBytes(replica.getGroupId());
-    return remainingBytes > 0 || replica.isVoter()
-        ? remainingBytes
-        : replica.getGroup().listStoredSegments().stream()
-            .mapToLong(replica::getUnverifiedBytes)
-            .sum();
+    return remainingBytes > 0 ? remainingBytes : replica.getIncompleteBytes();
   }
 
   private static NodeReport.@Nullable Leadership describeLeadership(Replica replica) {

@@ -136,6 +136,10 @@ public final class SegmentTransfer {
     }
   }
 
+  public boolean hasRepairs() {
+    return !repairs.isEmpty();
+  }
+
   public boolean isRepairing(SegmentId id) {
     return repairs.containsKey(id);
   }

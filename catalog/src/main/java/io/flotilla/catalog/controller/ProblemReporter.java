@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the problems that only the controller knows to those of the status. */
 final class ProblemReporter {
@@ -172,21 +173,30 @@ final class ProblemReporter {
           "flotilla status");
     }
     for (Member voter : leader.leadership().configuration().listVoters()) {
-      boolean lost = context.getFleet().hasLostDirectory(voter) || leader.isRegressed(voter);
-      if (context.isUp(voter.nodeId()) && (lost || !leader.isCurrent(voter))) {
+      String cause = findVoterProblem(group, leader, voter);
+      if (context.isUp(voter.nodeId()) && cause != null) {
         problems.addProblem(
             AdminResponse.ProblemKind.VOTER_BEHIND,
-            "The replica of %s on node %d %s"
-                .formatted(
-                    name,
-                    voter.nodeId(),
-                    lost
-                        ? "has lost its data and is being rebuilt"
-                        : "is more than 1 s behind its leader, or cannot reach it"),
+            "The replica of %s on node %d %s".formatted(name, voter.nodeId(), cause),
             partitions,
             "flotilla status --check");
       }
     }
+  }
+
+  private @Nullable String findVoterProblem(
+      CatalogGroup group, NodeMonitor.Leader leader, Member voter) {
+    if (context.getFleet().hasLostDirectory(voter) || leader.isRegressed(voter)) {
+      return "has lost its data and is being rebuilt";
+    }
+    if (!leader.isCurrent(voter)) {
+      return "is more than 1 s behind its leader, or cannot reach it";
+    }
+    long remainingBytes = status.getRemainingCopyBytes(group, voter);
+    return remainingBytes == 0
+        ? null
+        : "has missing, damaged or unverified segments: remaining_bytes=%d. It repairs them from the other replicas, so keep their disks"
+            .formatted(remainingBytes);
   }
 
   private void addBlockedOperation(ProblemCollector problems, CatalogOperation operation) {

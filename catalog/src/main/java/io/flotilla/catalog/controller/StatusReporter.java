@@ -6,9 +6,11 @@ import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -53,6 +55,12 @@ final class StatusReporter {
                         .withRelease(nodes.findRelease(node.getNodeId())))
             .toList(),
         fleet.listGroups().stream().map(this::describeGroup).toList());
+  }
+
+  /** Returns the segment bytes that {@code voter} has to copy, repair or verify. */
+  long getRemainingCopyBytes(CatalogGroup group, Member voter) {
+    NodeReport.Replica replica = nodes.findReplica(group.groupId(), voter);
+    return replica == null ? 0 : replica.remainingCopyBytes();
   }
 
   AdminResponse.TopicList listTopics() {
@@ -144,6 +152,7 @@ final class StatusReporter {
                 voter ->
                     nodes.isUp(voter.nodeId())
                         && leader.isCurrent(voter)
+                        && getRemainingCopyBytes(group, voter) == 0
                         && !context.getFleet().hasLostDirectory(voter));
   }
 

@@ -78,7 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
     boolean healthy = problemsRequested ? printProblems() : printStatus();
     if (check && !healthy) {
       throw new CommandException(
-          "the cluster is not healthy: a group has no leader, or a voter is down or behind; 'flotilla status --problems' has the details");
+          "the cluster is not healthy: a group has no leader, or a voter is down, behind or damaged; 'flotilla status --problems' has the details");
     }
     return ExitCode.OK;
   }

@@ -201,6 +201,11 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
+  public boolean mayLackStoredSegments() {
+    return copier.mayLackStoredSegments();
+  }
+
+  @Override
   public List<SegmentExtent> listIncomingSegments() {
     List<SegmentExtent> segments = new ArrayList<>();
     for (OwnedPartition partition : state.getPartitions()) {

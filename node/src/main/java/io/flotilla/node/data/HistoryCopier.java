@@ -112,6 +112,13 @@ final class HistoryCopier {
     }
   }
 
+  /** See {@link DataGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */
+  boolean mayLackStoredSegments() {
+    return suspended
+        || copiesById.values().stream()
+            .anyMatch(copy -> copy.needs.getFirst().holderGroupId == NO_HOLDER);
+  }
+
   void cancelDownloads() {
     copiesById.values().forEach(copy -> copy.download.cancel());
     copiesById.clear();

@@ -26,6 +26,11 @@ public interface HostedGroup extends StateMachine {
     return List.of();
   }
 
+  /** Returns false only if no stored segment is known to be too short. Visits no segment. */
+  default boolean mayLackStoredSegments() {
+    return false;
+  }
+
   /** Returns the segments of remote history, which are being copied here. */
   default List<SegmentExtent> listIncomingSegments() {
     return List.of();

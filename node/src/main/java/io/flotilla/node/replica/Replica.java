@@ -204,6 +204,29 @@ public final class Replica implements ReplicatedLog {
     return host.getVerifier().getUnverifiedBytes(segment);
   }
 
+  /** Returns the bytes of the stored segments that are missing, unverified or under repair. */
+  public long getIncompleteBytes() {
+    // Listing the segments copies the index of each open one, which would delay appends.
+    if (!getGroup().mayLackStoredSegments()
+        && !host.getVerifier().hasUnverifiedSegments()
+        && !context.getTransfer().hasRepairs()) {
+      return 0;
+    }
+    return getGroup().listStoredSegments().stream()
+        .mapToLong(
+            segment ->
+                context.getTransfer().isRepairing(segment.id())
+                    ? segment.sizeBytes()
+                    : getMissingBytes(segment))
+        .sum();
+  }
+
+  /** Returns the bytes of {@code segment} that the store lacks or that are not verified. */
+  long getMissingBytes(SegmentExtent segment) {
+    return Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()))
+        + getUnverifiedBytes(segment);
+  }
+
   /** Schedules Raft's output for the end of the current burst. */
   public void requestFlush() {
     host.requestFlush(this);

@@ -53,6 +53,10 @@ final class ReuseVerifier {
     }
   }
 
+  boolean hasUnverifiedSegments() {
+    return !unverifiedLengths.isEmpty();
+  }
+
   long getUnverifiedBytes(SegmentExtent segment) {
     return verifiedPrefixes.contains(segment)
         ? 0

@@ -4,6 +4,8 @@ import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.Lane;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,6 +88,33 @@ class FileDamageTest {
 
     assertAllCopiesAreComplete();
     assertThat(listAllVoters()).isEqualTo(initialVoters);
+  }
+
+  /** A start or the scrubber finds the damage. */
+  @ParameterizedTest(name = "open={0} restarted={1}")
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void statusReportsSegmentUntilItsRepair(boolean open, boolean restarted) throws IOException {
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    damageFile(
+        cluster.getDisk(1),
+        open ? findOpenSegmentPath(1, 0) : cluster.getClient(0).listSegmentFiles(1).getFirst());
+    if (restarted) {
+      cluster.getNode(1).getMachine().crashProcess();
+      cluster.startNode(cluster.getNode(1));
+    }
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(listProblems().healthy()).isFalse();
+    assertThat(listProblems().problems())
+        .extracting(AdminResponse.Problem::cause)
+        .singleElement()
+        .asString()
+        .contains("group 1 on node 1 has missing, damaged or unverified segments");
+
+    frames.stopDropping();
+    cluster.runFor(CHECKPOINT_DURATION);
+    assertThat(listProblems().healthy()).isTrue();
+    assertThat(listProblems().problems()).isEmpty();
   }
 
   @Test
@@ -209,6 +239,11 @@ class FileDamageTest {
         frames.stopDropping();
       }
     }
+  }
+
+  private AdminResponse.ProblemList listProblems() {
+    return cluster.executeAdminRequest(
+        new AdminRequest.ListProblems(), AdminResponse.ProblemList.class);
   }
 
   private List<Member> listAllVoters() {
