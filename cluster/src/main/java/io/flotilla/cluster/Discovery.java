@@ -35,7 +35,7 @@ final class Discovery {
   record Survey(PeerStatus status, List<String> addresses) {}
 
   static final Endpoint<Empty, Survey> SURVEY =
-      Endpoint.create("survey", Lane.CONTROL, Empty.class, Survey.class);
+      Endpoint.create("survey", Lane.CONTROL, Empty.class, Survey.class).withoutVersion();
 
   private static final Endpoint<PeerStatus, PeerStatus> HELLO =
       Endpoint.create("hello", Lane.CONTROL, PeerStatus.class, PeerStatus.class);

@@ -159,14 +159,19 @@ public final class Controller {
     }
     for (NodeReport.Replica replica : report.replicas()) {
       if (context.isRemoved(replica)) {
-        context
-            .steps()
-            .deleteReplica(
-                nodeId,
-                new ControlEndpoints.DeleteReplica(
-                    replica.groupId(),
-                    replica.replicaId(),
-                    ControlEndpoints.DeleteReplica.ANY_TERM));
+        var request =
+            new ControlEndpoints.DeleteReplica(
+                replica.groupId(), replica.replicaId(), ControlEndpoints.DeleteReplica.ANY_TERM);
+        if (report.release() == null) {
+          // A lost member can return with release 0.1 after the upgrade.
+          context
+              .steps()
+              .callNode(
+                  nodeId,
+                  ControlEndpoints.LEGACY_DELETE_REPLICA,
+                  new ControlEndpoints.LegacyDeleteReplica(replica.groupId(), replica.replicaId()));
+        }
+        context.steps().deleteReplica(nodeId, request);
       } else if (replica.leadership() != null) {
         environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
       }

@@ -23,10 +23,13 @@ public final class ControlEndpoints {
       Endpoint.create(
           "delete-replica-up-to-term", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
 
-  /** Served by every node, and called only at format version 1. Answers like the former. */
+  /**
+   * Served by every node, and called only on one that can run release 0.1. Answers like the former.
+   */
   public static final Endpoint<LegacyDeleteReplica, GroupResponse> LEGACY_DELETE_REPLICA =
       Endpoint.create(
-          "delete-replica", Lane.CONTROL, LegacyDeleteReplica.class, GroupResponse.class);
+              "delete-replica", Lane.CONTROL, LegacyDeleteReplica.class, GroupResponse.class)
+          .withoutVersion();
 
   /**
    * Sent by every node and served by the catalog module. Answers NotLeader, or Encoded {@link

@@ -144,6 +144,29 @@ class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
     assertThat(listProblemCauses()).isEmpty();
   }
 
+  @Test
+  void sendsReadableDeletionToLostMembersWithPreviousRelease() {
+    List<SimulatedNode> majority = cluster.listVoters(SOURCE).subList(0, 2);
+    cluster.runFor(ofSeconds(1));
+    finishUpgradeWithout(majority);
+    recoverGroups(SOURCE);
+    resumePartitions();
+    waitForVoters(SOURCE);
+    List<PeerFrames.Frame> deletions =
+        frames.recordFrames(
+            frame ->
+                frame.hasEndpoint("delete-replica")
+                    && frame.getFormatVersion() == FormatVersion.FIRST);
+
+    majority.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    // Release 0.1 obeys it. These nodes run the current one, which first needs the new topology.
+    assertThat(majority)
+        .allMatch(node -> deletions.stream().anyMatch(frame -> frame.isAddressedTo(node)));
+    frames.stopDropping();
+  }
+
   /** Stops {@code nodes}. Like the previous release, they then read no frame of the new version. */
   private void finishUpgradeWithout(List<SimulatedNode> nodes) {
     cluster.setAdminNode(cluster.waitForLeader(DESTINATION));
