@@ -255,11 +255,20 @@ public final class DataRequestHandler {
           new GroupResponse.Refused("No memory for producer state: groupId=" + request.groupId()));
     } else {
       commitCommand(
-          group,
-          request.command(),
-          () -> getResult(group, request.command()).toResponse(),
-          responder);
+          group, request.command(), () -> createResponse(group, request.command()), responder);
     }
+  }
+
+  /**
+   * A suspended group ignores releases. The reconciliation misses an adoption that follows the
+   * owner's last inventory, so the owner must repeat the release.
+   */
+  private static GroupResponse createResponse(DataGroup group, GroupCommand command) {
+    return command instanceof GroupCommand.ReleaseRange
+            && group.getState().getRecovery().isSuspended()
+        ? new GroupResponse.Refused(
+            "The group is suspended: groupId=" + group.getReplica().getGroupId())
+        : getResult(group, command).toResponse();
   }
 
   /** Reads the effect of {@code command} directly after it was applied. */
