@@ -87,6 +87,7 @@ ways to invalidate a plan. The tests are in `HistoryReplacementScenarioTest`.
 | The plan names a segment of a voter whose removal has begun | The step names the surveyed voters, and the leader compares them with its latest configuration | `ignoresHistoryFromVoterThatWasRemovedAfterSurvey` | A move still running after 60 s |
 | A delayed plan replaces a later one | The step names the index of its inventory, which must not precede the last replacement or election | `ignoresDelayedHistoryReplacementAfterLaterOne` | A read of the history returned no batch |
 | A healthy group delivers an old release under the new fence, although the history has since moved to the lost group | A leader discards its undelivered releases before a new fence, and a suspended holder ignores releases | `ignoresReleaseThatHealthyGroupQueuedBeforeRecovery` | `UNAVAILABLE`; with a recovered holder, `OFFSET_OUT_OF_RANGE` |
+| That fix answered an ignored release with success. A copy that was adopted after the last inventory of its owner was then never dropped | A suspended holder refuses the release, so the owner repeats it | `SuspendedHolderTest` | The copy still held after 60 s, in 8 of 8 seeds |
 
 Rejected, by reasoning:
 
