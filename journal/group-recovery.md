@@ -37,6 +37,13 @@ We had assumed that the topology supplies all that matters of the catalog's lost
 | The first election of a group | While its nodes were down, the group was created again, and its acknowledged appends were deleted | Every group counts as created. One that never elects a leader needs `group recover` |
 | Recoveries of data groups | The fence epoch 20,001 was used twice. A group ignores the steps of an epoch that it has resumed or exceeded | The epoch rises by the margin of 100 recoveries |
 
+## An empty restart on a lost node
+
+In 1 of 102,400 seeds, a group without a survivor was recovered 1.5 s after the loss of its nodes. One of them still counted as
+up and was chosen for the empty replica, although the same plan listed it as lost. The recovery then waited for a second
+`group recover`. The node must now have answered the survey. `RecoveryScenarioTest.restartsEmptyGroupOnlyOnNodeThatAnsweredSurvey`
+chose the silent node in 2 of 2 seeds before. A learner can still be placed on such a node, but the controller abandons that by itself.
+
 ## Evidence and limits
 
 This describes format version 1. [surviving-history.md](surviving-history.md) removes the first two limits.

@@ -5,6 +5,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
@@ -186,10 +187,7 @@ final class RecoveryRequests {
     if (repeated) {
       nodeId = firstVoter.nodeId();
     } else {
-      nodeId =
-          survivor == null
-              ? context.createPlacer().placeGroup(1).getFirst()
-              : survivor.member().nodeId();
+      nodeId = survivor == null ? placeEmptyGroup(survey) : survivor.member().nodeId();
     }
     long lastIndex = Math.max(recorded.index(), survivingIndex);
     var plan =
@@ -239,6 +237,13 @@ final class RecoveryRequests {
         .filter(move -> move.destinationGroupId() == groupId)
         .forEach(move -> partitionIds.add(move.partitionId()));
     return partitionIds;
+  }
+
+  /** A lost node still counts as up until its down timeout, so the node must have answered. */
+  private int placeEmptyGroup(ReplicaSurvey survey) throws RefusalException {
+    IntPredicate isCandidate =
+        nodeId -> survey.hasAnswered(nodeId) && context.nodes().isServing(nodeId);
+    return ReplicaPlacer.create(context.state(), isCandidate, List.of()).placeGroup(1).getFirst();
   }
 
   private List<String> listNames(IntPredicate matchesId) {

@@ -31,6 +31,25 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
   private static final int ONLY_GROUP = 1;
 
   @Test
+  void restartsEmptyGroupOnlyOnNodeThatAnsweredSurvey() {
+    SimulatedNode spare = cluster.addNodes(1).getFirst();
+    crashNodes(cluster.listVoters(DESTINATION));
+    cluster.runFor(ofSeconds(3));
+    assertThat(requestRecovery(DESTINATION, true, AdminResponse.RecoveryPlan.class).node())
+        .isEqualTo(spare.getNodeId());
+
+    // Like a node that has just been lost, it counts as up and does not answer.
+    frames.dropFrames(frame -> frame.isAddressedTo(spare) && !frame.hasEndpoint("report"));
+
+    assertThat(requestRecovery(DESTINATION, false, AdminResponse.RecoveryPlan.class).node())
+        .isNotEqualTo(spare.getNodeId());
+    crashNodes(List.of(spare));
+    recoverGroups();
+    resumePartitions();
+    waitForVoters(DESTINATION);
+  }
+
+  @Test
   void keepsAppendsOfCurrentSurvivorAndRegainsVoters() {
     assertThat(requestRecovery(SOURCE, false, AdminResponse.Failure.class).message())
         .contains("form a quorum");
