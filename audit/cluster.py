@@ -7,23 +7,41 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 CLOCK_SCRIPT = Path(__file__).resolve().with_name("node_clock.sh")
 NODE_HEAP_MB = 256
 WAIT_TIMEOUT_SECONDS = 60
 
+_pausing_thread_ids = set()
+
 
 class AdminRefusal(Exception):
     """The admin API answered with a status that is not retriable."""
 
 
+@contextmanager
+def pause_timeouts():
+    """Pauses `wait_until` timeouts of other threads, while the caller withholds a majority."""
+    _pausing_thread_ids.add(threading.get_ident())
+    try:
+        yield
+    finally:
+        _pausing_thread_ids.remove(threading.get_ident())
+
+
 def wait_until(get_result, description, timeout_seconds=WAIT_TIMEOUT_SECONDS):
     """Returns the first true result of `get_result`."""
-    deadline = time.monotonic() + timeout_seconds
+    poll_time = time.monotonic()
+    deadline = poll_time + timeout_seconds
     while not (result := get_result()):
-        if time.monotonic() > deadline:
+        previous_time, poll_time = poll_time, time.monotonic()
+        if _pausing_thread_ids - {threading.get_ident()}:
+            deadline += poll_time - previous_time
+        if poll_time > deadline or timeout_seconds == 0:
             raise TimeoutError(f"waited {timeout_seconds} s for {description}")
         time.sleep(0.05)
     return result

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, pause_timeouts, wait_until
 from operations import Operator
 
 LAG_SECONDS = 1.5
@@ -42,20 +42,22 @@ class RestoreFaultInjector:
         time.sleep(LAG_SECONDS)
         # A rollback of both directories is in the failure model only while the other holder runs.
         stops_holder = "state" not in restored_names
-        self._cluster.kill_nodes([node_id, holder_id] if stops_holder else [node_id])
-        node_directory = self._cluster.get_data_directory(node_id).parent
-        for name in deleted_names:
-            shutil.rmtree(node_directory / name)
-        for name in restored_names:
-            shutil.copytree(self._backup / name, node_directory / name)
-        if stops_holder:
-            self._cluster.start_node(lagging_id)
-        for start_index in range(1 + RESTART_COUNT):
-            if start_index:
-                self._cluster.kill_nodes([node_id])
-            self._cluster.start_node(node_id)
-            time.sleep(ELECTION_SECONDS if stops_holder else 0.5)
-        self._cluster.start_node(holder_id if stops_holder else lagging_id)
+        # The group can lack a majority until the last start, however long the starts take.
+        with pause_timeouts():
+            self._cluster.kill_nodes([node_id, holder_id] if stops_holder else [node_id])
+            node_directory = self._cluster.get_data_directory(node_id).parent
+            for name in deleted_names:
+                shutil.rmtree(node_directory / name)
+            for name in restored_names:
+                shutil.copytree(self._backup / name, node_directory / name)
+            if stops_holder:
+                self._cluster.start_node(lagging_id)
+            for start_index in range(1 + RESTART_COUNT):
+                if start_index:
+                    self._cluster.kill_nodes([node_id])
+                self._cluster.start_node(node_id)
+                time.sleep(ELECTION_SECONDS if stops_holder else 0.5)
+            self._cluster.start_node(holder_id if stops_holder else lagging_id)
         return f"{node_id=} {lagging_id=} {holder_id=} group_id={group['id']}"
 
     def _find_group(self) -> dict | None:
