@@ -9,7 +9,7 @@ from typing import TextIO
 
 from confluent_kafka import OFFSET_BEGINNING, Producer, TopicPartition
 
-from cluster import WAIT_TIMEOUT_SECONDS, AdminRefusal, Cluster, wait_until
+from cluster import AdminRefusal, Cluster, wait_until
 from group_clients import COMMIT_SETTINGS, OffsetClient
 from history import RECREATED_TOPIC, Incarnation, IncarnationRead, Recorder
 from operations import TERMINAL_STATES, Operator
@@ -97,7 +97,8 @@ class TopicRecreator:
             producer.produce(
                 RECREATED_TOPIC, value.encode(), partition=0, on_delivery=handle_delivery
             )
-        producer.flush(WAIT_TIMEOUT_SECONDS)
+        with suppress(TimeoutError):  # The checker reports the missing offsets.
+            wait_until(lambda: producer.flush(1) == 0, "the acknowledgments")
         return offsets
 
     def _consume_and_commit(self, index: int, last_value: str) -> None:
