@@ -67,5 +67,25 @@ The raise is a command, not automatic, because otherwise the time for a rollback
 
 We first required every node to answer, without exception. A review then measured recoveries at version 1: 19 of 80 lost
 an append that a surviving replica had, because that version cannot describe a history with a gap. The operator could not
-avoid it, since the lost nodes blocked the raise. `--without-nodes` now skips nodes that do not answer a ping, and the
-recovery command refuses version 1. The endpoint still accepts it, as a node of the old release would.
+avoid it, since the lost nodes blocked the raise. `--without-nodes` now skips nodes that do not answer.
+
+At first only the command refused a recovery at version 1. Now the node that receives the request does, and the controller suspends
+one that 0.1 has begun until the raise. That removed a second history planner and the survivor's rewriting of segments. On real
+processes, bc162b8 recovered the catalog and one of two groups, and this release finished with all records.
+
+## A running node of the old release after the raise
+
+A quorum cannot be required for the raise, because the recovery of a lost majority needs it. So a node that was merely cut off
+can be left behind. We paused real bc162b8 processes during the raise. Such a node drops every frame that it receives, but its own
+are still accepted. The tests are in `RecoveryAtFirstFormatVersionTest`, which drops the same frames.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| One node of three | No loss, and it caught up after its upgrade. It was listed only as `voter_behind` | `upgrade_pending` names it |
+| Two nodes of three | They kept serving, appeared to be down, and a recovery was accepted. **100 of 300 acknowledged records were lost** | Pings and surveys keep version 1, and the recovery is refused. All 300 remain |
+| Lost members return with 0.1 after a recovery | They could not read their deletion, and kept their replicas | The deletion keeps version 1 |
+| The asked node has an outdated topology | The raise omitted a node | Refused if any node has a newer one |
+| All nodes run, and the catalog has no quorum | The raise needed the catalog, whose recovery needed the raise | The raise needs no catalog |
+
+Encoding every frame in its recipient's version was rejected, because the log entries in it can need version 2. The placement
+still chooses such a node for new replicas, which wait for its upgrade.

@@ -44,6 +44,22 @@ up and was chosen for the empty replica, although the same plan listed it as los
 `group recover`. The node must now have answered the survey. `RecoveryScenarioTest.restartsEmptyGroupOnlyOnNodeThatAnsweredSurvey`
 chose the silent node in 2 of 2 seeds before. A learner can still be placed on such a node, but the controller abandons that by itself.
 
+## Delayed and repeated requests
+
+A request that arrives in a later outage must not recover a group that has had a quorum since. The tests are in
+`RecoveryRequestScenarioTest`; before the fixes, each recovered the group.
+
+| Case | Fix | Rejected, by reasoning |
+| --- | --- | --- |
+| A forwarded request without `last_index` is delayed | The receiving node makes a dry run, and forwards its index | Requiring the field: breaks programs that were written for 0.1 |
+| No replica answers in either outage, so the index is 0 twice | The controller remembers the last leader's term at each dry run. A new controller demands a new one | A third field in the API |
+| The plan for the catalog is outdated | It has `generation` and `last_index` too | |
+| The restart of the catalog's survivor is delayed | It names the last entry of the surveyed log | |
+| A request without `generation` is repeated while the survivor restarts, and the group restarts empty | Refused until the group has regained its voters | Answering with success: hides that the survivor is lost too |
+
+An HTTP request without a plan that is delayed before it reaches a node looks like a new one. A later dry run renews the
+remembered term for a delayed request too, which then depends on `last_index` alone.
+
 ## Evidence and limits
 
 This describes format version 1. [surviving-history.md](surviving-history.md) removes the first two limits.

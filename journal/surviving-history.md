@@ -22,7 +22,7 @@ The options were compared by reasoning; only the chosen ones were built.
 
 ## Faults and tests
 
-The tests are in `RecoveredHistoryScenarioTest`. Those marked * also run at format version 1.
+The tests are in `RecoveredHistoryScenarioTest`, and those marked * in `SurvivingCopyScenarioTest`.
 
 | Fault | Test | Before the fix |
 | --- | --- | --- |
@@ -66,13 +66,13 @@ No checker was changed for these. The tests without a class name are in `Recover
 
 | Fault | Fix | Rejected, by reasoning | Test | Before the fix |
 | --- | --- | --- | --- | --- |
-| The survivor was a learner without the adopted history, and the outdated voter that had it was deleted | The survivor first copies from the replicas that answer within 2 s | Preferring the voter: loses the learner's later entries | `keepsHistoryOfOutdatedVoterThatSurvivingLearnerLacks` | A read of the history returned no batch |
+| The survivor was a learner without the adopted history, and the outdated voter that had it was deleted | The survivor first copies from the replicas that answer within 2 s | Preferring the voter: loses the learner's later entries | `keepsHistoryOfOutdatedVoterThatSurvivingLearnerLacks`* | A read of the history returned no batch |
 | A replay of uncommitted entries displaced a shorter, committed prefix on a voter of the owner | The leader epochs at the end of the prefix are compared, and a diverged replay is dropped | Always the prefix: loses a committed replay's further records | `prefersLongerReplayToCopiedPrefixOnlyIfTheyAgree` | Other records at acknowledged offsets |
 | After a backward clock step, the margin on the clock was below the last producer ID, so a lost block was issued again | The survivor also skips 2^32 IDs after its last block | One ID range per generation: a second restore of one backup would repeat it | `GroupStateTest.survivorSkipsLostProducerIdsThatAreAheadOfTheClock` | The same block |
 | A delayed request recovered a group that had regained its quorum, during a later short outage | The request carries its plan's last log index, also from the simulated operator | A minimum time without a leader: a longer outage passes it | `refusesDelayedRequestAfterGroupHasRegainedQuorum` | The group was recovered |
 | A duplicate `Restore` step brought back a partition that had been deleted since (10 seeds) | The leader omits partitions that it has owned in the fence epoch | The same check when applying: replicas of the previous release would diverge | `RecoveryScenarioTest.ignoresDuplicateRestorationOfDeletedPartition` | The partition was owned again |
 | Lost members that had returned took a move after the recovery, and the partition was deleted with them (1 seed) | The controller's partition requests and Prepare name the generation. A leader refuses an activation whose Prepare it lacks | The generation in the topology: the source's can be outdated. Ending the recovery only after their deletion: they can return later | `RecoveryScenarioTest.lostMajorityRefusesPrepareOfLaterMove`, `.lostMajorityRefusesActivationOfLaterMove` | The recovered group did not get the partition |
-| A suspended group applied an age limit to its outdated ownership while the real owner had no leader. That deleted its segments and released other groups' copies (2 seeds) | A suspended leader neither adopts nor expires | Raising the real owner's start offset: the limit can have been lifted since | `keepsHistoryThatExpiresOnlyForOutdatedOwner` | Read at offset 0: `UNAVAILABLE`, or no batch |
+| A suspended group applied an age limit to its outdated ownership while the real owner had no leader. That deleted its segments and released other groups' copies (2 seeds) | A suspended leader neither adopts nor expires | Raising the real owner's start offset: the limit can have been lifted since | `keepsHistoryThatExpiresOnlyForOutdatedOwner`* | Read at offset 0: `UNAVAILABLE`, or no batch |
 
 ## A plan names segments that are then deleted
 
@@ -132,10 +132,7 @@ These too were found by reading. The tests are in `RecoveryFenceScenarioTest`.
   meanwhile, reads of the segment fail and the owner's learners stall until retention or a deletion removes it.
 - Where no committed copy contradicts them, the survivor's uncommitted entries can fill the offsets of lost records.
 - A group that restarts empty has only the clock to avoid the producer IDs of its lost members.
-- A request without `last_index`, and one for the catalog, is not compared with its plan.
-- At format version 1, requests name no generation, so a returned majority can still take a move.
 - If a segment file of the survivor lacks bytes that no peer has, the later batches of that segment are lost too.
 - A corrupt block on the survivor that no peer has keeps the group at one voter. Runs with a flipped bit have no recovery.
 - Format version 1 has no gaps, branches, fenced releases or remembered seals. Random recoveries at that version lost
-  surviving records before a gap in 9 of 9,600 seeds, so they now run only after the upgrade. One more seed left an unlisted
-  partition unreadable whose history only the owner's voters had; such a partition is now listed.
+  surviving records before a gap in 9 of 9,600 seeds, so this release [takes no step of one](formats.md#a-lost-majority-before-the-raise) there.
