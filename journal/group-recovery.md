@@ -49,16 +49,16 @@ chose the silent node in 2 of 2 seeds before. A learner can still be placed on s
 A request that arrives in a later outage must not recover a group that has had a quorum since. The tests are in
 `RecoveryRequestScenarioTest`; before the fixes, each recovered the group.
 
-| Case | Fix | Rejected, by reasoning |
+| Case | Fix | Rejected |
 | --- | --- | --- |
-| A forwarded request without `last_index` is delayed | The receiving node makes a dry run, and forwards its index | Requiring the field: breaks programs that were written for 0.1 |
-| No replica answers in either outage, so the index is 0 twice | The controller remembers the last leader's term at each dry run. A new controller demands a new one | A third field in the API |
-| The plan for the catalog is outdated | It has `generation` and `last_index` too | |
+| A forwarded request without `plan_id` is delayed | The receiving node makes a dry run, and forwards its ID | Requiring the field: breaks programs that were written for 0.1 |
+| No replica answers in either outage, so the index is 0 twice | `plan_id` replaces the log index. It adds the terms of the group's last known leader and of the controller | Remembering the term at each dry run. We built that first, and a dry run in the second outage made the delayed request valid again |
+| The plan for the catalog is outdated | It has `generation` and `plan_id` too | |
 | The restart of the catalog's survivor is delayed | It names the last entry of the surveyed log | |
 | A request without `generation` is repeated while the survivor restarts, and the group restarts empty | Refused until the group has regained its voters | Answering with success: hides that the survivor is lost too |
 
-An HTTP request without a plan that is delayed before it reaches a node looks like a new one. A later dry run renews the
-remembered term for a delayed request too, which then depends on `last_index` alone.
+An HTTP request without a plan that is delayed before it reaches a node looks like a new one. A quorum that neither the
+survivor, the controller nor the topology has seen does not change `plan_id`.
 
 ## Evidence and limits
 

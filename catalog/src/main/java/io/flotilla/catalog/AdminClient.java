@@ -174,17 +174,13 @@ public final class AdminClient implements TopicService {
               "At format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first"));
     } else if (request.group() == CATALOG_GROUP_ID) {
       new CatalogRecoveryClient(cluster, messenger).recoverCatalog(request, callback);
-    } else if (request.dryRun() || request.lastIndex() != null) {
+    } else if (request.dryRun() || request.planId() != null) {
       forwardRequest(request, callback);
     } else {
       // A forwarded request can be delayed or duplicated, so it always names a plan.
       forwardRequest(
           new AdminRequest.RecoverGroup(
-              request.group(),
-              true,
-              /* dryRun= */ true,
-              request.generation(),
-              /* lastIndex= */ null),
+              request.group(), true, /* dryRun= */ true, request.generation(), /* planId= */ null),
           response -> {
             if (response instanceof AdminResponse.RecoveryPlan plan) {
               forwardRequest(
@@ -193,7 +189,7 @@ public final class AdminClient implements TopicService {
                       true,
                       /* dryRun= */ false,
                       request.generation(),
-                      plan.lastIndex()),
+                      plan.planId()),
                   callback);
             } else {
               callback.accept(response);

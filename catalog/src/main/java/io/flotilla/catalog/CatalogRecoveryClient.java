@@ -90,12 +90,13 @@ final class CatalogRecoveryClient {
             survey.listLostNodeIds(CatalogState.listNodeIds(survivor.configuration().listVoters())),
             List.of(),
             Recovery.getGeneration(index),
-            survivor.lastEntry().index());
+            ReplicaSurvey.computePlanId(
+                survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()));
     if (request.dryRun()) {
       callback.accept(plan);
       return;
     }
-    if ((request.lastIndex() != null && !request.lastIndex().equals(plan.lastIndex()))
+    if ((request.planId() != null && !request.planId().equals(plan.planId()))
         || (request.generation() != null && !request.generation().equals(plan.generation()))) {
       throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
     }

@@ -147,8 +147,8 @@ public sealed interface AdminRequest {
    *
    * @param generation from the plan of a dry run. The request has no effect once the group has
    *     reached it.
-   * @param lastIndex from the same plan. The request is refused if the surviving log ends
-   *     elsewhere. If it is null, the node that receives the request makes the plan.
+   * @param planId from the same plan. The request is refused if a new plan has another ID. If it is
+   *     null, the node that receives the request makes the plan.
    */
   @Tag(0x7e7aeb9b)
   record RecoverGroup(
@@ -156,7 +156,7 @@ public sealed interface AdminRequest {
       boolean acceptDataLoss,
       boolean dryRun,
       @Since(2) @Nullable Long generation,
-      @Since(2) @Nullable Long lastIndex)
+      @Since(2) @Nullable UUID planId)
       implements MaintenanceRequest {
     public RecoverGroup(int group, boolean acceptDataLoss, boolean dryRun) {
       this(group, acceptDataLoss, dryRun, null, null);

@@ -237,7 +237,7 @@ public sealed interface AdminResponse {
    * @param node the node on which the group continues, with its replica if {@code hasReplica}, and
    *     otherwise empty
    * @param partitions the partitions that the group owns or is receiving
-   * @param lastIndex the last index of the surviving log
+   * @param planId changes with the surviving log, and with each known leader
    */
   @Tag(0x812c007e)
   record RecoveryPlan(
@@ -247,7 +247,7 @@ public sealed interface AdminResponse {
       List<Integer> lostNodes,
       List<String> partitions,
       @Since(2) @Nullable Long generation,
-      @Since(2) @Nullable Long lastIndex)
+      @Since(2) @Nullable UUID planId)
       implements AdminResponse {}
 
   /**

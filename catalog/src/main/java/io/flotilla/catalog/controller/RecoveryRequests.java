@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
@@ -34,12 +35,6 @@ final class RecoveryRequests {
   private final ControllerContext context;
   private final Messenger messenger;
   private final RecoveryTable recovery;
-
-  /**
-   * The term of each group's last leader at its latest dry run. It exposes a quorum since then that
-   * the surviving log does not show, because the survivor was absent or there is none.
-   */
-  private final Map<Integer, Long> plannedTermsByGroup = new TreeMap<>();
 
   RecoveryRequests(ControllerContext context, Messenger messenger) {
     this.context = context;
@@ -198,17 +193,12 @@ final class RecoveryRequests {
             survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
             listNames(listAffectedPartitions(context.getPartitions(), groupId)::contains),
             Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
-            survivingIndex);
-    Long leaderTerm = context.nodes().getLastLeaderTerm(groupId);
-    if (request.dryRun() && !repeated) {
-      plannedTermsByGroup.put(groupId, leaderTerm);
-    }
+            createPlanId(groupId, survivingIndex));
     if (request.dryRun() || repeated) {
       callback.handleResponse(plan);
       return;
     }
-    if (!Objects.equals(request.lastIndex(), survivingIndex)
-        || !leaderTerm.equals(plannedTermsByGroup.get(groupId))) {
+    if (!Objects.equals(request.planId(), plan.planId())) {
       throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
     }
     if (request.generation() == null
@@ -244,6 +234,18 @@ final class RecoveryRequests {
     IntPredicate isCandidate =
         nodeId -> survey.hasAnswered(nodeId) && context.nodes().isServing(nodeId);
     return ReplicaPlacer.create(context.state(), isCandidate, List.of()).placeGroup(1).getFirst();
+  }
+
+  /**
+   * The leader's term exposes a quorum that the surviving log does not show, because the survivor
+   * was absent or there is none. A new controller has not seen earlier leaders, so its term counts
+   * too.
+   */
+  private UUID createPlanId(int groupId, long survivingIndex) {
+    return ReplicaSurvey.computePlanId(
+        context.steps().getCatalogTerm(),
+        context.nodes().getLastLeaderTerm(groupId),
+        survivingIndex);
   }
 
   private List<String> listNames(IntPredicate matchesId) {

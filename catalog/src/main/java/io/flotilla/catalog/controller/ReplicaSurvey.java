@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.catalog.admin.AdminRequest;
@@ -12,9 +13,11 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,17 +50,23 @@ public final class ReplicaSurvey {
         inspections -> callback.accept(new ReplicaSurvey(groupId, inspections)));
   }
 
+  /** Returns a digest of the terms and log indexes on which a plan depends. */
+  public static UUID computePlanId(long... values) {
+    return UUID.nameUUIDFromBytes(Arrays.toString(values).getBytes(UTF_8));
+  }
+
   /** {@code plan} follows from a newer survey than the plan that {@code request} names. */
   public static RefusalException createOutdatedPlanRefusal(
       AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan) {
     return new RefusalException(
         AdminResponse.FailureKind.REFUSED,
-        "The plan for %s is outdated, because a leader or the surviving log has changed: generation=%d last_index=%d, and the log now ends at %d. Check 'flotilla status', and begin again with a dry run"
+        "The plan for %s is outdated, because a leader or the surviving log has changed: generation=%d plan_id=%s, and a new plan has generation=%d plan_id=%s. Check 'flotilla status', and begin again with a dry run"
             .formatted(
                 Names.formatGroup(plan.group()),
                 request.generation(),
-                request.lastIndex(),
-                plan.lastIndex()));
+                request.planId(),
+                plan.generation(),
+                plan.planId()));
   }
 
   public boolean hasAnswered(int nodeId) {

@@ -43,6 +43,10 @@ final class Steps {
     return environment.messenger();
   }
 
+  long getCatalogTerm() {
+    return log.getTerm();
+  }
+
   /** Returns the value for {@link GroupRequest.PartitionRequest#generation}. */
   long getGeneration(int groupId) {
     CatalogGroup group = state.getFleet().findGroup(groupId);

@@ -60,8 +60,7 @@ public final class GroupCommand {
     }
     plan =
         connection.execute(
-            new AdminRequest.RecoverGroup(
-                groupId, true, false, plan.generation(), plan.lastIndex()),
+            new AdminRequest.RecoverGroup(groupId, true, false, plan.generation(), plan.planId()),
             AdminResponse.RecoveryPlan.class);
     var status =
         connection.executeUntilSettled(

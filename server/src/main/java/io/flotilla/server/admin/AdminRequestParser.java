@@ -68,7 +68,7 @@ final class AdminRequestParser {
                       false,
                       "generation",
                       NullNode.getInstance(),
-                      "last_index",
+                      "plan_id",
                       NullNode.getInstance())));
       case "GET /v1/recovery" -> Optional.of(new AdminRequest.GetRecovery());
       case "POST /v1/partitions/resume" ->

@@ -112,7 +112,7 @@ public final class RecoveryOperator {
                   groupId == CATALOG_GROUP_ID
                       ? plan.generation()
                       : generationsByGroup.computeIfAbsent(groupId, _ -> plan.generation()),
-                  plan.lastIndex()))
+                  plan.planId()))
           instanceof AdminResponse.RecoveryPlan accepted) {
         cluster
             .getLog()

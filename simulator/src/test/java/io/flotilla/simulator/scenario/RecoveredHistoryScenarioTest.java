@@ -125,7 +125,7 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
     loseMajorityAfter(voters, () -> {});
     var plan = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
     var request =
-        new AdminRequest.RecoverGroup(SOURCE, true, false, plan.generation(), plan.lastIndex());
+        new AdminRequest.RecoverGroup(SOURCE, true, false, plan.generation(), plan.planId());
     cluster.executeAdminRequest(request, AdminResponse.RecoveryPlan.class);
     crashNodes(voters);
     cluster.runFor(ofSeconds(3));
@@ -145,14 +145,14 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
     cluster.runFor(ofSeconds(3));
     var plan = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
     var request =
-        new AdminRequest.RecoverGroup(SOURCE, true, false, plan.generation(), plan.lastIndex());
+        new AdminRequest.RecoverGroup(SOURCE, true, false, plan.generation(), plan.planId());
     majority.forEach(cluster::startNode);
     client.appendBatches(3);
     crashNodes(majority);
     cluster.runFor(ofSeconds(3));
 
     assertThat(cluster.executeAdminRequest(request, AdminResponse.Failure.class).message())
-        .contains("last_index=" + plan.lastIndex());
+        .contains("plan_id=" + plan.planId());
     majority.forEach(cluster::startNode);
   }
 

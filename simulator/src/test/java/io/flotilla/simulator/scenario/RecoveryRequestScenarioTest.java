@@ -31,6 +31,8 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
                 frame.findAdminRequest() instanceof AdminRequest.RecoverGroup request
                     && !request.dryRun());
     interruptOutage(SOURCE, stoppedNodes);
+    // A plan for the second outage must not validate a request of the first.
+    requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
 
     frames.replayFrames(delayedFrames);
 
@@ -46,7 +48,7 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
 
     var failure = cluster.executeAdminRequest(createRequest(plan), AdminResponse.Failure.class);
 
-    assertThat(failure.message()).contains("last_index=" + plan.lastIndex());
+    assertThat(failure.message()).contains("plan_id=" + plan.planId());
     assertNoRecovery(majority);
   }
 
@@ -102,7 +104,7 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
 
   private static AdminRequest createRequest(AdminResponse.RecoveryPlan plan) {
     return new AdminRequest.RecoverGroup(
-        plan.group(), true, false, plan.generation(), plan.lastIndex());
+        plan.group(), true, false, plan.generation(), plan.planId());
   }
 
   /** Requests a recovery without a plan, and returns the frames whose loss made it time out. */
