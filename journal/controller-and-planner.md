@@ -78,3 +78,10 @@ In bc162b8 a new directory ID ended a retirement, so that node IDs could be reus
 then takes replicas, while its operator believes that it can be switched off. Forbidding the reuse would break a fleet that
 grows onto the same IDs each season, so `flotilla node reinstate` states the intent. Both need format version 2.
 `MaintenanceScenarioTest.retiredNodeWithEmptyDiskStaysRetiredUntilItIsReinstated` showed the node as `up` before.
+
+## A refusal covers the duplicates of a request
+
+Each duplicate of a submission waited for the groups' sizes and was planned separately. In one seed, the first was refused because
+a group had no quorum. That group then elected a leader, and the others started the resize (`RefusedOperationTest`). The leader
+now remembers the planner's refusal for 10 s. A duplicate that is later, or reaches another leader, can still start the operation.
+Preventing that needs refusals in the catalog's log, which was not built.

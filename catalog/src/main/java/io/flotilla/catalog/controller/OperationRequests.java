@@ -13,18 +13,26 @@ import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.common.messaging.Messenger;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Serves the admin requests about operations. A null response means that the leadership is lost.
  */
 final class OperationRequests {
   private static final int MAX_REQUEST_ID_LENGTH = 200;
+  private static final long REFUSAL_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ControllerContext context;
   private final OperationStarter starter;
   private final OperationReporter reporter;
+
+  /** A node repeats a request while it waits, and no duplicate may start a refused operation. */
+  private final Map<AdminRequest.SubmitOperation, RefusalException> recentRefusals =
+      new HashMap<>();
 
   OperationRequests(
       ControllerContext context, OperationStarter starter, OperationReporter reporter) {
@@ -78,9 +86,8 @@ final class OperationRequests {
       long atMillis,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
-    if (context.getOperations().findByRequestId(request.requestId()) == null
-        && canPlanNow(request.spec())) {
-      createPlan(request.spec());
+    if (context.getOperations().findByRequestId(request.requestId()) == null) {
+      checkSubmission(request);
     }
     context
         .steps()
@@ -91,6 +98,22 @@ final class OperationRequests {
                 atMillis),
             applied ->
                 callback.handleResponse(applied ? describeSubmission(request.requestId()) : null));
+  }
+
+  private void checkSubmission(AdminRequest.SubmitOperation request) throws RefusalException {
+    RefusalException refusal = recentRefusals.get(request);
+    if (refusal != null) {
+      throw refusal;
+    }
+    if (canPlanNow(request.spec())) {
+      try {
+        createPlan(request.spec());
+      } catch (RefusalException e) {
+        recentRefusals.put(request, e);
+        context.scheduler().schedule(REFUSAL_RETENTION_NANOS, () -> recentRefusals.remove(request));
+        throw e;
+      }
+    }
   }
 
   /** Returns whether a refusal now would still hold when the operation's turn has come. */
