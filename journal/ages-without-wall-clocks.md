@@ -34,7 +34,10 @@ starts when the version is raised. The price is up to one more retention period 
   60,000: the median of values with jitter is biased, and the error accumulates. Each step now loses one round trip.
   With a local clock of rate 10 it measures 57,311 ms, so the test's guessed lower bound of 58,000 ms for that case was
   replaced by one derived from the round trips.
-- Larger jumps in the existing clock fault let 3 of 150 seeds find `age-by-wall-clock`. A jump stops no node, so large
+- A start value includes the local time since the last round. If a node took one directly after a pause, and the next round had no
+  majority, its ages stood still for the length of the pause: 20 s and 10 s in seeds 1224321 and 1285586 on be4af24. `AgeDriver` now
+  lowers its start value to any later one. Before that, `PausedNodeAgeScenarioTest` still had records after 5 s, with a limit of 500 ms.
+ clock fault let 3 of 150 seeds find `age-by-wall-clock`. A jump stops no node, so large
   jumps now run in addition to the other faults in every second run: 25 of 100.
 
 ## Tests

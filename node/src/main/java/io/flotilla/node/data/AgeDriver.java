@@ -58,6 +58,10 @@ final class AgeDriver {
 
   /** Called periodically on every replica. */
   void advanceAges() {
+    // A start value includes local time that the clock can fail to confirm, as after a pause. A
+    // later start value is then lower, and still yields a lower bound of the interval.
+    intervalStartMillis = Math.min(intervalStartMillis, context.getAgeClock().getStartMillis());
+
     long elapsedMillis = context.getAgeClock().getElapsedMillis(intervalStartMillis);
     if (proposing || elapsedMillis == checkedElapsedMillis) {
       return;
