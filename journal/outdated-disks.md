@@ -104,6 +104,9 @@ Other faults and workloads were added between the two columns.
 - **"Each replica has its own reboot timeout."** A replica that the catalog created after its own timeout waited for the same
   dead node again. Counting from the start of the process was rejected, since a voter that has only just become silent would
   get no wait. The replicas of a node now share the time for which another node has answered no query.
+- **"The regression of a replica of unknown age reveals nothing new."** Both directories were restored from a backup that was
+  taken during the repair of an earlier restore. The node ignored the regression of its unverified replica, and a verified one
+  helped to overwrite committed entries (`RepeatedRestoreTest`). Every regression now suspends all replicas of the node.
 - **A harness error.** The next loss could begin while a restored node had no group ID limit yet. That node must treat even a
   new group as of unknown age, so the group had two losses at once, and correctly elected no leader. The repair of a loss now
   includes that limit.

@@ -69,11 +69,11 @@ public final class DiskVerifier {
     return state.getStatus(groupId, member.replicaId());
   }
 
-  /** All replicas share the disk that {@code regressed} has lost acknowledged entries on. */
+  /**
+   * All replicas share the disk that {@code regressed} has lost acknowledged entries on. Its own
+   * status is irrelevant: a backup can date from a time at which only the others were verified.
+   */
   void handleRegression(Replica regressed) {
-    if (getStatus(regressed.getGroupId(), regressed.getMember()) == DiskStatus.UNKNOWN_AGE) {
-      return;
-    }
     LOGGER.warn(
         "The data directory was rolled back, so its replicas vote only after they have caught up"
             + " with the other voters: regressedGroupId={}",
