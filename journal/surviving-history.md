@@ -68,6 +68,7 @@ No checker was changed for these. The tests without a class name are in `Recover
 | --- | --- | --- | --- | --- |
 | The survivor was a learner without the adopted history, and the outdated voter that had it was deleted | The survivor first copies from the replicas that answer within 2 s | Preferring the voter: loses the learner's later entries | `keepsHistoryOfOutdatedVoterThatSurvivingLearnerLacks`* | A read of the history returned no batch |
 | A replay of uncommitted entries displaced a shorter, committed prefix on a voter of the owner | The leader epochs at the end of the prefix are compared, and a diverged replay is dropped | Always the prefix: loses a committed replay's further records | `prefersLongerReplayToCopiedPrefixOnlyIfTheyAgree` | Other records at acknowledged offsets |
+| That comparison omitted whole committed segments, so the next segment of a diverged replay followed one (seed 1258625 on be4af24) | The epochs are compared at the end of every segment or prefix that the owner has copied | Scanning every surveyed segment: only those that overlap a replay need it | `SurvivingHistoryTest` | The diverged segment was in the history |
 | After a backward clock step, the margin on the clock was below the last producer ID, so a lost block was issued again | The survivor also skips 2^32 IDs after its last block | One ID range per generation: a second restore of one backup would repeat it | `GroupStateTest.survivorSkipsLostProducerIdsThatAreAheadOfTheClock` | The same block |
 | A delayed request recovered a group that had regained its quorum, during a later short outage | The request carries its plan's last log index, also from the simulated operator | A minimum time without a leader: a longer outage passes it | `refusesDelayedRequestAfterGroupHasRegainedQuorum` | The group was recovered |
 | A duplicate `Restore` step brought back a partition that had been deleted since (10 seeds) | The leader omits partitions that it has owned in the fence epoch | The same check when applying: replicas of the previous release would diverge | `RecoveryScenarioTest.ignoresDuplicateRestorationOfDeletedPartition` | The partition was owned again |
@@ -131,6 +132,7 @@ These too were found by reading. The tests are in `RecoveryFenceScenarioTest`.
 - A segment that only one voter of the owner has is a single copy until the others have downloaded it. If that disk is lost
   meanwhile, reads of the segment fail and the owner's learners stall until retention or a deletion removes it.
 - Where no committed copy contradicts them, the survivor's uncommitted entries can fill the offsets of lost records.
+  Only the owner's copies of lost segments are compared with them, not segments that a third group holds.
 - A group that restarts empty has only the clock to avoid the producer IDs of its lost members.
 - If a segment file of the survivor lacks bytes that no peer has, the later batches of that segment are lost too.
 - A corrupt block on the survivor that no peer has keeps the group at one voter. Runs with a flipped bit have no recovery.

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -133,12 +132,12 @@ public final class SurvivingHistory {
     if (prefix != null) {
       HeldSegment copied = lost.withPrefix(prefix);
       NavigableMap<Long, HeldSegment> overlapping = selection.headMap(prefix.endOffset(), false);
-      HeldSegment last = overlapping.isEmpty() ? null : overlapping.lastEntry().getValue();
-      if (last != null && hasDiverged(last, prefix, voterSegments.findLastLeaderEpoch(query))) {
-        divergedBranchIds.add(last.segment.id().branchId());
-        overlapping.clear();
-        selection.values().removeIf(this::isOnDivergedBranch);
+      for (HeldSegment held : heldSegments) {
+        if (hasDiverged(held, copied)) {
+          divergedBranchIds.add(held.segment.id().branchId());
+        }
       }
+      selection.values().removeIf(this::isOnDivergedBranch);
       if (copied.getOffsetCount()
           >= overlapping.values().stream().mapToLong(HeldSegment::getOffsetCount).sum()) {
         overlapping.clear();
@@ -153,22 +152,29 @@ public final class SurvivingHistory {
   }
 
   /**
-   * Returns whether {@code held}, which can be the replay of uncommitted entries, extends beyond
-   * the committed {@code prefix} without continuing it. Two logs are equal up to a batch with the
-   * same end offset and leader epoch.
+   * Returns whether {@code held}, which can be the replay of uncommitted entries, has another batch
+   * at the last offset of {@code committed}. Two logs are equal up to a batch with the same end
+   * offset and leader epoch.
    */
-  private boolean hasDiverged(
-      HeldSegment held, SegmentInfo prefix, @Nullable Integer lastLeaderEpoch) {
-    if (lastLeaderEpoch == null
-        || held.segment.id().equals(prefix.id())
-        || held.segment.endOffset() <= prefix.endOffset()) {
+  private boolean hasDiverged(HeldSegment held, HeldSegment committed) {
+    long endOffset = committed.segment.endOffset();
+    if (held.segment.id().equals(committed.segment.id())
+        || held.getBaseOffset() >= endOffset
+        || held.segment.endOffset() < endOffset) {
       return false;
     }
-    var query = new Recovery.SegmentQuery(held.holderGroupId, held.segment, prefix.endOffset());
-    SegmentInfo heldPrefix = voterSegments.findPrefix(query);
-    return heldPrefix == null
-        || heldPrefix.endOffset() != prefix.endOffset()
-        || !Objects.equals(voterSegments.findLastLeaderEpoch(query), lastLeaderEpoch);
+    Integer committedEpoch = findLeaderEpoch(committed, endOffset);
+    Integer heldEpoch = findLeaderEpoch(held, endOffset);
+    return committedEpoch != null && !committedEpoch.equals(heldEpoch);
+  }
+
+  /** Returns the leader epoch of the batch that ends at {@code endOffset}, if one is known. */
+  private @Nullable Integer findLeaderEpoch(HeldSegment held, long endOffset) {
+    var query = Recovery.SegmentQuery.createScan(held.holderGroupId, held.segment, endOffset);
+    SegmentInfo prefix = voterSegments.findPrefix(query);
+    return prefix != null && prefix.endOffset() == endOffset
+        ? voterSegments.findLastLeaderEpoch(query)
+        : null;
   }
 
   /**

@@ -105,7 +105,23 @@ public final class Recovery {
       int partitionId, int epoch, long startOffset, long endOffset, int leaderEpoch) {}
 
   /** Asks for the batches of {@code segment}, up to {@code maxEndOffset}, in a group's replica. */
-  public record SegmentQuery(int groupId, SegmentInfo segment, long maxEndOffset) {}
+  public record SegmentQuery(int groupId, SegmentInfo segment, long maxEndOffset) {
+    /**
+     * Returns a query whose response has a leader epoch even if all batches of {@code segment}
+     * match. Its segment has no end offset, so that a node must scan the batches.
+     */
+    public static SegmentQuery createScan(int groupId, SegmentInfo segment, long maxEndOffset) {
+      var unbounded =
+          new SegmentInfo(
+              segment.id(),
+              /* endOffset= */ Long.MAX_VALUE,
+              segment.sizeBytes(),
+              segment.maxTimestamp(),
+              segment.footerBytes(),
+              segment.footerCrc());
+      return new SegmentQuery(groupId, unbounded, maxEndOffset);
+    }
+  }
 
   public record SegmentQueries(List<SegmentQuery> queries) {
     private static final long MIN_SCAN_BYTES_PER_SECOND = 16 << 20;
