@@ -16,7 +16,7 @@ CLOCK_SCRIPT = Path(__file__).resolve().with_name("node_clock.sh")
 NODE_HEAP_MB = 256
 WAIT_TIMEOUT_SECONDS = 60
 
-_pausing_thread_ids = set()
+_pausing_thread_ids: set[int] = set()
 
 
 class AdminRefusal(Exception):
