@@ -34,3 +34,13 @@ delaying appends, because a learner's disk would then stall writes; and incremen
 
 The first guess was the pacer, but it allowed 2.3 MB/s. The trace did show that a download which had waited for a sync stayed idle
 until the next probe, about 15 of every 20 ms. It now continues at once. That gain was not measured by itself.
+
+**Deletions during a round.** In seed 1290878 on be4af24, a recovered group did not regain its third voter in time. Three consecutive
+rounds of its learner ended with the progress timeout of 10 s and at most 2 KB remaining, while the workload deleted topics and
+moved partitions. The appends during a timeout made the next round long enough for another deletion, so the backlog stayed above
+3.5 MB. After 64 s the workload retired the learner's node, and another learner started with 30 MB.
+
+The timeout is now 1 s if only segments remain that a source lacks and no source has delivered. With only this rule enabled, from
+that learner on, it installed its snapshot after 37 s and the group regained its voters. `CatchUpScenarioTest` measured 10.2 and
+10.4 s before the change, and requires less than 4 s. Rejected, by reasoning: no timeout, because a segment that all sources have
+lost would cause a busy loop of captures; and 1 s for every stall, because a slow link would then discard snapshots.

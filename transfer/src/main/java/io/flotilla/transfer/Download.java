@@ -7,4 +7,12 @@ public interface Download {
 
   /** Returns the bytes that are not stored yet. They reach 0 before they are durable. */
   long getRemainingBytes();
+
+  /**
+   * Returns whether each incomplete segment is absent from a source, and no other source has
+   * delivered it. The download continues to retry.
+   */
+  default boolean hasOnlyUnavailableSegments() {
+    return false;
+  }
 }

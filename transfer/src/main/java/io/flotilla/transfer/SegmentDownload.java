@@ -73,6 +73,12 @@ final class SegmentDownload implements PacedDownload {
   /** These go first, so that each source has about one. */
   private final List<SplitRead> splitReads = new ArrayList<>();
 
+  /** The segments for which a source has returned no bytes since their last intact chunk. */
+  private final Set<SegmentId> absentIds = new LinkedHashSet<>();
+
+  /** The subset of {@link #absentIds} for which all sources have failed. */
+  private final Set<SegmentId> unavailableIds = new LinkedHashSet<>();
+
   private final Set<SegmentId> unsyncedIds = new LinkedHashSet<>();
   private int incompleteExtentCount;
   private long unsyncedBytes;
@@ -107,6 +113,12 @@ final class SegmentDownload implements PacedDownload {
   @Override
   public long getRemainingBytes() {
     return extents.stream().mapToLong(this::getMissingBytes).sum();
+  }
+
+  @Override
+  public boolean hasOnlyUnavailableSegments() {
+    return extents.stream()
+        .allMatch(extent -> getMissingBytes(extent) == 0 || unavailableIds.contains(extent.id()));
   }
 
   @Override
@@ -197,6 +209,10 @@ final class SegmentDownload implements PacedDownload {
         attempt.ended = true;
         long dueNanos = context.scheduler().getNanoTime() + context.options().retryDelayNanos();
         retries.add(new Retry(attempt.copy.createSuccessor(), dueNanos));
+        SegmentId segmentId = attempt.copy.getExtent().id();
+        if (absentIds.contains(segmentId)) {
+          unavailableIds.add(segmentId);
+        }
       } else {
         readyAttempts.add(attempt);
       }
@@ -324,7 +340,11 @@ final class SegmentDownload implements PacedDownload {
 
   private void handleChunk(int nodeId, PendingChunk pending, byte[] bytes, boolean intact) {
     Attempt attempt = pending.attempt;
+    SegmentId segmentId = pending.chunk.extent().id();
     if (!intact) {
+      if (bytes.length == 0) {
+        absentIds.add(segmentId);
+      }
       // A repair reads the local copy in every round while no peer answers.
       if (bytes.length > 0 && nodeId != context.messenger().getLocalNodeId()) {
         reportCorruption(nodeId, pending.chunk);
@@ -334,7 +354,9 @@ final class SegmentDownload implements PacedDownload {
     }
     // The chunks of an ended attempt are still valid, and those before its failure are progress.
     unsyncedBytes += attempt.copy.acceptChunk(pending.chunk, bytes);
-    unsyncedIds.add(pending.chunk.extent().id());
+    unsyncedIds.add(segmentId);
+    absentIds.remove(segmentId);
+    unavailableIds.remove(segmentId);
     attempt.pendingChunkCount--;
     advanceAttempt(attempt);
     syncIfDue();

@@ -37,8 +37,13 @@ final class CatchUp {
   private static final Codec<Capture> CAPTURE_CODEC = Codec.create(Capture.class);
   private static final long CAPTURE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  /** A download stalls for good if the group deletes a segment that the capture names. */
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * The progress timeout if the group has probably deleted the remaining segments. Appends during
+   * the timeout lengthen the next round, which makes another deletion in that round more likely.
+   */
+  private static final long UNAVAILABLE_SEGMENT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** A shorter round has not left the pacer's start-up. */
   private static final long MIN_RATE_INTERVAL_NANOS = SECONDS.toNanos(3);
@@ -194,11 +199,19 @@ final class CatchUp {
     } else if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
       lastRemainingBytes = remainingBytes;
       lastProgressNanos = context.getNanoTime();
-    } else if (context.getNanoTime() - lastProgressNanos > PROGRESS_TIMEOUT_NANOS) {
+    } else if (hasProgressTimedOut()) {
       LOGGER.warn(
           "Catch-up stalled: groupId={} remainingBytes={}", replica.getGroupId(), remainingBytes);
       end();
     }
+  }
+
+  private boolean hasProgressTimedOut() {
+    long idleNanos = context.getNanoTime() - lastProgressNanos;
+    return idleNanos > PROGRESS_TIMEOUT_NANOS
+        || (idleNanos > UNAVAILABLE_SEGMENT_TIMEOUT_NANOS
+            && download != null
+            && download.hasOnlyUnavailableSegments());
   }
 
   void cancel() {

@@ -1,8 +1,11 @@
 package io.flotilla.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,36 @@ class CatchUpScenarioTest extends ScenarioBase {
     cluster.getNetwork().heal();
     cluster.waitUntil(() -> cluster.isCaughtUp(learner, SOURCE));
     assertThat(getSnapshotCount() - initialSnapshotCount).isEqualTo(2);
+  }
+
+  @Test
+  void learnerStartsNextRoundSoonAfterDeletionOfCapturedSegment() {
+    ScenarioClient deleted = selectClients(cluster.createTopic("deleted", 3), SOURCE).getFirst();
+    deleted.appendBatches(5);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode learner = cluster.addNodes(1).getFirst();
+    List<PeerFrames.Frame> rangeRequests =
+        frames.dropFrames(frame -> frame.hasEndpoint("transfer.ranges"));
+    long operationId = cluster.submitReplacement(voters.getLast(), learner);
+    cluster.waitUntil(() -> !rangeRequests.isEmpty());
+
+    cluster.executeAdminRequest(
+        new AdminRequest.DeleteTopic("deleted", null), AdminResponse.TopicDeleted.class);
+    cluster.waitUntil(
+        () -> voters.stream().noneMatch(voter -> hasSegment(voter, deleted.getPartitionId())));
+    long initialSnapshotCount = getSnapshotCount();
+    frames.stopDropping();
+
+    assertThat(
+            cluster.measureDuration(
+                () -> cluster.waitUntil(() -> getSnapshotCount() > initialSnapshotCount)))
+        .isLessThan(ofSeconds(4));
+    cluster.waitForSuccess(operationId);
+  }
+
+  private static boolean hasSegment(SimulatedNode node, int partitionId) {
+    return node.findNode().getSegmentStore().listSegments().stream()
+        .anyMatch(segmentId -> segmentId.partitionId() == partitionId);
   }
 
   private long getSnapshotCount() {
