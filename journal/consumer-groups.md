@@ -60,3 +60,9 @@ a `NOT_LEADER_OR_FOLLOWER`. `sendMessages.js` keeps the responses of a send per 
 brokers that have one, so records whose new leader has already answered for another partition are never sent again.
 Only forwarding appends between nodes would hide this. The driver now sends one partition per call, and the manual
 says so.
+
+## A gap in the log
+
+Every prefix of the log is a valid state, but a recovery can also leave a gap. In one seed a group kept its members and lost its
+header. It loaded as empty, so the members never expired, and every join got `INCONSISTENT_GROUP_PROTOCOL`. A group whose phase
+contradicts its members is now emptied when it is loaded (`IncompleteGroupTest`).

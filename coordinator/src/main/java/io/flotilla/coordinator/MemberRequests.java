@@ -38,7 +38,10 @@ final class MemberRequests {
     this.context = context;
     this.store = store;
     for (StoredGroup group : store.getTable().getGroups()) {
-      if (group.getSummary().phase() != GroupPhase.EMPTY) {
+      if (group.isEmpty() != group.getMembers().isEmpty()) {
+        // A recovery has left a gap in the log, which had the header or the members.
+        new Membership(context.scheduler(), store, group).removeAllMembers();
+      } else if (!group.isEmpty()) {
         memberships.put(
             group.getSummary().groupId(), new Membership(context.scheduler(), store, group));
       }

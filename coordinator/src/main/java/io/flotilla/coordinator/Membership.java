@@ -158,6 +158,13 @@ final class Membership {
     return error;
   }
 
+  /** Leaves the group in phase EMPTY, with a new generation. */
+  void removeAllMembers() {
+    startRebalance();
+    removeMembers(_ -> true);
+    advanceRebalance();
+  }
+
   void checkTimeouts() {
     long nowNanos = scheduler.getNanoTime();
     removeMembers(
