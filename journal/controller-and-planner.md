@@ -85,3 +85,11 @@ Each duplicate of a submission waited for the groups' sizes and was planned sepa
 a group had no quorum. That group then elected a leader, and the others started the resize (`RefusedOperationTest`). The leader
 now remembers the planner's refusal for 10 s. A duplicate that is later, or reaches another leader, can still start the operation.
 Preventing that needs refusals in the catalog's log, which was not built.
+
+## A pending move follows a recreated group
+
+`RecreateGroup` updated only the plans of started operations. In seed 1525041 on a12380d, a move was accepted 1 ms before its
+destination got a new ID, and failed. `Fleet` now remembers each substitute, and the move is planned for that one
+(`pendingMoveFollowsSubstituteOfRecreatedGroup`). Rewriting the pending specs would miss a submission that commits just after the
+recreation. The map is not in the snapshot, which keeps both format versions unchanged. So the move still fails, with a clear reason,
+if its leader has loaded a snapshot from after the recreation.

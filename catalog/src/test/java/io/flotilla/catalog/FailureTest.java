@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec.Move;
 import io.flotilla.catalog.admin.OperationSpec.ReplaceNode;
 import io.flotilla.catalog.admin.OperationSpec.Resize;
 import io.flotilla.raft.Member;
@@ -72,6 +73,22 @@ class FailureTest {
     cluster.waitForSuccess(operationId);
     assertThat(cluster.listVoterNodeIds(3)).containsExactly(6, 7, 8);
     assertThat(cluster.checkOwnership()).containsExactly(60, 60);
+  }
+
+  @Test
+  void pendingMoveFollowsSubstituteOfRecreatedGroup() throws IOException {
+    FakeCluster cluster = FakeCluster.create(1, 3, 1);
+    cluster.addNodes(5);
+    cluster.submitOperation(new Resize(2, List.of()));
+    cluster.simulation.runUntil(
+        () -> cluster.groups.containsKey(2), Duration.ofSeconds(5).toNanos());
+    cluster.getNode(4).kill();
+    cluster.getNode(5).kill();
+
+    long moveId = cluster.submitOperation(new Move(List.of("t:0"), 2));
+
+    cluster.waitForSuccess(moveId);
+    assertThat(cluster.listVoterNodeIds(3)).containsExactly(6, 7, 8);
   }
 
   @Test

@@ -111,8 +111,15 @@ final class OperationStarter {
     }
   }
 
-  /** As after the start, other nodes stand in for a successor that has timed out. */
+  /**
+   * As after the start, other nodes stand in for a successor that has timed out, and a group's
+   * substitute for that group.
+   */
   private OperationSpec adaptSpec(OperationSpec spec) {
+    if (spec instanceof OperationSpec.Move move) {
+      return new OperationSpec.Move(
+          move.partitions(), context.getFleet().resolveSubstitute(move.toGroup()));
+    }
     if (spec instanceof OperationSpec.ReplaceNode replace
         && context.hasTimedOut(replace.withNode())) {
       return new OperationSpec.RetireNodes(List.of(replace.node()));

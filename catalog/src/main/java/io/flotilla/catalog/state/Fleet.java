@@ -4,7 +4,9 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.raft.Member;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,10 @@ public final class Fleet {
 
   private final SortedMap<Integer, CatalogNode> nodes = new TreeMap<>();
   private final SortedMap<Integer, CatalogGroup> groups = new TreeMap<>();
+
+  /** Not part of a snapshot, so only planning may read it, and no command. */
+  private final Map<Integer, Integer> substituteIdsByGroup = new HashMap<>();
+
   private int nextGroupId;
   private long nextReplicaId;
 
@@ -59,6 +65,16 @@ public final class Fleet {
 
   public CatalogGroup getGroup(int groupId) {
     return requireNonNull(groups.get(groupId), () -> "Unknown group: groupId=" + groupId);
+  }
+
+  /** Returns the ID under which {@code groupId} was last created again, or else that ID. */
+  public int resolveSubstitute(int groupId) {
+    Integer substituteId = substituteIdsByGroup.get(groupId);
+    return substituteId == null ? groupId : resolveSubstitute(substituteId);
+  }
+
+  void recordSubstitute(int groupId, int substituteId) {
+    substituteIdsByGroup.put(groupId, substituteId);
   }
 
   public int getNextGroupId() {

@@ -111,6 +111,7 @@ final class FleetCommands {
     fleet.removeGroup(group.groupId());
     Plan.NewGroup substitute =
         new Plan.NewGroup(fleet.addGroup(command.nodeIds()), command.nodeIds());
+    fleet.recordSubstitute(group.groupId(), substitute.groupId());
     for (CatalogOperation operation : operations.listUnfinished()) {
       if (operation.plan() != null) {
         operations.putOperation(
