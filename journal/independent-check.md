@@ -127,7 +127,14 @@ The load average was 15 to 48 on 32 cores. The last three runs took 6:18, 5:29 a
    the others within 63 s. The 120 s now exclude the intervals above 10 s in which the partition answered no query.
    A second model rejected that, because a hang of the product would extend its own deadline. Only the overlap of such an
    interval with an injected fault is excluded now. It approved the other two corrections.
+4. On an overloaded machine, five serial node starts made the audit withhold a group's majority for 91 s. Two timeouts of 60 s
+   expired meanwhile (`recovery` and `new-records`), although the group had a leader 0.8 s after the last start. The timeouts of
+   other threads now pause while a restore withholds the majority, for all groups. Two models found this cause separately, and a
+   third read the change.
 
 **Not covered:** fsync, power loss and reboots, network partitions (and so a coordinator with an old topology), full
 disks, recoveries, size limits of retention, a joint configuration without a majority, and the limits table of
-`docs/clients.md`. No run held a wrong clock through the search for unused groups, which comes every 10 minutes.
+`docs/clients.md`.
+
+On 2f68dc7, `audit/run --seed 2 --duration 0 --clock-jump-duration 620` held each wrong clock through the search for unused
+groups. All 32 checks held, over 3,811,851 acknowledged appends.

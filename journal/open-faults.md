@@ -1,4 +1,4 @@
-# Faults that the wider simulation still finds
+# The long tail of simulated faults
 
 ## Problem
 
@@ -6,44 +6,60 @@ The simulator gained rebuilt batches, old backups, damaged files, clock jumps, c
 Each change passed about 100 seeds before it was merged, and we took that as a sign that few faults were left. That was
 wrong: most of the later faults occur in one seed of 10,000 or fewer.
 
-| Commit | Seeds | Failed |
+| Commit | First seed | Seeds | Failed |
+| --- | --- | --- | --- |
+| d4ec08e | | 9,600 | 57 |
+| bf088e5 | | 16,000 | 93 |
+| 44f8ec8 | 300,000 | 102,400 | 49 |
+| 2f8f0e7 | 500,000 | 102,400 | 14 |
+| 78a7179 | 1,000,000 | 102,400 | 1 |
+| be4af24 | 1,200,000 | 102,400 | 6 |
+| a12380d | 1,500,000 | 102,400 | 2 |
+
+A sweep of 102,400 seeds costs about 45 core-hours. With 30 threads, half of the time went to garbage collection, because
+each simulated backup copied a whole disk. Shared sectors cut the pauses of 100 seeds from 12 s to 3.5 s, with identical counters.
+
+## Causes
+
+All 23 failures of the last four sweeps were faults of the product. Each cause has a directed test, and the entry of its area has the options.
+
+| Seeds | After a recovery | Cause |
 | --- | --- | --- |
-| d4ec08e | 9,600 | 57 |
-| bf088e5 | 16,000 | 93 |
-| 44f8ec8 | 102,400 | 49 |
-| 2f8f0e7 | 102,400 | 14 |
+| 518867, 591355 | Yes | **Loss.** A suspended group applied retention to a partition that it no longer owned |
+| 540229, 562712, 581544 | Yes | **Loss.** A replacement removed the only voter with a salvaged segment |
+| 540102, 556373, 597764 | Yes | A snapshot's transfer outlasted the leader's log tail, again and again |
+| 527388 | No | A learner's uncommitted entry blocked every election |
+| 566708, 586604 | One | A replayed deletion of format version 1 hit a voter that had caught up |
+| 601097 | No | The repair of a voter that had never been created blocked its creation |
+| 595178 | No | A delayed report registered an erased directory again |
+| 584155 | No | Manifests exceeded the disk reserve |
+| 1036953 | Yes | An empty group was restarted on a node that had just been lost |
+| 1209836 | No | **Loss inside the failure model.** After a second restore of one node, a detected rollback was ignored |
+| 1224321, 1285586 | | Ages stood still after a long pause, so deletion was late |
+| 1273220 | | A duplicate of a refused request started the operation |
+| 1258625 | Yes | **Wrong records.** A diverged replay continued a whole committed segment |
+| 1290878 | Yes | Each round of a catch-up waited 10 s for a deleted segment |
+| 1582632 | Yes | A gap in the offsets topic left a consumer group with members but no header |
+| 1525041 | | A queued move named a group that was then recreated under another ID |
 
-A sweep of 102,400 seeds takes about ten minutes on 256 cores.
+## Wrong guesses
 
-## Not diagnosed
+- We expected some of the first 14 failures to be mistakes of the checkers. None was.
+- One failure in 102,400 seeds looked like the end. The next range had six, among them the most serious one, whose cause was
+  already in the code of the previous range. A new range should still be expected to find a few faults.
+- Since most failures followed a recovery, a variant with a recovery in every run seemed a cheap way to find the rest. Its 7,500
+  seeds found none.
+- Reading the code next to each cause found about as many faults as the seeds, several of them losses: see
+  [diverged-replicas](diverged-replicas.md), [group-recovery](group-recovery.md) and [formats](formats.md). Only 1.4% of the
+  seeds recover the catalog, and none rolls back a majority.
 
-`bin/simulate --replay SEED` on 2f8f0e7. Some can be mistakes of the checkers.
+## Found by reading, not reproduced
 
-| Seeds | After a recovery | Symptom |
-| --- | --- | --- |
-| 518867, 591355 | Yes | **An append that a surviving replica had is lost** |
-| 540229, 562712, 581544 | Yes | A reader never gets past one offset |
-| 540102, 556373, 586604 | Yes | The retirement of a lost node never ends |
-| 597764 | Yes | A group never regains its voters |
-| 527388, 566708, 601097 | No | Replicas stay without a leader. 601097 is at format version 1 |
-| 595178 | No | A voter stays missing or behind |
-| 584155 | No | A node on a full disk stops while it writes a manifest |
-
-## Diagnosed, not fixed
-
-Seeds on 44f8ec8.
-
-- **332690, an election deadlock after one lost replica.** A has an uncommitted joint configuration that promotes learner D.
-  D has one entry of a later term, whose leader B is lost. A needs D's vote, but D's log is newer. C needs A's vote, but A's
-  log is longer. D does not campaign. This is inferred from the final states. An untested idea: D's refusal names its
-  conflicting entry, so that A can drop the joint configuration as it would on B's append.
-- **375735.** At format version 1, a replayed request deletes a voter that has caught up.
-- **304169.** A node without a free byte wrote about 150 small segments in 65 ms, and used up its reserve.
-
-## Found by reading
-
-- After a divergence of the catalog, a topic that is created before the diverged node reports can reuse a lost partition ID,
-  and so expose that partition's records. Lost moves and resizes are not reconciled.
-- A recovery of the catalog, and an HTTP request without `last_index`, are not compared with their plan. A delayed one can
-  hit a group that has had a quorum since.
-- [surviving-history](surviving-history.md) and [retried-batches](retried-batches.md) list further limits.
+- A duplicate of a refused operation can still start it, if it is over 10 s late or reaches a new leader of the catalog.
+- A deletion by a lost catalog that is not yet applied when the fence is proposed still releases the partition's history.
+- A peer whose segment file vanishes while a survivor copies it can delay the recovery until that peer stops.
+- If a replay's batch at the compared offset is unreadable, the replay counts as diverged, and its later segments are dropped.
+- The segment survey keeps no progress across its timeout of at most 120 s, so hundreds of large segments on a slow disk could make it repeat.
+- `node maintenance start` ignores pending segment repairs.
+- [surviving-history](surviving-history.md), [diverged-replicas](diverged-replicas.md) and [retried-batches](retried-batches.md)
+  list further limits.
