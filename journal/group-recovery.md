@@ -22,7 +22,7 @@ All options were compared by reasoning; only the chosen ones were built.
 
 Every step of the reconciliation is derived from the groups' current inventories, so a new controller just starts again.
 
-Lost bytes are removed in two places. The survivor drops what an unfinished catch-up had copied beyond its log, and a
+In release 0.1, lost bytes are removed in two places. The survivor drops what an unfinished catch-up had copied beyond its log, and a
 returning member drops retained segments that are longer than the group's, or that the group lacks. Shorter ones go through
 the existing verification and repair. That was at first believed to suffice, but verification trusted the bytes that were
 still in memory ([review](review-of-features.md)), so a discarded replica's buffers are now evicted first.

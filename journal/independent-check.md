@@ -137,4 +137,5 @@ disks, recoveries, size limits of retention, a joint configuration without a maj
 `docs/clients.md`.
 
 On 2f68dc7, `audit/run --seed 2 --duration 0 --clock-jump-duration 620` held each wrong clock through the search for unused
-groups. All 32 checks held, over 3,811,851 acknowledged appends.
+groups. All 32 checks held, over 3,811,851 acknowledged appends, and again with `--seed 3` on be4af24, over 3,699,304.
+On d5531ce, `audit/run --seed 1 --duration 0` passed with 805,870.

@@ -15,13 +15,17 @@ wrong: most of the later faults occur in one seed of 10,000 or fewer.
 | 78a7179 | 1,000,000 | 102,400 | 1 |
 | be4af24 | 1,200,000 | 102,400 | 6 |
 | a12380d | 1,500,000 | 102,400 | 2 |
+| d5531ce | 1,500,000 | 102,400 | 0 |
+
+The last row repeats the range before it, after two narrow fixes, so it is no independent sample. Both seeds still reach the state
+in which they had failed.
 
 A sweep of 102,400 seeds costs about 45 core-hours. With 30 threads, half of the time went to garbage collection, because
 each simulated backup copied a whole disk. Shared sectors cut the pauses of 100 seeds from 12 s to 3.5 s, with identical counters.
 
 ## Causes
 
-All 23 failures of the last four sweeps were faults of the product. Each cause has a directed test, and the entry of its area has the options.
+All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a directed test, and the entry of its area has the options.
 
 | Seeds | After a recovery | Cause |
 | --- | --- | --- |
