@@ -37,7 +37,7 @@ class FormatFixtureIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = 1)
+  @ValueSource(ints = {1, 2})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
     cluster.startCluster(NODE_IDS.size(), 2);
