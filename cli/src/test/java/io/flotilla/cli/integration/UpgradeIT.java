@@ -5,33 +5,33 @@ import static org.awaitility.Awaitility.await;
 
 import io.flotilla.cli.local.LocalNode;
 import io.flotilla.schema.FormatVersion;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A rolling upgrade under load. compatibility/build-previous builds the previous release. */
-@EnabledIfSystemProperty(named = "flotilla.previous.launcher", matches = ".+")
+/** A rolling upgrade under load. compatibility/build-previous builds the earlier releases. */
 class UpgradeIT {
-  private static final String PREVIOUS = System.getProperty("flotilla.previous.launcher");
   private static final String CURRENT = TestCluster.LAUNCHER;
-  private static final int PREVIOUS_VERSION = FormatVersion.LATEST - 1;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   @AutoClose TestCluster cluster;
 
-  @Test
-  void upgradesNodeByNodeWithRollbacks() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void upgradesNodeByNodeWithRollbacks(int previousVersion) throws Exception {
+    String previousLauncher = buildRelease(previousVersion);
     cluster = new TestCluster(directory);
-    cluster.setLauncher(PREVIOUS);
+    cluster.setLauncher(previousLauncher);
     cluster.startCluster(4, 2);
     var before = new StoredState(cluster, "before");
     before.writeState();
@@ -42,7 +42,10 @@ class UpgradeIT {
 
     restartNode(1, CURRENT);
     restartNode(2, CURRENT);
-    assertVersions(PREVIOUS_VERSION, List.of(FormatVersion.LATEST, FormatVersion.LATEST, 0, 0));
+    int reportedVersion = FormatVersion.toComponent(previousVersion);
+    assertVersions(
+        previousVersion,
+        List.of(FormatVersion.LATEST, FormatVersion.LATEST, reportedVersion, reportedVersion));
     assertThat(
             cluster
                 .startCommand("upgrade finish --yes" + getAdminFlag())
@@ -59,7 +62,7 @@ class UpgradeIT {
 
     // The previous release now opens what only nodes of the current one have written.
     cluster.killNodes(List.of(2));
-    startNode(2, PREVIOUS);
+    startNode(2, previousLauncher);
     mixed.movePartition();
     assertThat(
             cluster
@@ -73,7 +76,7 @@ class UpgradeIT {
     cluster.runJson("upgrade finish --yes");
     assertThat(cluster.runJson("status --problems").toString()).doesNotContain("upgrade_pending");
     upgraded.movePartition();
-    assertPreviousReleaseIsRefused(3);
+    assertPreviousReleaseIsRefused(3, previousLauncher, previousVersion);
     assertVersions(FormatVersion.LATEST, Collections.nCopies(4, FormatVersion.LATEST));
 
     assertThat(load.isRunning()).isTrue();
@@ -86,6 +89,16 @@ class UpgradeIT {
     for (LocalNode node : cluster.openCluster().getNodes()) {
       assertThat(node.getLogFile()).content().doesNotContain("malformed frame");
     }
+  }
+
+  private static String buildRelease(int formatVersion) throws Exception {
+    Process build =
+        new ProcessBuilder("../compatibility/build-previous", String.valueOf(formatVersion))
+            .redirectError(Redirect.INHERIT)
+            .start();
+    String launcher = build.inputReader().readLine();
+    assertThat(build.waitFor()).as("exit status of compatibility/build-previous").isZero();
+    return launcher;
   }
 
   private void restartNode(int nodeId, String launcher) throws Exception {
@@ -104,15 +117,16 @@ class UpgradeIT {
         .until(() -> cluster.runJson("status").get("healthy").asBoolean());
   }
 
-  private void assertPreviousReleaseIsRefused(int nodeId) throws Exception {
+  private void assertPreviousReleaseIsRefused(
+      int nodeId, String previousLauncher, int previousVersion) throws Exception {
     cluster.runLocal("stop-node --node " + nodeId);
-    cluster.setLauncher(PREVIOUS);
+    cluster.setLauncher(previousLauncher);
     assertThat(
             cluster
                 .startCommand("local start-node --directory cluster --node " + nodeId)
                 .assertExitCode(1)
                 .readErrors())
-        .contains("format version " + FormatVersion.LATEST, "up to " + PREVIOUS_VERSION);
+        .contains("format version " + FormatVersion.LATEST, "up to " + previousVersion);
     startNode(nodeId, CURRENT);
   }
 

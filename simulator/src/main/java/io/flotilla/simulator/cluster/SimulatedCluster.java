@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedCluster {
   private final Simulation simulation;
   private final SimulationLog log;
+  private final int initialFormatVersion;
   private final NodeTuning tuning;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SendListener> sendListeners = new ArrayList<>();
@@ -36,11 +37,16 @@ public final class SimulatedCluster {
   public SimulatedCluster(Simulation simulation, SimulationLog log, int initialFormatVersion) {
     this.simulation = simulation;
     this.log = log;
+    this.initialFormatVersion = initialFormatVersion;
     this.tuning = NodeTuning.createSmall(simulation.getRandom(), initialFormatVersion);
   }
 
   public Simulation getSimulation() {
     return simulation;
+  }
+
+  public int getInitialFormatVersion() {
+    return initialFormatVersion;
   }
 
   public SimulationLog getLog() {

@@ -12,23 +12,23 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Until the operator finishes an upgrade, no frame or file has a value of the latest version. */
+/** Until the operator finishes an upgrade, no frame or file has a value of a later version. */
 public final class RollbackIsPossible {
   private static final String VIOLATION = "The previous release cannot read a value";
-  private static final String PREFIX =
-      new String(
-          ByteBuffer.allocate(Long.BYTES)
-              .putLong(Codec.VERSION_PREFIX | FormatVersion.LATEST)
-              .array(),
-          ISO_8859_1);
 
   private final SimulatedCluster cluster;
+  private final List<String> laterPrefixes;
   private boolean finished;
 
   private RollbackIsPossible(SimulatedCluster cluster) {
     this.cluster = cluster;
+    this.laterPrefixes =
+        IntStream.rangeClosed(cluster.getInitialFormatVersion() + 1, FormatVersion.LATEST)
+            .mapToObj(RollbackIsPossible::encodePrefix)
+            .toList();
   }
 
   public static RollbackIsPossible install(SimulatedCluster cluster) {
@@ -40,6 +40,12 @@ public final class RollbackIsPossible {
             "Dropped a frame above the cluster's format version", invariant::handleDroppedFrame);
     invariant.checkFilesRepeatedly();
     return invariant;
+  }
+
+  private static String encodePrefix(int version) {
+    return new String(
+        ByteBuffer.allocate(Long.BYTES).putLong(Codec.VERSION_PREFIX | version).array(),
+        ISO_8859_1);
   }
 
   public void finishChecks() {
@@ -74,7 +80,7 @@ public final class RollbackIsPossible {
   }
 
   private void checkBytes(SimulatedNode node, String location, byte[] bytes) {
-    if (!finished && new String(bytes, ISO_8859_1).contains(PREFIX)) {
+    if (!finished && laterPrefixes.stream().anyMatch(new String(bytes, ISO_8859_1)::contains)) {
       throw new PromiseViolation(
           VIOLATION, "nodeId=%d location=%s".formatted(node.getNodeId(), location));
     }
