@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 
@@ -23,7 +22,11 @@ public final class ProcessRuntime implements NodeRuntime, AutoCloseable {
   private final List<ThreadIoExecutor> executors = new CopyOnWriteArrayList<>();
 
   /** The default seed derives from the clock, so cloned machines could draw equal IDs. */
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /**
+   * Clients see some values, such as member IDs, and must not derive the directory ID from them.
+   */
+  private final RandomGenerator random = new SecureRandom();
 
   public ProcessRuntime(NodeThread nodeThread, Transport transport, Disk dataDisk, Disk stateDisk) {
     this.nodeThread = nodeThread;

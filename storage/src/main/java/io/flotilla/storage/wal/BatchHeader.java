@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The start of a batch: magic (4 bytes), format version (4), the components in order, and a CRC32C
  * (4). The payload follows, with a 4-byte length before each record, then a CRC32C of the header
- * fields and the payload, and zeros up to the end of the block.
+ * fields and the payload, and zeros up to the end of the block. All versions keep this header.
  */
 record BatchHeader(
     long clusterId, long directoryId, long fileNumber, long firstSequence, int payloadBytes) {
@@ -23,16 +23,31 @@ record BatchHeader(
 
   private static final FileFormat FORMAT = FileFormat.create("FWAL", 1);
 
-  /** Returns null unless {@code bytes}, which were read from {@code path}, are a valid header. */
-  static @Nullable BatchHeader decode(byte[] bytes, String path) throws UnsupportedFormatException {
+  /**
+   * Returns null unless {@code bytes} are a header that was written under {@code directoryId} and
+   * {@code fileNumber}. Beyond the end of the log, a recycled file holds old records, which can
+   * resemble a header. Only the directory ID, which no client knows, distinguishes them, so no
+   * other field is evaluated before it.
+   */
+  static @Nullable BatchHeader decode(byte[] bytes, long directoryId, long fileNumber)
+      throws UnsupportedFormatException {
     ByteBuffer source = ByteBuffer.wrap(bytes);
     if (source.getInt() != FORMAT.magic() || !Blocks.hasValidChecksum(bytes)) {
       return null;
     }
     int version = source.getInt();
-    FORMAT.checkVersion(path, version);
-    return new BatchHeader(
-        source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getInt());
+    var header =
+        new BatchHeader(
+            source.getLong(),
+            source.getLong(),
+            source.getLong(),
+            source.getLong(),
+            source.getInt());
+    if (header.directoryId != directoryId || header.fileNumber != fileNumber) {
+      return null;
+    }
+    FORMAT.checkVersion(WalDirectory.getPath(fileNumber), version);
+    return header;
   }
 
   /** Returns the bytes that a batch takes in its file. */

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class BatchReader {
   private final DiskFile file;
   private final long fileNumber;
-  private final String path;
   private final long directoryId;
   private final long sizeBytes;
   private final ByteBuffer buffer;
@@ -24,7 +23,6 @@ final class BatchReader {
       throws IOException {
     this.file = file;
     this.fileNumber = fileNumber;
-    this.path = WalDirectory.getPath(fileNumber);
     this.directoryId = directoryId;
     this.sizeBytes = Blocks.alignDown(file.getSize());
     this.buffer = buffer.limit(0);
@@ -40,12 +38,7 @@ final class BatchReader {
       return null;
     }
     readBytes(position, headerBytes);
-    BatchHeader header = BatchHeader.decode(headerBytes, path);
-    return header != null
-            && header.fileNumber() == fileNumber
-            && header.directoryId() == directoryId
-        ? header
-        : null;
+    return BatchHeader.decode(headerBytes, directoryId, fileNumber);
   }
 
   /** Returns the payload of the batch at {@code position}, or null if it fails verification. */
@@ -65,9 +58,14 @@ final class BatchReader {
         : null;
   }
 
-  boolean hasHeaderAfter(long position) throws IOException {
+  /**
+   * Returns whether a batch follows that of {@code sequence} at {@code position}. A torn batch can
+   * contain a copy of this very file, whose headers have lower sequence numbers.
+   */
+  boolean hasHeaderAfter(long position, long sequence) throws IOException {
     for (long next = position + BLOCK_BYTES; next < sizeBytes; next += BLOCK_BYTES) {
-      if (readHeader(next) != null) {
+      BatchHeader header = readHeader(next);
+      if (header != null && header.firstSequence() > sequence) {
         return true;
       }
     }

@@ -72,7 +72,7 @@ final class WalReplay {
       long endPosition = replayBatches(reader);
       boolean used = endPosition > 0;
       // Files are written in order, so the spare files after the first one need no full scan.
-      if ((used || previousFileUsed) && reader.hasHeaderAfter(endPosition)) {
+      if ((used || previousFileUsed) && reader.hasHeaderAfter(endPosition, nextSequence)) {
         throw new LostWritesException(
             "A synced WAL batch is damaged: path=%s position=%d sequence=%d"
                 .formatted(WalDirectory.getPath(fileNumber), endPosition, nextSequence));
