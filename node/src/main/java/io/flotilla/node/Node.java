@@ -113,7 +113,7 @@ public final class Node {
     Messenger messenger = Messenger.create(options.nodeId(), options.peerAddress(), runtime);
     Cluster cluster = Cluster.recover(options.createClusterOptions(), runtime, messenger);
     SegmentStore store = SegmentStore.open(runtime, tuning.store(), cluster::getClusterId);
-    RecoveredStorage storage = RecoveredStorage.recover(runtime, tuning.wal(), cluster, store);
+    RecoveredStorage storage = RecoveredStorage.recover(runtime, tuning, cluster, store);
 
     NodeContext context =
         new NodeContext(tuning, runtime, messenger, cluster, store, storage.getWal());

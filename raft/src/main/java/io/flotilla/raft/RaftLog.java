@@ -2,9 +2,12 @@ package io.flotilla.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ final class RaftLog {
 
   /** The configuration at the base, then that of each later configuration entry. */
   private final List<Configuration> configurations = new ArrayList<>();
+
+  /** The recovered commands that {@link #entries} has only as empty ones, by index. */
+  private final NavigableMap<Long, ByteBuffer> offHeapCommands = new TreeMap<>();
 
   // Ring buffers with a power-of-two capacity. An end position is the running total of entry sizes.
   private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -31,7 +37,12 @@ final class RaftLog {
     baseIndex = lastIndex = commitIndex = appliedIndex = state.snapshotIndex();
     baseTerm = state.snapshotTerm();
     configurations.add(state.configuration());
-    state.entries().forEach(this::appendEntry);
+    if (state.entries() instanceof OffHeapEntries recovered) {
+      offHeapCommands.putAll(recovered.getCommandsByIndex());
+      recovered.getStoredEntries().forEach(this::appendEntry);
+    } else {
+      state.entries().forEach(this::appendEntry);
+    }
   }
 
   long getBaseIndex() {
@@ -56,6 +67,14 @@ final class RaftLog {
   }
 
   Entry getEntry(long index) {
+    return OffHeapEntries.loadEntry(getStoredEntry(index), findOffHeapCommand(index));
+  }
+
+  private @Nullable ByteBuffer findOffHeapCommand(long index) {
+    return offHeapCommands.isEmpty() ? null : offHeapCommands.get(index);
+  }
+
+  private Entry getStoredEntry(long index) {
     if (index <= baseIndex || index > lastIndex) {
       throw new RaftInvariantError(
           "No such entry: index=%d baseIndex=%d lastIndex=%d"
@@ -65,7 +84,7 @@ final class RaftLog {
   }
 
   long getTerm(long index) {
-    return index == baseIndex ? baseTerm : getEntry(index).term();
+    return index == baseIndex ? baseTerm : getStoredEntry(index).term();
   }
 
   EntryId getEntryId(long index) {
@@ -95,8 +114,11 @@ final class RaftLog {
   /** Returns the entries after {@code afterIndex}, up to and including {@code toIndex}. */
   List<Entry> listEntries(long afterIndex, long toIndex) {
     Entry[] result = new Entry[Math.toIntExact(toIndex - afterIndex)];
-    Arrays.setAll(result, i -> getEntry(afterIndex + 1 + i));
-    return List.of(result);
+    Arrays.setAll(result, i -> getStoredEntry(afterIndex + 1 + i));
+    return offHeapCommands.isEmpty()
+        ? List.of(result)
+        : OffHeapEntries.createList(
+            List.of(result), offHeapCommands.subMap(afterIndex + 1, toIndex + 1));
   }
 
   /** Returns the size of those entries in {@code (afterIndex, toIndex]} that are in memory. */
@@ -129,7 +151,9 @@ final class RaftLog {
     if (lastIndex - baseIndex == entries.length) {
       doubleCapacity();
     }
-    endPositions[getSlot(entry.index())] = getEndPosition(lastIndex) + entry.getSizeBytes();
+    ByteBuffer offHeapCommand = findOffHeapCommand(entry.index());
+    int sizeBytes = entry.getSizeBytes() + (offHeapCommand == null ? 0 : offHeapCommand.capacity());
+    endPositions[getSlot(entry.index())] = getEndPosition(lastIndex) + sizeBytes;
     entries[getSlot(entry.index())] = entry;
     lastIndex++;
     if (entry.payload() instanceof Payload.ConfigurationChange change) {
@@ -145,6 +169,7 @@ final class RaftLog {
     for (; lastIndex > index; lastIndex--) {
       entries[getSlot(lastIndex)] = null;
     }
+    offHeapCommands.tailMap(index + 1).clear();
     configurations.removeIf(configuration -> configuration.index() > index);
   }
 
@@ -181,7 +206,10 @@ final class RaftLog {
   }
 
   private void dropFirstEntry() {
-    Entry entry = getEntry(baseIndex + 1);
+    Entry entry = getStoredEntry(baseIndex + 1);
+    if (!offHeapCommands.isEmpty()) {
+      offHeapCommands.remove(entry.index());
+    }
     baseEndPosition = getEndPosition(entry.index());
     entries[getSlot(entry.index())] = null;
     baseIndex = entry.index();

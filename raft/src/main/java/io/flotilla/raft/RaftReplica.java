@@ -275,6 +275,10 @@ public final class RaftReplica {
     return log.countBytes(log.getCommitIndex(), log.getLastIndex());
   }
 
+  public long getUnappliedBytes() {
+    return log.countBytes(log.getAppliedIndex(), log.getLastIndex());
+  }
+
   /** Returns the size of all entries in memory. */
   public long getLogBytes() {
     return log.countBytes(log.getBaseIndex(), log.getLastIndex());

@@ -16,7 +16,7 @@ public record RaftState(
     Configuration configuration,
     List<Entry> entries) {
   public RaftState {
-    entries = List.copyOf(entries);
+    entries = entries instanceof OffHeapEntries ? entries : List.copyOf(entries);
   }
 
   /** Returns the state of a new learner, which can start only from a snapshot. */

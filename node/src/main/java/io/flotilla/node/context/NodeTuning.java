@@ -27,7 +27,8 @@ import java.util.random.RandomGenerator;
  * @param maxProducerRows the pairs of producer and partition whose state fits, over all replicas
  * @param segmentBytes the size at which a segment is closed
  * @param checkpointWalBytes the WAL growth that starts a checkpoint on a node with few partitions
- * @param maxCheckpointWalBytes the same with many. A restart holds up to twice as much in the heap.
+ * @param maxCheckpointWalBytes the same with many. A restart replays up to twice as much, and holds
+ *     this much of it in the heap.
  * @param reservedDiskBytes the free space that is kept for elections, seals and deletions
  * @param retentionIntervalNanos the pause between two searches for expired segments
  * @param scrubIntervalNanos the pause between two passes of the scrubber

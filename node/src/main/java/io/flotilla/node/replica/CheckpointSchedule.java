@@ -36,6 +36,16 @@ final class CheckpointSchedule {
     intervalFraction = context.getRuntime().getRandom().nextDouble(0.3, 1);
   }
 
+  /** Counts the replayed entries as unreleased, or each restart could add to the next replay. */
+  void setRecoveredLogBytes(long logBytes) {
+    releasedPosition = -logBytes;
+  }
+
+  /** Returns the most bytes of recovered, unapplied entries that a round copies into manifests. */
+  long getMaxCapturedLogBytes() {
+    return tuning.maxCheckpointWalBytes() / 2;
+  }
+
   void setBufferedSegmentCount(int segmentCount) {
     long minBytes = tuning.checkpointWalBytes();
     intervalBytes =

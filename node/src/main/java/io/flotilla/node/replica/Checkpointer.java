@@ -64,6 +64,11 @@ final class Checkpointer {
         replica, new TrackedReplica(new SegmentReferences(replica, manifest, context.getStore())));
   }
 
+  /** Called once, when all recovered replicas are tracked. */
+  void countRecoveredLogs() {
+    schedule.setRecoveredLogBytes(countReplayBytes());
+  }
+
   /** Lets the recovered learners keep the segments that no other recovered replica refers to. */
   void keepEarlierCopies() {
     List<SegmentId> unreferencedIds = listUnreferencedSegments();
@@ -95,6 +100,11 @@ final class Checkpointer {
 
   boolean isOverdue() {
     return schedule.isOverdue(log.getAppendedBytes());
+  }
+
+  /** Returns whether no round can start before {@code replica} applies more of its log. */
+  boolean isWaitingForReplay(Replica replica) {
+    return !getReferences(replica).hasAppliedRecoveredLog() && isWaitingForReplay();
   }
 
   /** Runs {@code callback} when the manifest is durable, unless the replica is deleted by then. */
@@ -190,8 +200,11 @@ final class Checkpointer {
       long newBytes = schedule.getBytesSinceRoundStart(position);
       // A manifest contains the unapplied entries, so one taken now would copy the recovered WAL.
       boolean replaying = position < schedule.getThresholdBytes() && !hasAppliedRecoveredLogs();
-      if ((newBytes >= schedule.getThresholdBytes() && !replaying)
-          || (schedule.hasIntervalElapsed() && (newBytes > 0 || hasUncapturedEntries()))) {
+      boolean due =
+          isOverdue()
+              || (newBytes >= schedule.getThresholdBytes() && !replaying)
+              || (schedule.hasIntervalElapsed() && (newBytes > 0 || hasUncapturedEntries()));
+      if (due && !isWaitingForReplay()) {
         startRound();
       }
     } else if (schedule.isRoundLate(position) && !roundEscalated) {
@@ -296,6 +309,21 @@ final class Checkpointer {
   private boolean hasUncapturedEntries() {
     return trackedReplicas.entrySet().stream()
         .anyMatch(entry -> entry.getKey().getAppliedIndex() > entry.getValue().lastCapturedIndex);
+  }
+
+  /** Encoding a manifest takes several times its size in the heap. */
+  private boolean isWaitingForReplay() {
+    return countReplayBytes() > schedule.getMaxCapturedLogBytes();
+  }
+
+  /** Returns the unapplied bytes of the replicas that are still applying their recovered logs. */
+  private long countReplayBytes() {
+    return trackedReplicas.entrySet().stream()
+        .filter(
+            entry ->
+                !entry.getValue().deleted && !entry.getValue().references.hasAppliedRecoveredLog())
+        .mapToLong(entry -> entry.getKey().getRaft().getUnappliedBytes())
+        .sum();
   }
 
   private boolean hasAppliedRecoveredLogs() {

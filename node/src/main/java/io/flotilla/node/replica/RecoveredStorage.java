@@ -4,6 +4,7 @@ import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.wal.Wal;
 import io.flotilla.storage.wal.WalIdentity;
@@ -53,14 +54,15 @@ public final class RecoveredStorage {
 
   /** Blocks. */
   public static RecoveredStorage recover(
-      NodeRuntime runtime, WalOptions options, Cluster cluster, SegmentStore store)
+      NodeRuntime runtime, NodeTuning tuning, Cluster cluster, SegmentStore store)
       throws IOException {
+    WalOptions options = tuning.wal();
     ManifestFiles files = new ManifestFiles(runtime.getDataDisk());
     VerificationFiles verificationFiles = new VerificationFiles(runtime);
     ManifestFiles.Contents contents = files.readContents(cluster.getClusterId());
     String damage = findDamage(contents, cluster.getLocalNode().directoryId());
     if (damage == null) {
-      ManifestReplay replay = new ManifestReplay(contents.manifests());
+      ManifestReplay replay = new ManifestReplay(contents.manifests(), tuning);
       switch (Wal.open(
           runtime,
           options,

@@ -154,7 +154,7 @@ public final class Replica implements ReplicatedLog {
   public boolean hasRoomForAppends() {
     return canPropose()
         && raft.getUncommittedBytes() < context.getTuning().maxUncommittedBytes()
-        && !host.isOverloaded();
+        && !host.isOverloaded(this);
   }
 
   /** Returns whether this node and a quorum have disk space beyond their reserves. */

@@ -85,6 +85,7 @@ public final class ReplicaHost {
     this.groupFactory = groupFactory;
     this.changeListener = changeListener;
     storage.manifests.forEach(this::addReplica);
+    checkpointer.countRecoveredLogs();
     checkpointer.keepEarlierCopies();
     FileRepair.startRepairs(context.getStore(), this, storage.lostReplicaIds);
     verifier.addSegments(storage.registry.listRetainedSegments());
@@ -219,11 +220,12 @@ public final class ReplicaHost {
     changeListener.run();
   }
 
-  /** Returns whether the disk is behind, so that no more appends should enter this node. */
-  boolean isOverloaded() {
+  /** Returns whether the disk is behind, so that no more appends should enter {@code replica}. */
+  boolean isOverloaded(Replica replica) {
     return context.getStore().isOverloaded()
         || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes()
-        || checkpointer.isOverdue();
+        // A replica needs its leader's first entry to learn that its recovered log is committed.
+        || (checkpointer.isOverdue() && !checkpointer.isWaitingForReplay(replica));
   }
 
   void requestFlush(Replica replica) {
@@ -313,7 +315,7 @@ public final class ReplicaHost {
     // An overloaded follower drops entries. The leader sends them again and commits without it.
     if (envelope.message() instanceof RaftMessage.AppendRequest
         && envelope.groupId() != Topology.CATALOG_GROUP_ID
-        && (isOverloaded() || context.isReserveExhausted())) {
+        && (isOverloaded(replica) || context.isReserveExhausted())) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.partition.AppendCommand;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Payload;
@@ -155,7 +156,9 @@ final class SegmentReferences {
     }
     List<byte[]> commands = new ArrayList<>();
     for (Entry entry : entries) {
-      if (entry.payload() instanceof Payload.Command command) {
+      // Appends name no new partition, and their copies might not fit into the heap.
+      if (entry.payload() instanceof Payload.Command command
+          && !AppendCommand.isAppendCommand(command.data())) {
         commands.add(command.data());
       }
     }

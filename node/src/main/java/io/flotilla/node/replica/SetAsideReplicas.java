@@ -127,7 +127,7 @@ public final class SetAsideReplicas {
   }
 
   private Manifest replayLog(Manifest manifest) throws IOException {
-    var replay = new ManifestReplay(List.of(manifest));
+    var replay = new ManifestReplay(List.of(manifest), context.getTuning());
     ReplacedLog.replayRecords(
         context.getRuntime().getDataDisk(),
         context.getTuning().wal(),
