@@ -21,10 +21,9 @@ public final class ProcessRuntime implements NodeRuntime, AutoCloseable {
   private final Disk stateDisk;
   private final List<ThreadIoExecutor> executors = new CopyOnWriteArrayList<>();
 
-  /** The default seed derives from the clock, so cloned machines could draw equal IDs. */
-
   /**
-   * Clients see some values, such as member IDs, and must not derive the directory ID from them.
+   * Cloned machines must not draw equal IDs. Clients see some values, such as member IDs, and must
+   * not derive the directory ID from them.
    */
   private final RandomGenerator random = new SecureRandom();
 
