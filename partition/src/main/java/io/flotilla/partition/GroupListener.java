@@ -21,6 +21,14 @@ public interface GroupListener {
     handleAppend(batchIndex, LogError.NONE, baseOffset, partition);
   }
 
+  /**
+   * Replaces {@link #handleAppend} for a batch that is not stored because its first sequence was
+   * used below {@code limitOffset}, by a batch that the producer state no longer has.
+   */
+  default void handleLateRetry(int batchIndex, long limitOffset, OwnedPartition partition) {
+    handleAppend(batchIndex, LogError.OUTCOME_UNKNOWN, -1, partition);
+  }
+
   /** The partition was created, activated, sealed or deleted, or its Prepare was discarded. */
   void handleOwnershipChange(int partitionId);
 

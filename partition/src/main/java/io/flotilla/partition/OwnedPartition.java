@@ -247,16 +247,12 @@ public final class OwnedPartition {
       long nowMillis = clockBaseMillis + context.clockMillis();
       int row = producers.findRow(producerId);
       LogError error = producers.checkSequence(row, producerId, epoch, sequence);
+      if (error == LogError.SEQUENCE_CONFLICT) {
+        reportUsedSequence(row, sequence, recordCount, context.listener(), batchIndex);
+        return;
+      }
       if (error != LogError.NONE) {
-        long offset =
-            error == LogError.SEQUENCE_CONFLICT
-                ? producers.findBaseOffset(row, sequence, recordCount, endOffset)
-                : -1;
-        if (offset < 0) {
-          context.listener().handleAppend(batchIndex, error, -1, this);
-        } else {
-          context.listener().handleRetry(batchIndex, offset, this);
-        }
+        context.listener().handleAppend(batchIndex, error, -1, this);
         return;
       }
       if (row == ProducerTable.NO_ROW) {
@@ -280,6 +276,19 @@ public final class OwnedPartition {
       closeActiveSegment(context.store());
     }
     context.listener().handleAppend(batchIndex, LogError.NONE, baseOffset, this);
+  }
+
+  private void reportUsedSequence(
+      int row, int sequence, int recordCount, GroupListener listener, int batchIndex) {
+    long baseOffset = producers.findBaseOffset(row, sequence, recordCount, endOffset);
+    long windowStartOffset = producers.findWindowStartOffset(row, sequence, endOffset);
+    if (baseOffset >= 0) {
+      listener.handleRetry(batchIndex, baseOffset, this);
+    } else if (windowStartOffset >= 0) {
+      listener.handleLateRetry(batchIndex, windowStartOffset, this);
+    } else {
+      listener.handleAppend(batchIndex, LogError.SEQUENCE_CONFLICT, -1, this);
+    }
   }
 
   /** Closes the log. The last history range of the result is this group's, if it has segments. */

@@ -93,11 +93,11 @@ final class ProducerTable {
     if (epoch > getEpoch(row)) {
       return baseSequence == 0 ? LogError.NONE : LogError.SEQUENCE_GAP;
     }
-    int distance = addSequences(baseSequence, -getLastSequence(row) - 1);
+    int distance = RecordBatches.subtractSequences(baseSequence, getLastSequence(row) + 1);
     if (distance == 0) {
       return LogError.NONE;
     }
-    return distance < 1 << 30 ? LogError.SEQUENCE_GAP : LogError.SEQUENCE_CONFLICT;
+    return distance > 0 ? LogError.SEQUENCE_GAP : LogError.SEQUENCE_CONFLICT;
   }
 
   /** Returns the base offset of the retained batch with these sequences, or -1. */
@@ -112,6 +112,22 @@ final class ProducerTable {
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns the base offset of the oldest retained batch if {@code baseSequence} precedes it and
+   * the epoch can have earlier batches, or -1.
+   */
+  long findWindowStartOffset(int row, int baseSequence, long endOffset) {
+    int sequence = addSequences(getLastSequence(row), 1);
+    long batch = 0;
+    for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
+      batch = words[row * ROW_WORDS + word];
+      sequence = addSequences(sequence, -(int) (batch & RecordBatches.MAX_RECORD_COUNT));
+    }
+    return batch != 0 && RecordBatches.subtractSequences(baseSequence, sequence) < 0
+        ? getBaseOffset(batch, endOffset)
+        : -1;
   }
 
   /** Adds a row for a new producer. Returns NO_ROW if the table is full of recent producers. */

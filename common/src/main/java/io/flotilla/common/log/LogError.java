@@ -11,7 +11,7 @@ public enum LogError {
   OUTCOME_UNKNOWN,
   /** Refused: the base sequence is ahead of the producer's next sequence. */
   SEQUENCE_GAP,
-  /** Refused: the base sequence is used, and the batch repeats none of the five latest ones. */
+  /** Refused: the base sequence is used, and the batch differs from the one that used it. */
   SEQUENCE_CONFLICT,
   /** Refused: the producer epoch is lower than the stored one. */
   INVALID_PRODUCER_EPOCH,

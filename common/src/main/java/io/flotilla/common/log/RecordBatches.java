@@ -101,6 +101,11 @@ public final class RecordBatches {
     return (int) INT.get(bytes, position + BASE_SEQUENCE_POSITION);
   }
 
+  /** Returns the signed distance between two sequences, which wrap from 2^31 - 1 to 0. */
+  public static int subtractSequences(int sequence, int otherSequence) {
+    return (sequence - otherSequence) << 1 >> 1;
+  }
+
   public static int getRecordCount(byte[] bytes, int position) {
     return (int) INT.get(bytes, position + RECORD_COUNT_POSITION);
   }

@@ -142,14 +142,15 @@ final class AppendQueue {
     }
   }
 
-  /** Has the batch compared with the one at {@code baseOffset}, which has the same sequences. */
-  void verifyRetry(int batchIndex, long baseOffset) {
+  /** Has the batch compared with the stored one. See {@link RetriedAppend} for the parameters. */
+  void verifyRetry(int batchIndex, long baseOffset, boolean late) {
     if (applying != null) {
       router.verifyRetry(
           new RetriedAppend(
               applying.command.getPartitionId(batchIndex),
               applying.command.getBatch(batchIndex),
               baseOffset,
+              late,
               applying.callbacks.get(batchIndex)));
     }
   }

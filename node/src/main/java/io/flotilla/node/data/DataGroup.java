@@ -131,7 +131,12 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public void handleRetry(int batchIndex, long baseOffset, OwnedPartition partition) {
-    appends.verifyRetry(batchIndex, baseOffset);
+    appends.verifyRetry(batchIndex, baseOffset, /* late= */ false);
+  }
+
+  @Override
+  public void handleLateRetry(int batchIndex, long limitOffset, OwnedPartition partition) {
+    appends.verifyRetry(batchIndex, limitOffset, /* late= */ true);
   }
 
   @Override

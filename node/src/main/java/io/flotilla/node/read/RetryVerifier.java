@@ -25,6 +25,9 @@ final class RetryVerifier {
 
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  private static final int SEARCH_READ_BYTES = 256 * 1024;
+  private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
   private record QueuedRetry(RetriedAppend retry, long deadlineNanos) {}
 
   private final NodeContext context;
@@ -33,6 +36,9 @@ final class RetryVerifier {
 
   /** Separate, so that an unreachable holder of history delays no other retry. */
   private final ReadQueue remoteReads = new ReadQueue();
+
+  /** Separate, because a search of the log can take many reads. */
+  private final ReadQueue searches = new ReadQueue();
 
   private final class ReadQueue {
     private final ArrayDeque<QueuedRetry> retries = new ArrayDeque<>();
@@ -71,6 +77,9 @@ final class RetryVerifier {
         // Retention has deleted the batch, so the records cannot be compared. A refusal would make
         // correct clients store it again.
         failRetry(retry, LogError.OUTCOME_UNKNOWN, partition.getStartOffset());
+      } else if (retry.late()) {
+        runningCount++;
+        searchLog(retry, group, partition);
       } else {
         runningCount++;
         SegmentReads.readBatches(
@@ -83,11 +92,41 @@ final class RetryVerifier {
       }
     }
 
+    private void searchLog(RetriedAppend retry, DataGroup group, OwnedPartition partition) {
+      long deadlineNanos = context.getNanoTime() + SEARCH_TIMEOUT_NANOS;
+      SequenceSearch.BatchSource source =
+          (offset, callback) -> {
+            if (deadlineNanos - context.getNanoTime() <= 0
+                || offset < partition.getStartOffset()
+                || router.findServingGroup(retry.partitionId()) != group) {
+              callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
+              return;
+            }
+            SegmentReads.readBatches(
+                context,
+                group.getReplica(),
+                partition,
+                offset,
+                SEARCH_READ_BYTES,
+                // A read from memory completes at once, so the search would recurse and not yield.
+                result -> context.getScheduler().schedule(0, () -> callback.accept(result)));
+          };
+      SequenceSearch.findBatch(
+          source,
+          partition.getStartOffset(),
+          retry.baseOffset(),
+          retry.batch(),
+          stored -> compareBatches(retry, partition, stored));
+    }
+
     private void compareBatches(RetriedAppend retry, OwnedPartition partition, ReadResult stored) {
       if (stored.status() != ReadResult.Status.DATA) {
-        finishRead(retry, partition, LogError.OUTCOME_UNKNOWN);
+        finishRead(retry, partition, stored, LogError.OUTCOME_UNKNOWN);
       } else if (RecordBatches.haveEqualContents(retry.batch(), stored.batches())) {
-        finishRead(retry, partition, LogError.NONE);
+        finishRead(retry, partition, stored, LogError.NONE);
+      } else if (RecordBatches.getBaseSequence(retry.batch(), 0)
+          != RecordBatches.getBaseSequence(stored.batches(), 0)) {
+        finishRead(retry, partition, stored, LogError.SEQUENCE_CONFLICT);
       } else {
         retry
             .callback()
@@ -96,13 +135,17 @@ final class RetryVerifier {
                 stored.batches(),
                 equal ->
                     finishRead(
-                        retry, partition, equal ? LogError.NONE : LogError.SEQUENCE_CONFLICT));
+                        retry,
+                        partition,
+                        stored,
+                        equal ? LogError.NONE : LogError.SEQUENCE_CONFLICT));
       }
     }
 
-    private void finishRead(RetriedAppend retry, OwnedPartition partition, LogError error) {
+    private void finishRead(
+        RetriedAppend retry, OwnedPartition partition, ReadResult stored, LogError error) {
       if (error == LogError.NONE) {
-        acknowledgeRetry(retry, partition);
+        acknowledgeRetry(retry, partition, RecordBatches.getBaseOffset(stored.batches(), 0));
       } else {
         failRetry(retry, error);
       }
@@ -122,7 +165,7 @@ final class RetryVerifier {
     boolean remote =
         !history.isEmpty()
             && retry.baseOffset() < history.getLast().segments().getLast().endOffset();
-    (remote ? remoteReads : localReads).addRetry(retry);
+    (retry.late() ? searches : remote ? remoteReads : localReads).addRetry(retry);
   }
 
   private @Nullable OwnedPartition findPartition(RetriedAppend retry) {
@@ -130,10 +173,9 @@ final class RetryVerifier {
     return group == null ? null : group.getState().findPartition(retry.partitionId());
   }
 
-  private static void acknowledgeRetry(RetriedAppend retry, OwnedPartition partition) {
-    retry
-        .callback()
-        .completeAppend(LogError.NONE, retry.baseOffset(), partition.getStartOffset(), null);
+  private static void acknowledgeRetry(
+      RetriedAppend retry, OwnedPartition partition, long baseOffset) {
+    retry.callback().completeAppend(LogError.NONE, baseOffset, partition.getStartOffset(), null);
   }
 
   private void failRetry(RetriedAppend retry, LogError error) {

@@ -8,6 +8,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,65 @@ final class ProducerScenarioTest extends ScenarioBase {
     cluster.waitForSuccess(operationId);
 
     window.forEach(client::appendBatch);
+  }
+
+  @Test
+  void retriesBehindManyLaterBatchesGetTheirOriginalOffsets() {
+    List<ProducedBatch> stored = Stream.generate(client::createBatch).limit(30).toList();
+    stored.subList(0, 10).forEach(client::appendBatch);
+    activateMove(DESTINATION);
+    stored.subList(10, 30).forEach(client::appendBatch);
+
+    stored.forEach(client::appendBatch);
+  }
+
+  @Test
+  void lateRetryIsFoundAmongBatchesOfOtherProducers() {
+    ScenarioClient shared = cluster.createTopic("shared", 1).getFirst();
+    List<ProducedBatch> stored = Stream.generate(shared::createBatch).limit(12).toList();
+    SimulatedNode leader = shared.findLeader();
+    List<ScenarioClient.AppendResult> results = new ArrayList<>();
+    for (ProducedBatch batch : stored) {
+      results.add(shared.tryAppend(leader, batch));
+      shared.appendFillerBatches(100);
+    }
+
+    assertThat(results).allMatch(result -> result.error() == LogError.NONE);
+    assertThat(stored.stream().map(batch -> shared.tryAppend(leader, batch))).isEqualTo(results);
+  }
+
+  @Test
+  void lateBatchWithOtherRecordsIsRefused() {
+    ProducedBatch stored = client.createBatch();
+    client.appendBatch(stored);
+    client.appendBatches(2 * MAX_IN_FLIGHT_BATCHES);
+
+    for (int recordCount : List.of(stored.recordCount(), stored.recordCount() + 1)) {
+      ProducedBatch rebuilt =
+          ProducedBatch.create(
+              client.getPartitionId(),
+              stored.producerId(),
+              stored.baseSequence(),
+              recordCount,
+              0,
+              cluster.getSimulation().getRandom());
+      assertThat(client.tryAppend(client.findLeader(), rebuilt).error())
+          .isEqualTo(LogError.SEQUENCE_CONFLICT);
+    }
+  }
+
+  @Test
+  void lateRetryOfBatchThatRetentionDeletedHasUnknownOutcome() {
+    ScenarioClient expiring = cluster.createTopic("expiring", 1).getFirst();
+    ProducedBatch stored = expiring.createBatch();
+    expiring.appendBatch(stored);
+    expiring.appendBytes(1_000_000);
+    cluster.setRetentionBytes("expiring", 100_000);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    SimulatedNode leader = expiring.findLeader();
+    assertThat(expiring.getOffsets(leader).startOffset()).isPositive();
+
+    assertThat(expiring.tryAppend(leader, stored).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
   }
 
   @Test
