@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A view whose parts are shared with its predecessor unless they have changed. */
@@ -50,37 +51,45 @@ final class ImmutableClusterView implements ClusterView {
           TopicIndex.create(Topologies.EMPTY),
           RouteArray.EMPTY,
           Map.of(),
-          new byte[0]);
+          new byte[0],
+          () -> false);
 
   private final Layout layout;
   private final TopicIndex topics;
   private final RouteArray routes;
   private final Map<Integer, GroupHealth> healthByGroup;
   private final byte[] secret;
+  private final BooleanSupplier recencyCheck;
 
   private ImmutableClusterView(
       Layout layout,
       TopicIndex topics,
       RouteArray routes,
       Map<Integer, GroupHealth> healthByGroup,
-      byte[] secret) {
+      byte[] secret,
+      BooleanSupplier recencyCheck) {
     this.layout = layout;
     this.topics = topics;
     this.routes = routes;
     this.healthByGroup = healthByGroup;
     this.secret = secret;
+    this.recencyCheck = recencyCheck;
   }
 
   ImmutableClusterView withRoutes(RouteArray newRoutes) {
-    return new ImmutableClusterView(layout, topics, newRoutes, healthByGroup, secret);
+    return new ImmutableClusterView(layout, topics, newRoutes, healthByGroup, secret, recencyCheck);
   }
 
   ImmutableClusterView withHealth(Map<Integer, GroupHealth> newHealthByGroup) {
-    return new ImmutableClusterView(layout, topics, routes, newHealthByGroup, secret);
+    return new ImmutableClusterView(layout, topics, routes, newHealthByGroup, secret, recencyCheck);
   }
 
   ImmutableClusterView withSecret(byte[] newSecret) {
-    return new ImmutableClusterView(layout, topics, routes, healthByGroup, newSecret);
+    return new ImmutableClusterView(layout, topics, routes, healthByGroup, newSecret, recencyCheck);
+  }
+
+  ImmutableClusterView withRecencyCheck(BooleanSupplier newCheck) {
+    return new ImmutableClusterView(layout, topics, routes, healthByGroup, secret, newCheck);
   }
 
   ImmutableClusterView withTopology(long clusterId, Topology topology, IntSet hiddenNodeIds) {
@@ -89,7 +98,8 @@ final class ImmutableClusterView implements ClusterView {
         topology.topicsVersion() == topics.version ? topics : TopicIndex.create(topology),
         routes,
         healthByGroup,
-        secret);
+        secret,
+        recencyCheck);
   }
 
   @Override
@@ -137,6 +147,11 @@ final class ImmutableClusterView implements ClusterView {
   @Override
   public GroupHealth getGroupHealth(int groupId) {
     return healthByGroup.getOrDefault(groupId, GroupHealth.HEALTHY);
+  }
+
+  @Override
+  public boolean isRecent() {
+    return recencyCheck.getAsBoolean();
   }
 
   @Override

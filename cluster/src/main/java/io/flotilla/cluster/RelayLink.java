@@ -13,6 +13,7 @@ final class RelayLink {
   private final NodeContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
+  private final TopologyRecency recency;
   private final int relayNodeId;
   private final IntLinkedOpenHashSet unsentPartitionIds = new IntLinkedOpenHashSet();
   private RouteRelay.Cursor cursor = RouteRelay.Cursor.INITIAL;
@@ -23,10 +24,16 @@ final class RelayLink {
   /** The relay's process that has all local routes except the unsent ones, or 0. */
   private long suppliedProcessId;
 
-  RelayLink(NodeContext context, RouteTable table, TopologyStore topologies, int relayNodeId) {
+  RelayLink(
+      NodeContext context,
+      RouteTable table,
+      TopologyStore topologies,
+      TopologyRecency recency,
+      int relayNodeId) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
+    this.recency = recency;
     this.relayNodeId = relayNodeId;
   }
 
@@ -47,13 +54,19 @@ final class RelayLink {
   void sendWatch() {
     if (!closed) {
       long timeoutNanos = context.tuning().watchHoldNanos() + context.tuning().callTimeoutNanos();
+      long requestNanos = context.scheduler().getNanoTime();
       context
           .messenger()
-          .call(relayNodeId, RouteRelay.WATCH, cursor, timeoutNanos, this::handleUpdate);
+          .call(
+              relayNodeId,
+              RouteRelay.WATCH,
+              cursor,
+              timeoutNanos,
+              update -> handleUpdate(update, requestNanos));
     }
   }
 
-  private void handleUpdate(RouteRelay.@Nullable Update update) {
+  private void handleUpdate(RouteRelay.@Nullable Update update, long requestNanos) {
     reachable = update != null;
     if (update == null) {
       context.scheduler().schedule(context.tuning().discoveryIntervalNanos(), this::sendWatch);
@@ -62,6 +75,7 @@ final class RelayLink {
     cursor = update.cursor();
     table.mergeRoutes(update.routes().unpack());
     topologies.offerVersion(relayNodeId, cursor.topologyVersion());
+    recency.recordVersion(cursor.topologyVersion(), requestNanos);
     supplyProcess(cursor.processId());
     sendWatch();
   }

@@ -15,18 +15,20 @@ final class RouteDistribution {
   private final NodeContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
+  private final TopologyRecency recency;
   private final Map<Integer, RelayLink> linksByNode = new TreeMap<>();
 
   RouteDistribution(NodeContext context, RouteTable table, TopologyStore topologies) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
+    recency = new TopologyRecency(context, table, topologies);
   }
 
   /** Called when the node has joined. Routes that were published earlier are delivered too. */
   void start() {
     RouteRelay.serve(context, table, topologies);
-    RoutePoller poller = new RoutePoller(context, table, topologies);
+    RoutePoller poller = new RoutePoller(context, table, topologies, recency);
     poller.serve();
     table.addPublicationListener(
         routes -> linksByNode.values().forEach(link -> link.enqueueRoutes(routes)));
@@ -39,6 +41,10 @@ final class RouteDistribution {
             () -> {
               if (areRelaysUnreachable()) {
                 poller.pollNextNodes();
+              } else if (linksByNode.isEmpty()) {
+                // The only member of the catalog has no relay to compare its topology with.
+                recency.recordVersion(
+                    topologies.getTopology().version(), context.scheduler().getNanoTime());
               }
             });
   }
@@ -58,7 +64,7 @@ final class RouteDistribution {
     }
     for (int nodeId : relayNodeIds) {
       if (nodeId != context.getNodeId() && !linksByNode.containsKey(nodeId)) {
-        RelayLink link = new RelayLink(context, table, topologies, nodeId);
+        RelayLink link = new RelayLink(context, table, topologies, recency, nodeId);
         linksByNode.put(nodeId, link);
         link.sendWatch();
       }

@@ -29,16 +29,19 @@ final class RoutePoller {
   private final NodeContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
+  private final TopologyRecency recency;
   private final Int2ObjectMap<Revision> revisionsByNode = new Int2ObjectOpenHashMap<>();
   private final IntSet pendingNodeIds = new IntOpenHashSet();
   private long publicationCount;
   private @Nullable PackedRoutes localRoutes;
   private int rotationIndex;
 
-  RoutePoller(NodeContext context, RouteTable table, TopologyStore topologies) {
+  RoutePoller(
+      NodeContext context, RouteTable table, TopologyStore topologies, TopologyRecency recency) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
+    this.recency = recency;
     this.rotationIndex = context.getNodeId();
   }
 
@@ -55,6 +58,7 @@ final class RoutePoller {
 
   void pollNextNodes() {
     List<NodeInfo> nodes = Topologies.listUnretiredNodes(topologies.getTopology());
+    long requestNanos = context.scheduler().getNanoTime();
     for (int i = 0; i < Math.min(nodes.size(), context.tuning().pollFanOut()); i++) {
       rotationIndex = (rotationIndex + 1) % nodes.size();
       int nodeId = nodes.get(rotationIndex).nodeId();
@@ -66,17 +70,18 @@ final class RoutePoller {
                 POLL,
                 revisionsByNode.getOrDefault(nodeId, Revision.NONE),
                 context.tuning().callTimeoutNanos(),
-                response -> handleResponse(nodeId, response));
+                response -> handleResponse(nodeId, response, requestNanos));
       }
     }
   }
 
-  private void handleResponse(int nodeId, @Nullable Response response) {
+  private void handleResponse(int nodeId, @Nullable Response response, long requestNanos) {
     pendingNodeIds.remove(nodeId);
     if (response != null) {
       revisionsByNode.put(nodeId, response.revision);
       table.mergeRoutes(response.routes.unpack());
       topologies.offerVersion(nodeId, response.topologyVersion);
+      recency.recordVersion(response.topologyVersion, requestNanos);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,6 +114,10 @@ public final class RouteTable {
 
   void setClusterSecret(byte[] secret) {
     view = view.withSecret(secret);
+  }
+
+  void setRecencyCheck(BooleanSupplier recencyCheck) {
+    view = view.withRecencyCheck(recencyCheck);
   }
 
   void setGroupHealth(Map<Integer, GroupHealth> healthByGroup) {

@@ -137,6 +137,31 @@ class ControlApiTest {
   }
 
   @Test
+  void nodeWithoutRecentContactAsksTheCatalogForThePartitionCount() throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+
+    var response = client.call(createMetadata("auth"), 6, MetadataResponseData.class);
+
+    assertThat(response.topics().find("auth").partitions()).hasSize(201);
+  }
+
+  @Test
+  void nodeThatIsCutOffGivesItsPartitionCountOnlyToAdminTools() throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+    var description = createMetadata("auth").setAllowAutoTopicCreation(false);
+
+    assertThat(client.call(description, 12, MetadataResponseData.class).topics())
+        .extracting(described -> described.partitions().size())
+        .containsExactly(200);
+    assertThat(client.call(description, 6, MetadataResponseData.class).topics())
+        .extracting(MetadataResponseTopic::errorCode)
+        .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
+    assertThat(getTopicError("auth")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(client.readUntilClosed()).isZero();
+  }
+
+  @Test
   void requestsShareOneRefreshAndDoNotWaitForASilentCatalog() throws IOException {
     cluster.catalogSilent = true;
     List<RawClient> clients = new ArrayList<>();

@@ -40,7 +40,8 @@ final class InMemoryCluster implements TopicService {
       Map<String, Topic> topics,
       List<Route> routes,
       AccessPolicy policy,
-      int replicationFactor)
+      int replicationFactor,
+      boolean isRecent)
       implements ClusterView {
     @Override
     public int getReplicationFactor() {
@@ -110,7 +111,8 @@ final class InMemoryCluster implements TopicService {
 
   private final List<Broker> brokers = new ArrayList<>();
   private final Map<String, Topic> topics = new TreeMap<>();
-  private volatile View view = new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY, 0);
+  private volatile View view =
+      new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY, 0, true);
   private int replicationFactor = 3;
   private AccessPolicy policy = AccessPolicy.EMPTY;
   private long nextProducerId;
@@ -176,7 +178,19 @@ final class InMemoryCluster implements TopicService {
 
   void publishView() {
     List<Route> routes = partitions.stream().map(partition -> partition.route).toList();
-    view = new View(List.copyOf(brokers), new TreeMap<>(topics), routes, policy, replicationFactor);
+    view =
+        new View(
+            List.copyOf(brokers), new TreeMap<>(topics), routes, policy, replicationFactor, true);
+  }
+
+  /** Extends a topic by one partition while the node has no contact with the cluster. */
+  void extendTopicUnnoticed(Topic topic) {
+    runOnNodeThread(
+        () -> {
+          var extension = new TopicChange.Extend(topic.partitionIds().length + 1);
+          topics.put(topic.name(), applyAction(topic, extension));
+          view = new View(view.brokers, view.topics, view.routes, policy, replicationFactor, false);
+        });
   }
 
   int getHeldAppendCount() {

@@ -41,4 +41,13 @@ public interface ClusterView {
   default GroupHealth getGroupHealth(int groupId) {
     return GroupHealth.HEALTHY;
   }
+
+  /**
+   * Returns whether the node has, within the last 2 s, had the topology of a catalog member or, if
+   * none answers, of any other node. It needs no quorum. Unlike the other results, this one changes
+   * with time.
+   */
+  default boolean isRecent() {
+    return true;
+  }
 }

@@ -4,6 +4,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,8 +16,16 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Metadata. Known topics are answered on the event loop, and no topic is created. */
+/**
+ * Metadata. Known topics are answered on the event loop, and no topic is created.
+ *
+ * <p>A partition count also claims that no higher partition exists, and producers fail or drop the
+ * records for one. So a node that has had no contact with the cluster first asks the catalog.
+ */
 final class MetadataHandler implements ApiHandler {
+  /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
+  private static final int FIRST_FLEXIBLE_VERSION = 9;
+
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
@@ -36,12 +45,14 @@ final class MetadataHandler implements ApiHandler {
       topicResolver.resolveTopics(
           request, _ -> false, lookup -> sendAllTopics(request, body, lookup));
     } else {
+      boolean recent = topics.isEmpty() || backend.getView().isRecent();
       topicResolver.resolveTopics(
           request,
           lookup ->
-              topics.stream()
-                  .allMatch(topic -> findTopic(lookup, topic) != null || hasInvalidName(topic)),
-          lookup -> sendRequestedTopics(request, body, lookup));
+              recent
+                  && topics.stream()
+                      .allMatch(topic -> findTopic(lookup, topic) != null || hasInvalidName(topic)),
+          lookup -> sendRequestedTopics(request, body, lookup, recent));
     }
   }
 
@@ -56,7 +67,13 @@ final class MetadataHandler implements ApiHandler {
         body.includeClusterAuthorizedOperations());
   }
 
-  private void sendRequestedTopics(Request request, MetadataRequestData body, TopicLookup lookup) {
+  private void sendRequestedTopics(
+      Request request, MetadataRequestData body, TopicLookup lookup, boolean recent) {
+    boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
+    // Admin tools still get the stored topics, which show an outage.
+    boolean refusing =
+        !recent && !lookup.confirmed() && (!flexible || body.allowAutoTopicCreation());
+    boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
     List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
@@ -73,11 +90,27 @@ final class MetadataHandler implements ApiHandler {
                 TopicLookup.convertTopicId(requested.topicId())));
       } else if (topic == null) {
         encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+      } else if (refusing && !isServedWithoutPeers(lookup.view(), topic)) {
+        refused = true;
+        encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
       } else if (includedNames.add(topic.name())) {
         encodedTopics.add(encodeTopic(request, body, encoding, topic));
       }
     }
     encoding.sendResponse(request, encodedTopics, body.includeClusterAuthorizedOperations());
+    if (refused && flexible) {
+      // The Java client keeps asking a node that it is connected to.
+      request.getConnection().closeAfterResponses();
+    }
+  }
+
+  /** Returns whether the local node is the only voter of an owner of {@code topic}. */
+  private boolean isServedWithoutPeers(ClusterView view, Topic topic) {
+    List<Integer> localNodeIds = List.of(backend.localNodeId());
+    return Arrays.stream(topic.partitionIds())
+        .mapToObj(view::findRoute)
+        .anyMatch(
+            route -> route != null && view.getVoterNodeIds(route.groupId()).equals(localNodeIds));
   }
 
   private static byte[] encodeTopic(

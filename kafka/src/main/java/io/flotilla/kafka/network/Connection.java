@@ -30,6 +30,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private int suspensionCount;
   private boolean serviceScheduled;
   private boolean inputShutDown;
+  private boolean closing;
   private boolean closed;
 
   Connection(
@@ -133,6 +134,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         : "";
   }
 
+  /** Processes no later request, and closes the connection when the responses are written. */
+  public void closeAfterResponses() {
+    closing = true;
+    suspendProcessing();
+    scheduleService();
+  }
+
   /** Closes the connection without sending the pending responses. */
   public void closeWithReason(String reason) {
     if (!closed) {
@@ -194,7 +202,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       responses.flush();
       processRequests();
       // After the end of its input, a connection stays open only to finish its requests.
-      if (inputShutDown && (isIdle() || processor.isLongPolling())) {
+      if ((inputShutDown && (isIdle() || processor.isLongPolling()))
+          || (closing && responses.getEntryCount() == 0 && !responses.isBlocked())) {
         close();
       }
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -1,0 +1,31 @@
+# A node reported the partition count from before an extension
+
+**Found by** a model-made test of the Kafka protocol, on real processes.
+
+**Symptom.** A node was down or cut off during `topic extend`. Clients that then asked it got the former count. kafkajs reported
+success for a record of the new partition and sent nothing, because it drops the messages of a partition that Metadata omits
+(`Cluster.findLeaderForPartitions`). librdkafka failed the record permanently.
+
+**Cause.** Metadata asked the catalog only about topics that the local view lacked. But a count also claims that no higher partition
+exists, and a node answered from its stored topology as soon as it listened.
+
+**Fix.** Every node already watches the catalog's members for their topology version, or polls other nodes if none answers.
+`TopologyRecency` counts a view as recent for 2 s from the *sending* of such a request, once the node has the version in the
+answer. So neither a restart nor a pause leaves it recent. Otherwise Metadata asks the catalog first, and without an answer
+reports `LEADER_NOT_AVAILABLE` for the topic. It then closes a connection of version 9 or later, because the Java client would keep
+asking the node that it is connected to.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the catalog in every Metadata request | Not built. A client that looks for a new leader would wait for the catalog's election too |
+| Refuse without the catalog | Not built. Groups must serve new clients during an outage of the catalog |
+| Refuse admin tools too | Not built. The last node of three could no longer show which partitions have no leader |
+
+**Cost.** No format or message changes. A node that reaches no other node gives producers and consumers no routes, so a client
+whose only bootstrap address is that node waits.
+
+**Limits.** Several nodes that are cut off together cannot tell that from an outage of the catalog, and serve their count. A client
+also keeps a count that was correct when it asked: kafkajs for `metadataMaxAge`, 5 minutes by default.
+
+**Tests.** `ControlApiTest.nodeWithoutRecentContactAsksTheCatalogForThePartitionCount` (200 partitions for 201 before the fix),
+`ControlApiTest.nodeThatIsCutOffGivesItsPartitionCountOnlyToAdminTools` and `ViewRecencyScenarioTest`.
