@@ -35,14 +35,18 @@ class Node:
         self.directory = arguments.directory / "nodes" / str(node_id)
         self.data_directory = self.directory / "data"
         self.state_directory = self.directory / "state"
-        self._log_path = arguments.directory / f"node-{node_id}.log"
-        self._host = network.get_host(node_id)
-        self._ports = get_ports(arguments)
-        self._process = None
+        self.log_path = arguments.directory / f"node-{node_id}.log"
+        self.host = network.get_host(node_id)
+        self.ports = get_ports(arguments)
+        self.process = None
+        self.java_options = JAVA_OPTIONS
+        self.command_prefix = []
+        # Each value replaces the default of that server flag. None omits the flag.
+        self.flags = {}
         network.create_namespace(node_id)
 
     def get_address(self, port_name):
-        return f"{self._host}:{self._ports[port_name]}"
+        return f"{self.host}:{self.ports[port_name]}"
 
     def wait_until_live(self):
         def is_live():
@@ -51,40 +55,48 @@ class Node:
 
         wait_until(f"node {self.node_id} listens", is_live, 120)
 
-    def start_process(self, join_addresses):
-        command = ["ip", "netns", "exec", network.get_namespace(self.node_id), LAUNCHER, "server"]
-        command += [f"--node-id={self.node_id}", f"--listen-host={self._host}", "--insecure"]
-        command += [f"--data-directory={self.data_directory}"]
-        command += [f"--state-directory={self.state_directory}"]
-        command += [f"--{name}-port={port}" for name, port in self._ports.items()]
-        command += [f"--join={','.join(join_addresses)}"]
-        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": JAVA_OPTIONS}
-        with self._log_path.open("a") as log:
-            self._process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+    def start_process(self, join_addresses, stderr=None):
+        flags = {
+            "node-id": self.node_id,
+            "listen-host": self.host,
+            "insecure": "true",
+            "data-directory": self.data_directory,
+            "state-directory": self.state_directory,
+            "join": ",".join(join_addresses),
+        }
+        flags |= {f"{name}-port": port for name, port in self.ports.items()} | self.flags
+        command = [*network.get_command_prefix(self.node_id), *self.command_prefix]
+        command += [LAUNCHER, "server"]
+        command += [f"--{name}={value}" for name, value in flags.items() if value is not None]
+        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": self.java_options}
+        with self.log_path.open("a") as log:
+            self.process = subprocess.Popen(
+                command, env=environment, stdout=log, stderr=stderr or log
+            )
 
     def check_process(self):
         """Fails if the process has ended without being killed."""
-        exit_status = self._process and self._process.poll()
+        exit_status = self.process and self.process.poll()
         check_condition(
             exit_status is None,
-            f"Node {self.node_id} has stopped: exit_status={exit_status} log={self._log_path}",
+            f"Node {self.node_id} has stopped: exit_status={exit_status} log={self.log_path}",
         )
 
     def kill_process(self):
         self.check_process()
-        if self._process:
-            self._process.kill()
-            self._process.wait()
-            self._process = None
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
 
     def pause_process(self):
         """Returns when all threads have stopped, so that a copy of the disk is consistent."""
         self.check_process()
-        self._process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume_process(self):
-        self._process.send_signal(signal.SIGCONT)
+        self.process.send_signal(signal.SIGCONT)
 
 
 class Cluster:

@@ -1,6 +1,8 @@
 """One network namespace per node, routed through the namespace of the test."""
 
 import collections
+import contextlib
+import ctypes
 import os
 import re
 import subprocess
@@ -48,6 +50,23 @@ def get_namespace(node_id):
     return f"flotilla{node_id}"
 
 
+def get_command_prefix(node_id):
+    """Returns the prefix of a command that runs in the node's network namespace."""
+    return ["nsenter", f"--net=/run/netns/{get_namespace(node_id)}"]
+
+
+@contextlib.contextmanager
+def enter_namespace(node_id):
+    """Creates this thread's sockets on the node's machine, where no rule applies to them."""
+    set_namespace = ctypes.CDLL(None).setns
+    with open("/proc/self/ns/net") as own, open(f"/run/netns/{get_namespace(node_id)}") as other:
+        set_namespace(other.fileno(), 0)
+        try:
+            yield
+        finally:
+            set_namespace(own.fileno(), 0)
+
+
 def create_namespace(node_id):
     name = get_namespace(node_id)
     run_ip_commands(
@@ -55,15 +74,28 @@ def create_namespace(node_id):
         f"link add {name} type veth peer name eth0 netns {name}",
         f"link set {name} up",
         f"address add {CLIENT_HOST}/32 dev {name}",
-        f"route add {get_host(node_id)}/32 dev {name}",
     )
+    run_ip_commands("link set lo up", "link set eth0 up", namespace=name)
+    assign_host(node_id, get_host(node_id))
+
+
+def assign_host(node_id, host):
+    """Makes host the node's only address, and routes it there even if another node has it."""
+    name = get_namespace(node_id)
+    run_ip_commands(f"route replace {host}/32 dev {name}")
     run_ip_commands(
-        "link set lo up",
-        "link set eth0 up",
-        f"address add {get_host(node_id)}/32 dev eth0",
-        f"route add default via {CLIENT_HOST} dev eth0 onlink",
+        "address flush dev eth0",
+        f"address add {host}/32 dev eth0",
+        f"route replace default via {CLIENT_HOST} dev eth0 onlink",
         namespace=name,
     )
+
+
+def cap_link(node_id, megabits_per_second):
+    """Caps both directions of the node's link, each with a queue of 20 ms."""
+    queue = f"root tbf rate {megabits_per_second}mbit burst 64k latency 20ms".split()
+    run_command("tc", "qdisc", "replace", "dev", get_namespace(node_id), *queue)
+    run_command(*get_command_prefix(node_id), "tc", "qdisc", "replace", "dev", "eth0", *queue)
 
 
 def create_drop_rule(sender_ids, receiver_ids, condition=""):

@@ -1,0 +1,139 @@
+"""A stock client is never told that something is stored, or complete, unless it is."""
+
+import collections
+import socket
+import subprocess
+import time
+
+from harness import wire
+from harness.drivers import (
+    Driver,
+    JavaAdmin,
+    build_go_program,
+    start_java,
+    start_kafkajs,
+    start_python,
+)
+from harness.promise import check_equal
+from harness.support import check_condition, wait_until
+
+
+def test_partition_count_after_restart(cluster):
+    """Node 4 is down during `topic extend`. Clients connect to it as soon as it listens."""
+
+    def is_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex((node.host, node.ports["kafka"])) == 0
+
+    cluster.initialize(4, 1)
+    cluster.create_topic("auth")
+    node = cluster.nodes[4]
+    for index in (1, 2, 3):
+        cluster.stop_nodes([] if cluster.is_control else [4])
+        time.sleep(3)
+        cluster.run_command(f"topic extend auth --partitions {index + 1}")
+        time.sleep(3)
+        cluster.stop_nodes([4])
+        kafkajs = start_kafkajs("kafkajs_send.js", node.get_address("kafka"), "auth", index)
+        kafkajs.read_line()
+        cluster.start_node(4)
+        wait_until("node 4 listens", is_listening, 90, 0.005)
+        kafkajs.write_line()
+        command = ["kcat", "-P", "-b", node.get_address("kafka"), "-t", "auth", "-p", str(index)]
+        subprocess.run(command, input=b"kcat\n", timeout=60)
+        expected = {b"kcat", b"kafkajs"} if kafkajs.read_line().startswith("success") else {b"kcat"}
+        check_equal(expected - set(wire.read_values(cluster, index).values()), set())
+
+
+def test_list_groups_in_move(cluster):
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth")
+    for index in range(16):
+        wire.create_consumer_group(cluster, f"group-{index}", "auth")
+    admin = JavaAdmin(cluster)
+    admin.run_command("count-groups")
+    call_counts, partitions = collections.Counter(), wire.OFFSETS_PARTITIONS
+    for index in range(20):
+        if not cluster.is_control:
+            spec = {"type": "move", "to_group": 1 + index % 2, "partitions": partitions}
+            cluster.submit_operation(**spec)
+        deadline = time.monotonic() + 2
+        while time.monotonic() < deadline:
+            call_counts[admin.run_command("count-groups")] += 1
+    check_equal(dict(call_counts), {"16": call_counts.total()})
+
+
+def start_consumers(cluster, last_value):
+    """Returns the processes, and how many records each has consumed up to last_value."""
+    bootstrap = cluster.get_bootstrap()
+    consumers = {}
+    for group in ("java-position", "java-explicit"):
+        consumers[group] = start_java("CommittingConsumer.java", bootstrap, group, last_value)
+    for group in ("librdkafka", "kafka-python"):
+        consumers[group] = start_python("committing_consumer.py", bootstrap, group, last_value)
+    consumers["kafkajs"] = start_kafkajs("committing_consumer.js", bootstrap, "kafkajs", last_value)
+    return consumers.values(), {name: int(driver.read_line()) for name, driver in consumers.items()}
+
+
+def test_commit_for_recreated_topic(cluster):
+    """Consumers process their last record while the topic is deleted and created again."""
+
+    def commit_offsets():
+        for consumer in consumers:
+            consumer.communicate("\n", 90)
+
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, wire.create_values("old", 100))
+    consumers, _ = start_consumers(cluster, "old-99")
+    if cluster.is_control:
+        commit_offsets()
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, wire.create_values("new", 150))
+    if not cluster.is_control:
+        commit_offsets()
+    _, record_counts = start_consumers(cluster, "new-149")
+    check_equal(record_counts, dict.fromkeys(record_counts, 150))
+
+
+def test_kafkajs_send_in_move(cluster):
+    """One producer sends to 8 partitions per call, and another to one."""
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", 8)
+    paths = [cluster.directory / mode for mode in ("multiple", "single")]
+    producers = [
+        start_kafkajs(
+            "kafkajs_batch_producer.js", cluster.get_bootstrap(), path.name, stdout=path.open("w")
+        )
+        for path in paths
+    ]
+    wait_until("both have sent", lambda: all(path.read_text() for path in paths), 30)
+    partition = cluster.find_partition("auth", 1)
+    for group_id in () if cluster.is_control else (2, 1) * 3:
+        cluster.run_command(f"move auth:{partition} --to-group {group_id} --wait")
+        time.sleep(1)
+    for producer in producers:
+        producer.communicate("", 60)
+    stored = {value for index in range(8) for value in wire.read_values(cluster, index).values()}
+    acknowledged = {value for path in paths for value in path.read_bytes().split()}
+    check_equal(f"missing={sorted(acknowledged - stored)}", "missing=[]")
+
+
+def test_sarama_commits(cluster):
+    """A consumer takes 100 records and closes, 50 more are appended, and it starts again."""
+
+    def run_consumers(values):
+        consumers = [Driver(program, cluster.get_bootstrap(), group) for group in groups]
+        check_condition(all(c.read_line() == "assigned" for c in consumers), "No assignment")
+        if values:
+            wire.append_values(cluster, 0, values)
+        return [consumer.read_remaining_lines(60)[-1].split()[0] for consumer in consumers]
+
+    groups = ["retention"] if cluster.is_control else ["default", "oldest", "retention"]
+    program = build_go_program(cluster, "sarama_group_consumer.go")
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    run_consumers(wire.create_values("first", 100))
+    wire.append_values(cluster, 0, wire.create_values("second", 50))
+    check_equal(dict(zip(groups, run_consumers([]))), dict.fromkeys(groups, "50"))

@@ -1,0 +1,63 @@
+"""Neither a node nor the client library takes another cluster for its own."""
+
+import time
+
+from harness import network
+from harness.bench import NO_READERS, Bench
+from harness.promise import check_equal, check_promise
+from harness.support import wait_until
+
+FOREIGN_ID = 9
+INIT_COMMAND = "init --groups 1 --expected-nodes 1 --replication-factor 1"
+
+
+def start_foreign_node(cluster, former_node, **flags):
+    """Starts a node that joins only itself. Except in a control run, it takes over an address."""
+    cluster.kill_nodes([former_node.node_id])
+    node = cluster.get_node(FOREIGN_ID)
+    if not cluster.is_control:
+        node.set_host(former_node.host)
+        former_node.set_host(network.get_host(100))
+    node.flags |= {"join": node.get_address("peer")} | flags
+    cluster.start_nodes([FOREIGN_ID])
+
+
+def test_client_at_reused_address(cluster):
+    """A retired node's address goes to another cluster, which has a topic of the same name."""
+    cluster.initialize(4, 1)
+    cluster.create_topic("bench")
+    retired = cluster.list_followers()[-1]
+    own_ids = [node_id for node_id in cluster.nodes if node_id != retired.node_id]
+    # With --ignore-leader-hints, each of the 12 clients has its own metadata.
+    flags = f"--partitions 1 --rate 40 --clients 12 --ignore-leader-hints {NO_READERS}"
+    bench = Bench(cluster, "load", flags, own_ids)
+    wait_until("appends are stored", lambda: cluster.count_records("bench") > 200, 90)
+    cluster.run_command(f"node replace {retired.node_id} --with 4 --wait --yes")
+    start_foreign_node(cluster, retired)
+    cluster.run_command(INIT_COMMAND, node_ids=[FOREIGN_ID])
+    cluster.run_command("topic create bench", node_ids=[FOREIGN_ID])
+    for _ in range(3):
+        leader = cluster.get_leader()
+        leader.pause_process()
+        time.sleep(1)
+        leader.resume_process()
+        time.sleep(7)
+    bench.collect_phases()
+    foreign_count = cluster.count_records("bench", [FOREIGN_ID])
+    check_equal(
+        {"foreign_count": foreign_count, "verified": bench.is_history_valid(own_ids)},
+        {"foreign_count": 0, "verified": True},
+    )
+
+
+def test_new_node_at_reused_address(cluster):
+    """A new node of another cluster has the ID and the address of a dead node."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    start_foreign_node(cluster, cluster.nodes[3], **{"node-id": 3})
+    time.sleep(10)
+    cluster.try_command(INIT_COMMAND, node_ids=[FOREIGN_ID])
+    topics = cluster.run_command("topic list", node_ids=[FOREIGN_ID])
+    check_promise(
+        "auth" not in topics, "the new node founds a cluster without topics", repr(topics)
+    )

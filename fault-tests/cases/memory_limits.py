@@ -1,0 +1,191 @@
+"""Requests and background work within the documented limits never exhaust a node's memory."""
+
+import concurrent.futures
+import contextlib
+import os
+import struct
+import threading
+import time
+
+from confluent_kafka import KafkaException, TopicPartition
+
+from harness import users, wire
+from harness.drivers import JavaAdmin
+from harness.librdkafka import create_consumer, create_producer
+from harness.promise import check_equal, check_no_exit, mark_slow
+from harness.support import check_condition, poll_until
+
+
+@mark_slow
+def test_many_users(cluster):
+    """2,000 users get five grants each. Nodes 4 and 5 are outside the catalog."""
+
+    def create_user(index):
+        patterns = [f"payments-{index}-{number}" for number in range(5)]
+        user = f"service-{index}"
+        changes = users.encode_creation(user), users.encode_grants(user, "write", patterns)
+        return not cluster.list_exited_ids() and all(
+            leader.call_admin("/v1/users", change)[0] == 200 for change in changes
+        )
+
+    cluster.enable_tls()
+    cluster.initialize(5, 1)
+    leader = cluster.nodes[cluster.get_status()["catalog"]["leader"]]
+    user_count = 100 if cluster.is_control else 2000
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        created_count = sum(executor.map(create_user, range(user_count)))
+    time.sleep(3)
+    check_no_exit(cluster)
+    check_equal(created_count, user_count)
+
+
+@mark_slow
+def test_topics_after_many_grants(cluster):
+    """48,000 grants are stored, and 300 topics are then created through a node without replicas."""
+    cluster.heap_mb = 1024
+    cluster.enable_tls()
+    cluster.initialize(4, 1)
+    patterns = [f"card-authorizations-{index}" for index in range(4000)]
+    for user in (f"service-{index}" for index in range(0 if cluster.is_control else 12)):
+        cluster.require_admin("/v1/users", users.encode_creation(user))
+        cluster.require_admin("/v1/users", users.encode_grants(user, "read", patterns))
+    topic_count, deadline = 0, time.monotonic() + 300
+    while topic_count < 300 and not cluster.list_exited_ids() and time.monotonic() < deadline:
+        cluster.nodes[4].call_admin("/v1/topics", {"names": [f"topic-{topic_count}"]})
+        topic_count += 1
+    time.sleep(3)
+    check_no_exit(cluster)
+    check_equal(topic_count, 300)
+
+
+def test_timestamp_lookups(cluster):
+    """100 consumers look up a timestamp in 16 partitions at once, and retry after a failure."""
+
+    def query_offsets(consumer):
+        timestamp = -1 if cluster.is_control else 3999
+        queries = [TopicPartition("auth", index, timestamp) for index in range(16)]
+        with contextlib.suppress(KafkaException):
+            return all(result.offset >= 0 for result in consumer.offsets_for_times(queries, 30))
+
+    def look_up_offsets(consumer):
+        consumer.list_topics("auth", timeout=60)
+        barrier.wait()
+        return bool(poll_until(lambda: query_offsets(consumer), 45, 1))
+
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 16)
+    producer = create_producer(cluster, {"linger.ms": 1000, "compression.type": "gzip"})
+    producer.list_topics("auth")
+    for partition in range(16):
+        for timestamp in range(1000, 4000):
+            producer.produce(
+                "auth", os.urandom(150).hex(), partition=partition, timestamp=timestamp
+            )
+        check_condition(not producer.flush(60), "The appends have timed out")
+    barrier, consumers = threading.Barrier(100), [create_consumer(cluster, "a") for _ in range(100)]
+    with concurrent.futures.ThreadPoolExecutor(100) as executor:
+        answered_count = sum(executor.map(look_up_offsets, consumers))
+    check_no_exit(cluster)
+    check_equal(answered_count, 100)
+
+
+@mark_slow
+def test_offset_fetch_for_all_groups(cluster):
+    """One call asks for 800 groups with 4,000 offsets each. A control run asks for 10 per call."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 4000)
+    for index in range(800):
+        wire.create_consumer_group(cluster, f"group-{index}", "auth", 4000)
+    result = JavaAdmin(cluster).try_command(f"count-offsets {10 if cluster.is_control else 800}")
+    check_no_exit(cluster)
+    check_equal(result, str(800 * 4000))
+
+
+def test_waiting_fetches(cluster):
+    """1,200 connections each wait for records of 4,000 empty partitions."""
+    partition_count = 100 if cluster.is_control else 4000
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", partition_count)
+    leader, connections = cluster.get_leader(), []
+    body = wire.encode_fetch("auth", range(partition_count), 0, 20_000)
+    with contextlib.suppress(OSError):
+        for _ in range(1200):
+            connections.append(wire.KafkaConnection(leader, 40))
+            connections[-1].send_request(wire.FETCH, 4, body)
+            time.sleep(0.005)
+    poll_until(cluster.list_exited_ids, 20)
+    poll_until(lambda: cluster.list_exited_ids() or leader.is_live(), 35)
+    check_no_exit(cluster)
+
+
+@mark_slow
+def test_authorizer_cache(cluster):
+    """300 connections stay open after one Produce each, which names 4,000 absent topics."""
+    cluster.enable_tls()
+    cluster.initialize(3, 1)
+    context = users.create_certified_user(cluster, "tenant", "write", "tenant-*")
+    prefix = "denied" if cluster.is_control else "tenant"
+    topics = [
+        wire.encode_string(f"{prefix}-{index:0240}") + struct.pack(">iii", 1, 0, 0)
+        for index in range(4000)
+    ]
+    body, connections = struct.pack(">hhi", -1, -1, 30_000) + wire.encode_array(topics), []
+    try:
+        for _ in range(300):
+            connections.append(wire.KafkaConnection(cluster.nodes[1], 90, context))
+            connections[-1].call_api(wire.PRODUCE, 3, body)
+    except OSError:
+        poll_until(cluster.list_exited_ids, 30)
+    check_no_exit(cluster)
+
+
+def test_unread_metadata(cluster):
+    """1,000 connections request the Metadata of 20,000 partitions, and do not read it."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 20_000)
+    leader = cluster.get_leader()
+    time.sleep(3)
+    connections = [wire.KafkaConnection(leader) for _ in range(5 if cluster.is_control else 1000)]
+    for connection in connections:
+        with contextlib.suppress(OSError):
+            connection.send_request(
+                wire.METADATA, 1, wire.encode_array([wire.encode_string("auth")])
+            )
+    time.sleep(10)
+    check_no_exit(cluster)
+    check_equal(f"error_count={len(leader.find_log_lines('OutOfMemoryError'))}", "error_count=0")
+
+
+def test_catch_up_in_many_groups(cluster):
+    """One node is paused for 10 s while each of 24 groups takes batches of 1 MB."""
+
+    def append_batches(duration_seconds):
+        for index in range(duration_seconds * 15):
+            producer.produce("auth", value, partition=index % group_count)
+            producer.poll(0)
+            time.sleep(1 / 15)
+
+    cluster.heap_mb, group_count, value = 128, 4 if cluster.is_control else 24, os.urandom(990_000)
+    cluster.initialize(3, group_count)
+    cluster.create_topic("auth", group_count)
+    settings = {"socket.timeout.ms": 3000, "topic.metadata.refresh.interval.ms": 1000}
+    producer = create_producer(cluster, settings, [1, 2])
+    append_batches(3)
+    cluster.nodes[3].pause_process()
+    append_batches(10)
+    cluster.nodes[3].resume_process()
+    append_batches(15)
+    producer.flush(30)
+    poll_until(lambda: cluster.list_exited_ids() or cluster.is_healthy(), 60)
+    check_no_exit(cluster)
+
+
+def test_large_creation(cluster):
+    """A topic of 400,000 partitions, which is below the cluster's limit, is created or refused."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("orders")
+    cluster.try_command(f"topic create large --partitions {400 if cluster.is_control else 400_000}")
+    time.sleep(20)
+    exit_status = cluster.try_command("append orders", "x\n").returncode
+    check_no_exit(cluster)
+    check_equal(f"exit_status={exit_status}", "exit_status=0")

@@ -1,0 +1,141 @@
+"""`group recover` must keep every record that has survived, and fence the lost members."""
+
+import os
+import time
+
+from harness import network, wire
+from harness.librdkafka import RecordingProducer, read_partitions
+from harness.promise import check_equal, mark_slow
+from harness.support import check_condition, start_thread, wait_until
+
+
+def check_uncommitted_creation(cluster, later_topic_count):
+    """The catalog's survivor alone has the creation of a topic, which was never committed.
+
+    The other two members create another topic with the same partition IDs, and are then lost.
+    """
+    cluster.initialize(6, 2)
+    cluster.create_topic("existing", 2)
+    RecordingProducer(cluster, "existing", range(2)).append_records(2)
+    catalog = cluster.get_status()["catalog"]
+    survivor = cluster.nodes[catalog["leader"]]
+    lost_ids = [node_id for node_id in catalog["voters"] if node_id != survivor.node_id]
+    network.set_rules(
+        network.create_entry_drop_rules(survivor.node_id, lost_ids, survivor.ports["peer"])
+    )
+    if not cluster.is_control:
+        start_thread(survivor.call_admin, "/v1/topics", {"names": ["draft"], "partition_count": 4})
+    time.sleep(1)
+    cluster.kill_nodes([survivor.node_id])
+    time.sleep(5)
+    # The kernel of the killed node would deliver the entry as soon as the rules are removed.
+    network.run_command(*network.get_command_prefix(survivor.node_id), "ss", "--kill", "--tcp")
+    network.set_rules([])
+
+    cluster.run_command("topic create auth --partitions 4")
+    intact = [entry["index"] for entry in cluster.list_partitions("auth") if entry["group"] == 2]
+    producer = RecordingProducer(cluster, "auth", intact).append_records(1000)
+    for index in range(later_topic_count):
+        cluster.create_topic(f"later-{index}", 4)
+    check_condition("draft" not in cluster.run_command("topic list"), "draft was committed")
+    cluster.kill_nodes(lost_ids)
+    cluster.start_nodes([survivor.node_id])
+    time.sleep(5)
+    cluster.recover_group("catalog")
+    cluster.recover_group(1)
+    cluster.run_command("partition resume --all")
+    time.sleep(5)
+    messages = read_partitions(cluster, "draft", range(4), 5)
+    foreign_count = sum(not message.error() for message in messages)
+    check_equal(
+        {"violations": producer.find_violations(10), "records_in_draft": foreign_count},
+        {"violations": [], "records_in_draft": 0},
+    )
+
+
+def test_uncommitted_topic_in_shorter_log(cluster):
+    check_uncommitted_creation(cluster, 10)
+
+
+def test_uncommitted_topic_in_longer_log(cluster):
+    check_uncommitted_creation(cluster, 0)
+
+
+def test_records_after_hole(cluster):
+    """The survivor's open segment is truncated to 1 MB of 30, and its WAL has later records."""
+    partition, later = cluster.create_separate_partition(), {}
+    for _ in range(300):
+        wire.append_values(cluster, partition, wire.create_values("early", 10, 10_000))
+    time.sleep(8)  # Lets the checkpoint end.
+    for _ in range(50):
+        later |= wire.append_values(cluster, partition, wire.create_values("late", 10))
+    time.sleep(1)
+    cluster.kill_nodes([4, 5, 6])
+    if not cluster.is_control:
+        os.truncate(cluster.nodes[6].list_segment_files()[0], 1_000_000)
+    cluster.start_nodes([6])
+    time.sleep(5)
+    cluster.recover_group(2)
+    cluster.run_command("partition resume --all")
+    stored = wire.read_values(cluster, partition, 5, min(later))
+    check_equal(f"lost_count={wire.count_lost_values(later, stored)}", "lost_count=0")
+
+
+def test_copy_on_down_voter(cluster):
+    """Only node 3 has copied a move's history, and it is down while the source is recovered."""
+    partition = cluster.create_separate_partition()
+    cluster.run_command("config set max_transfer_rate 1M")
+    cluster.stop_nodes([6, 1])
+    for _ in range(100):
+        wire.append_values(cluster, partition, wire.create_values("history", 10, 10_000))
+    cluster.run_command(f"move auth:{partition} --to-group 1")
+    check_condition(wire.append_values(cluster, partition, [b"moved"], 30, [2, 3]), "No activation")
+    cluster.kill_nodes([2])
+    holder = cluster.nodes[3]
+    wait_until(
+        "node 3 has the history", lambda: holder.count_stored_values(b"history-") >= 1000, 60
+    )
+    cluster.kill_nodes([4, 5])
+    cluster.stop_nodes([3])
+    cluster.start_nodes([1, 2, 3, 6] if cluster.is_control else [1, 2, 6])
+    time.sleep(8)
+    is_recovered = not cluster.try_command("group recover 2 --accept-data-loss").returncode
+    if not cluster.is_control:
+        cluster.start_nodes([3])
+    if not is_recovered:
+        cluster.recover_group(2)
+    cluster.run_command("config set max_transfer_rate default")
+    time.sleep(8)
+    cluster.try_command("partition resume --all")
+    output = cluster.try_command(f"read auth:{partition}", timeout_seconds=60).stdout
+    check_equal(f"record_count={output.count('history-')}", "record_count=1000")
+
+
+@mark_slow
+def test_cut_off_majority(cluster):
+    """The lost majority still runs and is reachable by clients. A control run kills it."""
+    partition = cluster.create_separate_partition()
+    survivor, follower = cluster.list_followers(2)
+    lost_ids = [cluster.get_leader(2).node_id, follower.node_id]
+    settings = {"message.timeout.ms": 8000}
+    old_producer = RecordingProducer(cluster, "auth", [partition], settings=settings)
+    old_producer.append_records(10)
+    time.sleep(1)
+    if cluster.is_control:
+        cluster.kill_nodes(lost_ids)
+    else:
+        cluster.cut_links(lost_ids)
+    time.sleep(10)
+    cluster.recover_group(2, [1])
+    cluster.run_command("partition resume --all", node_ids=[1])
+    new_producer = RecordingProducer(cluster, "auth", [partition], settings=settings, node_ids=[1])
+    values = wire.create_values("new-owner", 20)
+    acknowledged = wire.append_values(cluster, partition, values, node_ids=[survivor.node_id])
+    new_producer.try_appends(20, 12)
+    old_producer.try_appends(100, 12)
+    network.set_rules([])
+    cluster.start_nodes(lost_ids if cluster.is_control else [])
+    time.sleep(15)
+    violations = old_producer.find_violations(15, True) + new_producer.find_violations(15, True)
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
+    check_equal((violations, lost_count), ([], 0))

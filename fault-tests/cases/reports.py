@@ -1,0 +1,88 @@
+"""Status, scrubs and the configuration check tell the truth, and retention keeps its bound."""
+
+import os
+import re
+import time
+
+from harness import network
+from harness.file_systems import FaultyFileSystem, evict_from_page_cache
+from harness.librdkafka import RecordingProducer
+from harness.promise import check_equal, check_promise, mark_slow
+from harness.support import check_condition, poll_until
+
+
+def test_scrub_of_cached_segment(cluster):
+    """The disk is corrupted after a read has filled the page cache."""
+    disk = FaultyFileSystem(cluster, 3, 600)
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    RecordingProducer(cluster, "auth", record_bytes=10_000).append_records(1000)
+    cluster.wait_until_healthy()
+    time.sleep(3)
+    cluster.run_command("node scrub 3 --wait")
+    [path] = cluster.nodes[3].list_segment_files()
+    path.read_bytes()
+    disk.damage_sector("corrupt", path, 5_000_000)
+    if cluster.is_control:
+        evict_from_page_cache(path)
+    report = cluster.run_command("node scrub 3 --wait").strip()
+    check_promise(" 1 damaged" in report, "the scrub finds 1 damaged segment", report)
+
+
+def test_empty_group_without_catalog(cluster):
+    """Group 2 owns no partition, and keeps its majority while the catalog has none."""
+    cluster.initialize(6, 3)
+    cluster.create_topic("auth", 3 if cluster.is_control else 1)
+    voter_ids = cluster.get_group(2)["voters"]
+    catalog_ids = cluster.get_status()["catalog"]["voters"]
+    cluster.kill_nodes(sorted(catalog_ids, key=lambda node_id: node_id in voter_ids)[:2])
+    time.sleep(8)
+    series = 'flotilla_replica_is_leader{group="2"}'
+    check_condition(any(node.read_metric(series) for node in cluster.nodes.values()), "No leader")
+    causes = [problem["cause"] for problem in cluster.list_problems()]
+    check_equal([cause for cause in causes if "No leader in group 2" in cause], [])
+
+
+def test_down_node_in_maintenance(cluster):
+    cluster.initialize(3, 1)
+    if not cluster.is_control:
+        cluster.run_command("node maintenance start 3 --wait")
+    cluster.kill_nodes([3])
+    time.sleep(8)
+    catalog_leader = cluster.nodes[cluster.get_status()["catalog"]["leader"]]
+    flags = ["--headless", "--disable-gpu", "--disable-background-networking", "--dump-dom"]
+    flags += ["--virtual-time-budget=2500", f"--user-data-dir={cluster.directory}/nodes/browser"]
+    flags += ["--no-sandbox"] if os.geteuid() == 0 else []
+    page = network.run_command(
+        "chromium", *flags, f"http://{cluster.nodes[1].get_address('admin')}"
+    )
+    check_equal(
+        {
+            "down_count": catalog_leader.read_metric('flotilla_cluster_nodes{state="down"}'),
+            "running": re.search("nodes running</dt><dd>(.*?)<", page)[1],
+        },
+        {"down_count": 1, "running": "2 of 3"},
+    )
+
+
+@mark_slow
+def test_new_age_limit(cluster):
+    """Records of 120 s get a limit of 90 s. The bound is two steps, two checks and 5 s."""
+    cluster.initialize(3, 1)
+    cluster.run_command(
+        f"topic create auth --retention {'4m' if cluster.is_control else 'unlimited'}"
+    )
+    RecordingProducer(cluster, "auth").append_records(10)
+    time.sleep(120)
+    cluster.run_command("topic alter auth --retention 90s --yes")
+    poll_until(lambda: cluster.list_partitions("auth")[0]["start_offset"] == 10, 25)
+    check_equal(
+        f"start_offset={cluster.list_partitions('auth')[0]['start_offset']}", "start_offset=10"
+    )
+
+
+def test_comment_after_setting(cluster):
+    path = cluster.directory / "server.properties"
+    path.write_text(f"node-id=1\ndata-directory=/srv/d{' ' * cluster.is_control}# main disk\n")
+    result = cluster.try_command(f"server --config {path} --check-config")
+    check_equal(f"exit_status={result.returncode}", "exit_status=2")

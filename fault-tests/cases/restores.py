@@ -1,0 +1,142 @@
+"""A restore from backups must keep everything that the backups have."""
+
+import concurrent.futures
+import os
+import subprocess
+import tarfile
+import time
+
+from harness.file_systems import copy_directory
+from harness.librdkafka import RecordingProducer
+from harness.promise import check_equal, check_promise
+from harness.support import check_condition, poll_until
+
+NODE_IDS = [1, 2, 3]
+PARTITIONS = range(4)
+
+
+def append_records(cluster, record_count):
+    return RecordingProducer(cluster, "auth", PARTITIONS, 1000).append_records(record_count)
+
+
+def back_up_with_tar(node, directory_order, get_delayed_name):
+    """Extracts tar's output at once, except for 25 s before one entry.
+
+    tar uses directory order, which differs between file systems, so the order is named.
+    """
+    source = node.data_directory
+    names = [name for name in os.listdir(source) if name not in ("reserve", *directory_order)]
+    delayed_name = get_delayed_name(node)
+    command = ["tar", "--create", f"--directory={source}", *names, *directory_order]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE) as tar,
+        tarfile.open(fileobj=tar.stdout, mode="r|") as archive,
+    ):
+        for member in archive:
+            if member.name == delayed_name:
+                time.sleep(25)
+            archive.extract(member, node.directory / "backup", filter="fully_trusted")
+
+
+def back_up_running_nodes(cluster, directory_order, get_delayed_name):
+    """Appends before the backups, and except in a control run during them."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", len(PARTITIONS))
+    producer = append_records(cluster, 24_000)
+    time.sleep(12)  # Lets the checkpoint end.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        backups = [
+            executor.submit(back_up_with_tar, node, directory_order, get_delayed_name)
+            for node in cluster.nodes.values()
+        ]
+        time.sleep(4)
+        if not cluster.is_control:
+            append_records(cluster, 24_000)
+        for backup in backups:
+            backup.result()
+    return producer
+
+
+def restore_nodes(cluster, node_ids, *erased_names):
+    cluster.stop_nodes(node_ids)
+    for node in map(cluster.get_node, node_ids):
+        copy_directory(node.directory / "backup", node.data_directory)
+        node.erase_directories(*erased_names)
+    cluster.start_nodes(node_ids)
+
+
+def check_recovery(cluster, producer, *group_ids):
+    for group in ("catalog", *group_ids):
+        time.sleep(5)
+        cluster.recover_group(group)
+    cluster.run_command("partition resume --all")
+    check_equal(producer.find_violations(15, allows_gaps=True), [])
+
+
+def test_appends_after_restore(cluster):
+    """The segments of each backup are newer than its WAL, and the state directories are empty."""
+    back_up_running_nodes(cluster, ("wal", "replicas", "segments"), lambda _: "segments")
+    restore_nodes(cluster, NODE_IDS, "state")
+    cluster.wait_until_healthy(40)
+    check_equal(append_records(cluster, 2000).find_violations(15), [])
+
+
+def test_segments_older_than_manifest(cluster):
+    def get_last_segment_name(node):
+        names = os.listdir(node.data_directory / "segments")
+        return "segments/" + [name for name in names if name.endswith(".segment")][-1]
+
+    producer = back_up_running_nodes(
+        cluster, ("segments", "replicas", "wal"), get_last_segment_name
+    )
+    append_records(cluster, 40)
+    restore_nodes(cluster, NODE_IDS)
+    check_recovery(cluster, producer, 1)
+
+
+def test_catalog_older_than_members(cluster):
+    """Group 2 moves to nodes 7 to 9 after the backup of the catalog's nodes, and before theirs."""
+
+    def back_up_stopped_nodes(node_ids):
+        cluster.stop_nodes(node_ids)
+        for node in map(cluster.get_node, node_ids):
+            copy_directory(node.data_directory, node.directory / "backup")
+        cluster.start_nodes(node_ids)
+        cluster.wait_until_healthy()
+
+    old_ids, new_ids = [4, 5, 6], [7, 8, 9]
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", len(PARTITIONS))
+    producer = append_records(cluster, 2000)
+    time.sleep(1)
+    back_up_stopped_nodes(NODE_IDS)
+    cluster.add_nodes(new_ids)
+    for old_id, new_id in zip(old_ids, new_ids):
+        cluster.run_command(f"node replace {old_id} --with {new_id} --wait --yes")
+    cluster.stop_nodes(old_ids)
+    check_condition(cluster.get_group(2)["voters"] == new_ids, f"{cluster.get_status()}")
+    back_up_stopped_nodes(new_ids + (NODE_IDS if cluster.is_control else []))
+    cluster.create_topic("after-backups")
+    append_records(cluster, 40)
+    restore_nodes(cluster, NODE_IDS + new_ids)
+    check_recovery(cluster, producer, 1, 2)
+
+
+def test_missing_backup(cluster):
+    """Two nodes start on new machines from their backups, and the third with empty directories."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", len(PARTITIONS))
+    append_records(cluster, 2000)
+    cluster.stop_nodes(NODE_IDS)
+    for node in cluster.nodes.values():
+        node.erase_directories("state")
+    if not cluster.is_control:
+        cluster.nodes[3].erase_directories("data")
+    cluster.start_nodes(NODE_IDS)
+    if not poll_until(cluster.is_healthy, 30):
+        result = cluster.try_command("group recover catalog --accept-data-loss", timeout_seconds=90)
+        check_promise(
+            result.returncode == 0,
+            "the groups continue, or the recovery of the catalog succeeds",
+            f"exit_status={result.returncode} {cluster.call_admin('/v1/recovery')}",
+        )

@@ -1,0 +1,61 @@
+"""Stock clients work with their defaults and with the documented settings."""
+
+import time
+
+from confluent_kafka import KafkaException
+
+from harness.drivers import Driver, build_go_program, start_java, start_python
+from harness.librdkafka import RecordingProducer
+from harness.promise import check_equal, check_promise, mark_slow
+
+
+@mark_slow
+def test_large_record_in_kafka_python(cluster):
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 2)
+    arguments = cluster.get_bootstrap(), 50_000 if cluster.is_control else 200_000
+    consumer = start_python("polling_consumer.py", *arguments, interpreter="/usr/bin/python3")
+    check_equal(f"stalled_partitions={consumer.read_line()}", "stalled_partitions=[]")
+
+
+def test_backlog_with_fetch_min_bytes(cluster):
+    """The Java consumer reads 100 MB within 20 s, so no Fetch waits although records are there."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.run_command("append auth", input_text=("x" * 1000 + "\n") * 100_000)
+    settings = [] if cluster.is_control else ["fetch.min.bytes=1048576"]
+    consumer = start_java("BacklogConsumer.java", cluster.get_bootstrap(), "auth", 20, *settings)
+    check_equal(f"record_count={consumer.read_line().split()[0]}", "record_count=100000")
+
+
+def test_producers_after_recreation(cluster):
+    """librdkafka and `flotilla append` have appended to the deleted topic, and keep running."""
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create auth other")
+    producer, command = RecordingProducer(cluster, "auth"), cluster.start_command("append auth")
+    if not cluster.is_control:
+        producer.append_records(1)
+        print("before", file=command.stdin, flush=True)
+        command.stdout.readline()
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    time.sleep(2)
+    try:
+        result = producer.try_appends(1, 30)
+    except (KafkaException, SystemError) as error:
+        result = repr(error.__cause__ or error)
+    command.communicate("after\n", 60)
+    check_equal(
+        {"acknowledged": result, "exit_status": command.returncode},
+        {"acknowledged": 1, "exit_status": 0},
+    )
+
+
+def test_documented_sarama_settings(cluster):
+    """A control run also sets Version."""
+    program = build_go_program(cluster, "sarama_listed_settings.go")
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    version = ["2.1.0"] if cluster.is_control else []
+    result = Driver(program, cluster.get_bootstrap(), "auth", *version).read_line()
+    check_promise(result.endswith("error=<nil>"), "error=<nil>", result)
