@@ -5,7 +5,6 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.planner.RefusalException;
-import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
@@ -27,11 +26,18 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Serves the requests that recover a data group and resume its partitions. */
 final class RecoveryRequests {
+  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** When a group was first seen without a successor of its leader of {@code lastLeaderTerm}. */
+  private record Outage(long lastLeaderTerm, long startNanos) {}
+
+  private final Map<Integer, Outage> outagesByGroup = new TreeMap<>();
   private final ControllerContext context;
   private final Messenger messenger;
   private final RecoveryTable recovery;
@@ -63,22 +69,39 @@ final class RecoveryRequests {
         recovery.isRunning(), listAwaitedGroupIds(), listNames(recovery::isReadOnly));
   }
 
-  /** Returns the leaderless groups that the running recovery needs and has not restarted. */
+  /**
+   * Returns the leaderless groups that the running recovery needs and has not restarted. Voters
+   * that are up elect no leader if they wait for a lost voter, or have no replica.
+   */
   List<Integer> listAwaitedGroupIds() {
+    if (!recovery.isRunning() || !context.hasNodeStates()) {
+      outagesByGroup.clear();
+      return List.of();
+    }
     return context.getFleet().listDataGroups().stream()
-        .filter(
-            group ->
-                recovery.isRunning()
-                    && context.hasNodeStates()
-                    && context.nodes().findLeader(group.groupId()) == null
-                    && !group
-                        .configuration()
-                        .hasQuorum(
-                            voter ->
-                                context.isUp(voter.nodeId())
-                                    && !context.getFleet().hasLostDirectory(voter)))
+        .filter(group -> context.nodes().findLeader(group.groupId()) == null)
+        .filter(group -> !isQuorumUp(group) || hasElectionTimedOut(group.groupId()))
         .map(CatalogGroup::groupId)
         .toList();
+  }
+
+  private boolean isQuorumUp(CatalogGroup group) {
+    return group
+        .configuration()
+        .hasQuorum(
+            voter -> context.isUp(voter.nodeId()) && !context.getFleet().hasLostDirectory(voter));
+  }
+
+  /** A restarted group elects no leader while its survivor copies segments. */
+  private boolean hasElectionTimedOut(int groupId) {
+    long nowNanos = context.scheduler().getNanoTime();
+    Outage outage =
+        outagesByGroup.merge(
+            groupId,
+            new Outage(context.nodes().getLastLeaderTerm(groupId), nowNanos),
+            (known, current) -> known.lastLeaderTerm == current.lastLeaderTerm ? known : current);
+    return !recovery.includesGroup(groupId)
+        && nowNanos - outage.startNanos >= ELECTION_TIMEOUT_NANOS;
   }
 
   void resumePartitions(
@@ -177,12 +200,15 @@ final class RecoveryRequests {
           "Group %d still reports a leader; check 'flotilla status', and try again"
               .formatted(groupId));
     }
+    if (!repeated) {
+      checkAllNodesAnswered(survey);
+    }
     long survivingIndex = survivor == null ? 0 : survivor.lastEntry().index();
     int nodeId;
     if (repeated) {
       nodeId = firstVoter.nodeId();
     } else {
-      nodeId = survivor == null ? placeEmptyGroup(survey) : survivor.member().nodeId();
+      nodeId = survivor == null ? placeEmptyGroup() : survivor.member().nodeId();
     }
     long lastIndex = Math.max(recorded.index(), survivingIndex);
     var plan =
@@ -218,6 +244,21 @@ final class RecoveryRequests {
             applied -> callback.handleResponse(applied ? plan : null));
   }
 
+  /** Any node can have the most recent replica, which a recovery without it would give up. */
+  private void checkAllNodesAnswered(ReplicaSurvey survey) throws RefusalException {
+    List<Integer> silentIds =
+        context.getFleet().listNodes().stream()
+            .map(CatalogNode::getNodeId)
+            .filter(nodeId -> context.isUp(nodeId) && !survey.hasAnswered(nodeId))
+            .toList();
+    if (!silentIds.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "Nodes %s are up, but have not reported their replicas in time; try again"
+              .formatted(Names.formatList(silentIds)));
+    }
+  }
+
   /** Returns the partitions that the group owns, or that are moving to it. */
   private static IntSet listAffectedPartitions(PartitionTable partitions, int groupId) {
     IntSet partitionIds =
@@ -229,11 +270,8 @@ final class RecoveryRequests {
     return partitionIds;
   }
 
-  /** A lost node still counts as up until its down timeout, so the node must have answered. */
-  private int placeEmptyGroup(ReplicaSurvey survey) throws RefusalException {
-    IntPredicate isCandidate =
-        nodeId -> survey.hasAnswered(nodeId) && context.nodes().isServing(nodeId);
-    return ReplicaPlacer.create(context.state(), isCandidate, List.of()).placeGroup(1).getFirst();
+  private int placeEmptyGroup() throws RefusalException {
+    return context.createPlacer().placeGroup(1).getFirst();
   }
 
   /**

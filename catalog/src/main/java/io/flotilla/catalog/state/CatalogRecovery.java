@@ -113,8 +113,11 @@ final class CatalogRecovery {
         .filter(id -> !groupIds.contains(id))
         .forEach(fleet::removeGroup);
     for (Topology.Group group : topology.groups()) {
-      if (fleet.findGroup(group.groupId()) == null) {
+      CatalogGroup known = fleet.findGroup(group.groupId());
+      if (known == null) {
         restoreGroup(fleet, group, replicationFactor);
+      } else {
+        adoptVoters(fleet, known, group.voterNodeIds());
       }
     }
     int firstGroupId = fleet.listDataGroups().getFirst().groupId();
@@ -123,6 +126,20 @@ final class CatalogRecovery {
         .reassignPartitions(groupId -> fleet.findGroup(groupId) == null, firstGroupId);
     state.getTopics().replaceTopics(topology.topics(), firstGroupId);
     state.getPartitions().skipIds(topology.nextPartitionId());
+  }
+
+  /**
+   * Records placeholders, until the group's leader reports its members. A change of voters takes at
+   * least two entries, so their index is between those of the recorded and the actual members.
+   */
+  private static void adoptVoters(Fleet fleet, CatalogGroup group, List<Integer> voterNodeIds) {
+    Configuration recorded = group.configuration();
+    if (!CatalogState.listNodeIds(recorded.voters()).equals(voterNodeIds)) {
+      List<Member> voters = voterNodeIds.stream().map(fleet::createMember).toList();
+      fleet.putGroup(
+          group.withConfiguration(
+              new Configuration(recorded.index() + 1, voters, List.of(), List.of())));
+    }
   }
 
   private static void restoreGroup(Fleet fleet, Topology.Group group, int replicationFactor) {

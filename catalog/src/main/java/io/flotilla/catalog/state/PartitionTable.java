@@ -165,6 +165,17 @@ public final class PartitionTable {
     Arrays.stream(partitionIds).forEach(deletingIds::add);
   }
 
+  /** Partitions that have no owner go to {@code groupId} until their owners are known. */
+  void revokeDeletion(int[] partitionIds, int groupId) {
+    for (int partitionId : partitionIds) {
+      deletingIds.remove(partitionId);
+      if (!hasOwner(partitionId)) {
+        countsByOwner.addTo(owners.set(partitionId, groupId), -1);
+        countsByOwner.addTo(groupId, 1);
+      }
+    }
+  }
+
   void confirmDeletion(int[] partitionIds) {
     for (int partitionId : partitionIds) {
       if (deletingIds.remove(partitionId)) {

@@ -141,6 +141,11 @@ public final class TopicTable {
     topics.clear();
     laterTopics.forEach(this::putTopic);
     restorePartitions(laterTopics, groupId);
+    // After an earlier rollback, this state can have issued the same IDs for other topics.
+    laterTopics.forEach(topic -> partitions.revokeDeletion(topic.partitionIds(), groupId));
+    deletingTopics
+        .values()
+        .removeIf(topic -> Arrays.stream(topic.partitionIds()).noneMatch(partitions::isDeleted));
   }
 
   /**

@@ -38,8 +38,9 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
     assertThat(requestRecovery(DESTINATION, true, AdminResponse.RecoveryPlan.class).node())
         .isEqualTo(spare.getNodeId());
 
-    // Like a node that has just been lost, it counts as up and does not answer.
-    frames.dropFrames(frame -> frame.isAddressedTo(spare) && !frame.hasEndpoint("report"));
+    // It counts as up until its down timeout, and does not answer.
+    cluster.setAdminNode(cluster.waitForLeader(CATALOG));
+    cluster.isolateNode(spare);
 
     assertThat(requestRecovery(DESTINATION, false, AdminResponse.RecoveryPlan.class).node())
         .isNotEqualTo(spare.getNodeId());
@@ -47,6 +48,40 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
     recoverGroups();
     resumePartitions();
     waitForVoters(DESTINATION);
+  }
+
+  @Test
+  void waitsForSurvivorThatIsUpAndMissesSurveys() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    crashNodes(voters.subList(1, 3));
+    cluster.runFor(ofSeconds(3));
+    frames.dropFrames(
+        frame -> frame.isAddressedTo(voters.getFirst()) && frame.hasEndpoint("inspect-replica"));
+    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), frames::stopDropping);
+
+    assertThat(requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class).hasReplica())
+        .isTrue();
+
+    recoverGroups();
+    resumePartitions();
+  }
+
+  @Test
+  void namesGroupWhoseRestoredVotersWaitForLostOne() {
+    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
+    crashNodes(voters);
+    voters.forEach(voter -> voter.getMachine().getStateDisk().erase());
+    voters.subList(0, 2).forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(3));
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+
+    for (int attempt = 0; attempt < 30 && getRecovery().awaitedGroups().isEmpty(); attempt++) {
+      cluster.runFor(ofSeconds(1));
+    }
+
+    assertThat(getRecovery().awaitedGroups()).containsExactly(ONLY_GROUP);
+    recoverGroups(ONLY_GROUP);
+    resumePartitions();
   }
 
   @Test
