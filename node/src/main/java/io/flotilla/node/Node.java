@@ -191,9 +191,9 @@ public final class Node {
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     host.getDiskVerifier().start(cluster, getTopicService());
-    new RebuildMonitor(context, host, cluster, getTopicService()).start();
-    ReplicaRecovery.serveEndpoints(
-        context, host, cluster, SetAsideReplicas.readReplicas(context, host, cluster, storage));
+    SetAsideReplicas setAsideReplicas = SetAsideReplicas.readReplicas(context, host, storage);
+    new RebuildMonitor(context, host, cluster, getTopicService(), setAsideReplicas).start();
+    ReplicaRecovery.serveEndpoints(context, host, cluster, setAsideReplicas);
     cluster.start(
         new Cluster.Listener() {
           @Override

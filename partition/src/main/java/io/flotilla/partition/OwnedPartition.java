@@ -333,6 +333,27 @@ public final class OwnedPartition {
     branchId = newBranchId;
   }
 
+  /** Returns the ID of the segment that the next batch extends or begins. */
+  SegmentId getNextSegmentId() {
+    return activeSegment == null
+        ? new SegmentId(getPartitionId(), endOffset, branchId)
+        : activeSegment.getId();
+  }
+
+  /**
+   * Replaces the closed segments from the base offset of {@code segments}, which are consecutive
+   * and end beyond the log. The producer state does not learn their batches.
+   */
+  void extendLog(List<SegmentInfo> segments) {
+    long baseOffset = segments.getFirst().id().baseOffset();
+    closedSegments =
+        Stream.concat(
+                closedSegments.stream().filter(segment -> segment.id().baseOffset() < baseOffset),
+                dropExpired(segments).stream())
+            .toList();
+    endOffset = segments.getLast().endOffset();
+  }
+
   /** Returns whether the segments have changed, and not only their holders. */
   boolean replaceRemoteHistory(List<HistoryRange> history) {
     List<SegmentInfo> previousSegments = listSegments(remoteHistory);

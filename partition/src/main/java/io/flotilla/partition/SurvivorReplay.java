@@ -3,12 +3,15 @@ package io.flotilla.partition;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /**
  * Prepares the state of a recovered group's only replica, while that applies the rest of its log.
@@ -31,6 +34,9 @@ public final class SurvivorReplay {
   private final Set<SegmentId> damagedIds;
   private final Map<SegmentId, SegmentInfo> intactPrefixesById = new HashMap<>();
 
+  /** By partition ID, where the lost log continues on the branch that the replay has left. */
+  private final Map<Integer, SegmentId> continuationIds = new HashMap<>();
+
   private SurvivorReplay(
       GroupState state,
       SegmentStore store,
@@ -42,7 +48,12 @@ public final class SurvivorReplay {
     this.state = state;
     this.store = store;
     this.branchId = branchId;
-    intactPrefixes.forEach(prefix -> intactPrefixesById.put(prefix.id(), prefix));
+    intactPrefixes.forEach(
+        prefix ->
+            intactPrefixesById.merge(
+                prefix.id(),
+                prefix,
+                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes))));
   }
 
   /** {@code fenceEpoch} is 0 at format version 1, which has no branches. */
@@ -71,8 +82,15 @@ public final class SurvivorReplay {
   }
 
   private void beginBranches() {
-    if (branchId != 0) {
-      state.getPartitions().forEach(partition -> partition.beginBranch(branchId));
+    if (branchId == 0) {
+      return;
+    }
+    for (OwnedPartition partition : state.getPartitions()) {
+      SegmentId nextId = partition.getNextSegmentId();
+      if (nextId.branchId() != branchId) {
+        continuationIds.put(partition.getPartitionId(), nextId);
+      }
+      partition.beginBranch(branchId);
     }
   }
 
@@ -94,6 +112,7 @@ public final class SurvivorReplay {
   /** The lost members can have adopted the history and had its holders release it. */
   private void holdStoredHistory(OwnedPartition partition) {
     partition.closeActiveSegment(store);
+    adoptContinuation(partition);
     // No learner could catch up with a missing segment. The reconciliation looks for it elsewhere.
     if (!partition.getClosedSegments().stream().allMatch(this::isStored)) {
       partition.revokeAdoption(groupId);
@@ -104,6 +123,21 @@ public final class SurvivorReplay {
           .holdSegments(
               new PartitionEpoch(partition.getPartitionId(), range.holderEpoch()),
               selectStored(range.segments()));
+    }
+  }
+
+  /** Only committed batches reach a segment, so those beyond the surviving log continue it. */
+  private void adoptContinuation(OwnedPartition partition) {
+    List<SegmentInfo> segments = new ArrayList<>();
+    SegmentInfo next = intactPrefixesById.get(continuationIds.get(partition.getPartitionId()));
+    while (next != null && isStored(next)) {
+      segments.add(next);
+      next =
+          intactPrefixesById.get(
+              new SegmentId(partition.getPartitionId(), next.endOffset(), next.id().branchId()));
+    }
+    if (!segments.isEmpty() && segments.getLast().endOffset() > partition.getEndOffset()) {
+      partition.extendLog(segments);
     }
   }
 

@@ -8,6 +8,7 @@ import io.flotilla.common.log.TopicService;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
+import io.flotilla.node.replica.StateSegments;
 import io.flotilla.partition.AppendCommand;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupListener;
@@ -16,20 +17,13 @@ import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
-import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentExtent;
-import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -193,16 +187,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public List<SegmentExtent> listStoredSegments() {
-    List<SegmentExtent> segments = new ArrayList<>();
-    for (OwnedPartition partition : state.getPartitions()) {
-      segments.addAll(partition.getClosedSegments());
-      ActiveSegment active = partition.getActiveSegment();
-      if (active != null) {
-        segments.add(active.capture());
-      }
-    }
-    state.getLedger().getHeldCopies().values().forEach(segments::addAll);
-    return segments;
+    return StateSegments.listStoredSegments(state);
   }
 
   @Override
@@ -212,11 +197,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public List<SegmentExtent> listIncomingSegments() {
-    List<SegmentExtent> segments = new ArrayList<>();
-    for (OwnedPartition partition : state.getPartitions()) {
-      partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
-    }
-    return segments;
+    return StateSegments.listIncomingSegments(state);
   }
 
   @Override
@@ -237,30 +218,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public List<SegmentInfo> listSurvivorSegments(List<Entry> entries) {
-    Map<SegmentId, SegmentInfo> segmentsById = new LinkedHashMap<>();
-    Consumer<SegmentInfo> collector =
-        segment ->
-            segmentsById.merge(
-                segment.id(),
-                segment,
-                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes)));
-    streamSegments()
-        .map(
-            segment ->
-                segment instanceof ActiveSegment.State open
-                    ? SegmentInfo.createPrefix(open)
-                    : (SegmentInfo) segment)
-        .forEach(collector);
-    for (Entry entry : entries) {
-      if (entry.payload() instanceof Payload.Command command
-          && !AppendCommand.isAppendCommand(command.data())
-          && GroupCommand.decode(command.data()) instanceof GroupCommand.Activate activate) {
-        activate.handoffs().stream()
-            .flatMap(handoff -> handoff.history().stream())
-            .forEach(range -> range.segments().forEach(collector));
-      }
-    }
-    return List.copyOf(segmentsById.values());
+    return StateSegments.listSurvivorSegments(state, entries);
   }
 
   @Override

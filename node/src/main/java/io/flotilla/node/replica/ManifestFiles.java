@@ -139,6 +139,14 @@ final class ManifestFiles {
     return manifests;
   }
 
+  void deleteSetAsideManifest(int groupId) throws IOException {
+    new AtomicFile(disk, getManifestPath(groupId) + SET_ASIDE_SUFFIX, MANIFEST_FORMAT).delete();
+  }
+
+  private static String getManifestPath(int groupId) {
+    return DIRECTORY + "/group-" + groupId + MANIFEST_SUFFIX;
+  }
+
   private List<String> listManifestPaths() throws IOException {
     return disk.list(DIRECTORY).stream()
         .filter(MANIFEST_NAME_PATTERN.asMatchPredicate())
@@ -147,7 +155,7 @@ final class ManifestFiles {
   }
 
   private AtomicFile getManifestFile(int groupId) {
-    return new AtomicFile(disk, DIRECTORY + "/group-" + groupId + MANIFEST_SUFFIX, MANIFEST_FORMAT);
+    return new AtomicFile(disk, getManifestPath(groupId), MANIFEST_FORMAT);
   }
 
   private static <T> @Nullable T decodeFile(

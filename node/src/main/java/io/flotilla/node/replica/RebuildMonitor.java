@@ -5,19 +5,27 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Lifecycle;
+import io.flotilla.raft.Member;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the retention of discarded replicas' segments. A group no longer needs them when this node
- * has a voter of it again or has left it, because either follows a promotion with complete history.
- * A group that has lost its majority does neither, so its last copies stay.
+ * Ends the retention of discarded replicas. A group no longer needs one when this node has a voter
+ * of it again or has left it, because either follows a promotion with complete history. A group
+ * that has lost its majority does neither, so its last copies stay.
  */
 public final class RebuildMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RebuildMonitor.class);
@@ -27,39 +35,23 @@ public final class RebuildMonitor {
   private final ReplicaHost host;
   private final Cluster cluster;
   private final TopicService catalog;
+  private final SetAsideReplicas setAsideReplicas;
 
   public RebuildMonitor(
-      NodeContext context, ReplicaHost host, Cluster cluster, TopicService catalog) {
+      NodeContext context,
+      ReplicaHost host,
+      Cluster cluster,
+      TopicService catalog,
+      SetAsideReplicas setAsideReplicas) {
     this.context = context;
     this.host = host;
     this.cluster = cluster;
     this.catalog = catalog;
+    this.setAsideReplicas = setAsideReplicas;
   }
 
   public void start() {
     context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::checkRetainedSegments);
-  }
-
-  /**
-   * Returns whether a group is deleted, or has all its voters on other nodes. A recovered group has
-   * too few until its copies are complete.
-   */
-  static boolean hasLeftGroup(Cluster cluster, int groupId) {
-    Founding founding = cluster.findFounding();
-    if (founding == null) {
-      return false;
-    }
-    int voterCount =
-        groupId == Topology.CATALOG_GROUP_ID
-            ? founding.catalogVoters().size()
-            : founding.replicationFactor();
-    int nodeId = cluster.getLocalNode().nodeId();
-    return cluster.getTopology().groups().stream()
-        .filter(group -> group.groupId() == groupId)
-        .allMatch(
-            group ->
-                group.voterNodeIds().size() >= voterCount
-                    && !Topologies.listMemberNodeIds(group).contains(nodeId));
   }
 
   private void checkRetainedSegments() {
@@ -68,27 +60,80 @@ public final class RebuildMonitor {
     if (!candidateIds.isEmpty() && context.getMessenger().getClusterId() != Messenger.NO_CLUSTER) {
       catalog.refreshTopics(
           current -> {
-            List<Integer> groupIds =
-                listRebuiltGroups().stream().filter(candidateIds::contains).toList();
-            if (current && !groupIds.isEmpty()) {
-              LOGGER.info(
-                  "Releasing retained segments: nodeId={} groupIds={}",
-                  context.getNodeId(),
-                  groupIds);
-              host.getCheckpointer().releaseRetainedSegments(groupIds);
+            if (current) {
+              listRebuiltGroups().stream()
+                  .filter(candidateIds::contains)
+                  .forEach(this::confirmAndRelease);
             }
           });
     }
   }
 
-  private List<Integer> listRebuiltGroups() {
-    return host.getCheckpointer().getRegistry().retainedSegments().keySet().stream()
+  /** A catalog that was restored or recovered can have outdated members, so the group confirms. */
+  private void confirmAndRelease(int groupId) {
+    if (groupId == Registry.ANY_GROUP
+        || host.findReplica(groupId) != null
+        || context.listSourceNodes(groupId).isEmpty()) {
+      releaseGroup(groupId);
+      return;
+    }
+    context
+        .getMessenger()
+        .callAll(
+            context.listSourceNodes(groupId),
+            Recovery.INSPECT,
+            new Recovery.InspectReplica(groupId),
+            INTERVAL_NANOS,
+            inspections -> {
+              if (confirmsDeparture(groupId, inspections.values())
+                  && listRebuiltGroups().contains(groupId)) {
+                releaseGroup(groupId);
+              }
+            });
+  }
+
+  /** Former members can have a quorum too, but in a configuration that precedes the local one. */
+  private boolean confirmsDeparture(int groupId, Collection<Recovery.Inspection> inspections) {
+    Recovery.ReplicaPosition local = setAsideReplicas.findPosition(groupId);
+    List<Recovery.ReplicaPosition> replicas =
+        inspections.stream()
+            .flatMap(inspection -> Stream.ofNullable(inspection.replica()))
+            .filter(Recovery.ReplicaPosition::active)
+            .toList();
+    List<Member> activeMembers = replicas.stream().map(Recovery.ReplicaPosition::member).toList();
+    return replicas.stream()
+        .map(Recovery.ReplicaPosition::configuration)
+        .max(Comparator.comparingLong(Configuration::index))
+        .filter(latest -> local == null || latest.index() >= local.configuration().index())
+        .filter(latest -> latest.hasQuorum(activeMembers::contains))
         .filter(
-            groupId ->
-                groupId == Registry.ANY_GROUP
-                    ? context.listDataGroupIds().stream().allMatch(this::isRebuilt)
-                    : isRebuilt(groupId))
+            latest ->
+                isCompleteWithoutLocalNode(
+                    groupId,
+                    latest.voters().size(),
+                    latest.listMembers().stream().map(Member::nodeId).toList()))
+        .isPresent();
+  }
+
+  private void releaseGroup(int groupId) {
+    LOGGER.info("Releasing retained segments: nodeId={} groupId={}", context.getNodeId(), groupId);
+    setAsideReplicas.discardReplica(groupId);
+    host.getCheckpointer().releaseRetainedSegments(List.of(groupId));
+  }
+
+  private List<Integer> listRebuiltGroups() {
+    Set<Integer> groupIds =
+        new TreeSet<>(host.getCheckpointer().getRegistry().retainedSegments().keySet());
+    groupIds.addAll(setAsideReplicas.listGroupIds());
+    return groupIds.stream()
+        .filter(
+            groupId -> groupId == Registry.ANY_GROUP ? areDataGroupsRebuilt() : isRebuilt(groupId))
         .toList();
+  }
+
+  private boolean areDataGroupsRebuilt() {
+    return setAsideReplicas.listGroupIds().stream().allMatch(id -> id == Topology.CATALOG_GROUP_ID)
+        && context.listDataGroupIds().stream().allMatch(this::isRebuilt);
   }
 
   private boolean isRebuilt(int groupId) {
@@ -97,7 +142,33 @@ public final class RebuildMonitor {
     }
     Replica replica = host.findReplica(groupId);
     return replica == null
-        ? hasLeftGroup(cluster, groupId)
-        : replica.isVoter() && replica.getStatus().lifecycle() == Lifecycle.ACTIVE;
+        ? hasLeftGroup(groupId)
+        : !replica.isFrozen()
+            && replica.isVoter()
+            && replica.getStatus().lifecycle() == Lifecycle.ACTIVE;
+  }
+
+  /** Returns whether the topology shows a group as deleted, or all its voters on other nodes. */
+  private boolean hasLeftGroup(int groupId) {
+    Topology topology = cluster.getTopology();
+    return groupId < topology.nextGroupId()
+        && topology.groups().stream()
+            .filter(group -> group.groupId() == groupId)
+            .allMatch(
+                group ->
+                    isCompleteWithoutLocalNode(
+                        groupId, group.voterNodeIds().size(), Topologies.listMemberNodeIds(group)));
+  }
+
+  /** A recovered group has too few voters until its copies are complete. */
+  private boolean isCompleteWithoutLocalNode(
+      int groupId, int voterCount, List<Integer> memberNodeIds) {
+    Founding founding = cluster.findFounding();
+    return founding != null
+        && voterCount
+            >= (groupId == Topology.CATALOG_GROUP_ID
+                ? founding.catalogVoters().size()
+                : founding.replicationFactor())
+        && !memberNodeIds.contains(context.getNodeId());
   }
 }

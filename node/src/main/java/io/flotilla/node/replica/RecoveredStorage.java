@@ -61,6 +61,10 @@ public final class RecoveredStorage {
     VerificationFiles verificationFiles = new VerificationFiles(runtime);
     ManifestFiles.Contents contents = files.readContents(cluster.getClusterId());
     String damage = findDamage(contents, cluster.getLocalNode().directoryId());
+    var segments = new RestoredSegments(store, contents.manifests());
+    if (damage == null && !Wal.hasMarker(runtime)) {
+      damage = segments.findIncompleteSegment();
+    }
     if (damage == null) {
       ManifestReplay replay = new ManifestReplay(contents.manifests(), tuning);
       switch (Wal.open(
@@ -71,10 +75,14 @@ public final class RecoveredStorage {
           replay)) {
         case WalRecovery.Opened opened -> {
           List<Manifest> manifests = replay.buildManifests();
-          FileRepair.restoreOpenSegments(store, manifests);
           VerificationState state =
               verificationFiles.recoverState(
                   cluster.getLocalNode().directoryId(), opened.markerMatches());
+          if (state.equals(VerificationState.UNKNOWN_AGE)) {
+            segments.setAsideSurplus(manifests, contents.registry());
+          }
+          store.deleteUnlistedFiles();
+          FileRepair.restoreOpenSegments(store, manifests);
           verificationFiles.recordStart(getWalIdentity(cluster), state);
           return new RecoveredStorage(
               files,
@@ -91,6 +99,8 @@ public final class RecoveredStorage {
     if (cluster.getClusterId() != Messenger.NO_CLUSTER) {
       LOGGER.warn("The node has lost synced writes, and its replicas will be rebuilt: {}", damage);
     }
+    segments.scanFiles();
+    store.deleteUnlistedFiles();
     // The new ID comes first: after a crash between these steps, the old WAL does not match it.
     cluster.renewDirectoryId();
     files.setAsideManifests();

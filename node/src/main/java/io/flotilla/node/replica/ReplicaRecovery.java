@@ -2,6 +2,7 @@ package io.flotilla.node.replica;
 
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
+import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
@@ -13,6 +14,7 @@ import io.flotilla.raft.EntryId;
 import io.flotilla.raft.HardState;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.schema.FormatVersion;
@@ -65,7 +67,8 @@ public final class ReplicaRecovery {
     messenger.serve(
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
-            SegmentSearch.findSegments(context, host, request.queries(), responder));
+            SegmentSearch.findSegments(
+                context, host, setAsideReplicas, request.queries(), responder));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -156,6 +159,7 @@ public final class ReplicaRecovery {
     }
     copier.copyMissingSegments(
         survivor,
+        /* setAside= */ setAside != null,
         intactPrefixes -> {
           if (intactPrefixes != null) {
             handleRequest(request, intactPrefixes, responder);
@@ -167,9 +171,6 @@ public final class ReplicaRecovery {
         });
   }
 
-  /**
-   * Entries that are not known to be committed are applied too, because they can be acknowledged.
-   */
   private Replica substituteReplica(
       Recovery.RecoverReplica request,
       @Nullable Replica old,
@@ -188,7 +189,7 @@ public final class ReplicaRecovery {
       survivor
           .getGroup()
           .replaySurvivingEntries(
-              survivor.getRaft().listUnappliedEntries(), request.fenceEpoch(), intactPrefixes);
+              listSurvivingEntries(survivor), request.fenceEpoch(), intactPrefixes);
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();
@@ -213,6 +214,27 @@ public final class ReplicaRecovery {
     listFirstCommands(request)
         .forEach(command -> recovered.getGroup().applyCommand(index, term, command));
     return recovered;
+  }
+
+  /**
+   * A data group also applies the entries that are not known to be committed, because they can be
+   * acknowledged appends. The catalog does not: the lost members can have committed others that
+   * issue the same IDs, and the topology has the effects of the committed ones. All commands that
+   * found a cluster are equal.
+   */
+  private static List<Entry> listSurvivingEntries(Replica survivor) {
+    List<Entry> entries = survivor.getRaft().listUnappliedEntries();
+    if (survivor.getGroupId() != CATALOG_GROUP_ID) {
+      return entries;
+    }
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.index() <= survivor.getRaft().getCommitIndex()
+                    || (entry.payload() instanceof Payload.Command command
+                        && CatalogCommand.CODEC.decode(command.data())
+                            instanceof CatalogCommand.Found))
+        .toList();
   }
 
   private List<byte[]> listFirstCommands(Recovery.RecoverReplica request) {

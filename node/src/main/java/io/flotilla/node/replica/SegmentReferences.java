@@ -74,6 +74,20 @@ final class SegmentReferences {
     return replica.getGroup().streamSegments();
   }
 
+  /**
+   * Omits the appends, which name no new partition and whose copies might not fit into the heap.
+   */
+  static List<byte[]> listControlCommands(List<Entry> entries) {
+    List<byte[]> commands = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.payload() instanceof Payload.Command command
+          && !AppendCommand.isAppendCommand(command.data())) {
+        commands.add(command.data());
+      }
+    }
+    return commands;
+  }
+
   /** Records the present state as that of a manifest that is about to be written. */
   Capture addCapture(long walSequence) {
     Map<SegmentId, Long> openSegmentBytes = new LinkedHashMap<>();
@@ -154,15 +168,7 @@ final class SegmentReferences {
     if (entries.isEmpty()) {
       return SegmentSet.EMPTY;
     }
-    List<byte[]> commands = new ArrayList<>();
-    for (Entry entry : entries) {
-      // Appends name no new partition, and their copies might not fit into the heap.
-      if (entry.payload() instanceof Payload.Command command
-          && !AppendCommand.isAppendCommand(command.data())) {
-        commands.add(command.data());
-      }
-    }
-    IntSet partitionIds = replica.getGroup().findOwnedPartitions(commands);
+    IntSet partitionIds = replica.getGroup().findOwnedPartitions(listControlCommands(entries));
     Set<SegmentId> ids = new LinkedHashSet<>(store.listSegments());
     ids.removeIf(id -> !partitionIds.contains(id.partitionId()));
     return new SegmentSet(ids, new EntryId(entries.getLast().term(), entries.getLast().index()));

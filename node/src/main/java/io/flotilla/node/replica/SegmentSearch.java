@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the durable and intact prefixes of a list of segments in the local store. */
 final class SegmentSearch {
@@ -41,11 +40,12 @@ final class SegmentSearch {
 
   /**
    * Answers a request to {@link Recovery#FIND_SEGMENTS}. It omits a segment that the group's
-   * replica does not name, which can be deleted at any time.
+   * replica does not name, which can be deleted at any time, unless a set-aside one retains it.
    */
   static void findSegments(
       NodeContext context,
       ReplicaHost host,
+      SetAsideReplicas setAsideReplicas,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
     Map<Integer, Set<SegmentId>> namedIdsByGroup = new HashMap<>();
@@ -54,7 +54,8 @@ final class SegmentSearch {
             query ->
                 namedIdsByGroup
                     .computeIfAbsent(
-                        query.groupId(), groupId -> collectNamedIds(host.findReplica(groupId)))
+                        query.groupId(),
+                        groupId -> collectNamedIds(host, setAsideReplicas, groupId))
                     .contains(query.segment().id()));
   }
 
@@ -72,7 +73,12 @@ final class SegmentSearch {
     return id -> pendingIds.contains(id) || context.getTransfer().isRepairing(id);
   }
 
-  private static Set<SegmentId> collectNamedIds(@Nullable Replica replica) {
+  private static Set<SegmentId> collectNamedIds(
+      ReplicaHost host, SetAsideReplicas setAsideReplicas, int groupId) {
+    if (setAsideReplicas.findPosition(groupId) != null) {
+      return new HashSet<>(host.getCheckpointer().getRegistry().listRetainedSegments());
+    }
+    Replica replica = host.findReplica(groupId);
     return replica == null ? Set.of() : new HashSet<>(SegmentReferences.listSegmentIds(replica));
   }
 

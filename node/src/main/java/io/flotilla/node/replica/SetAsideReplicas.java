@@ -1,6 +1,5 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
@@ -32,14 +31,14 @@ public final class SetAsideReplicas {
 
   private final NodeContext context;
   private final ReplicaHost host;
-  private final Cluster cluster;
+  private final ManifestFiles files;
   private final IoExecutor executor;
   private final Map<Integer, Candidate> candidatesByGroup = new TreeMap<>();
 
-  private SetAsideReplicas(NodeContext context, ReplicaHost host, Cluster cluster) {
+  private SetAsideReplicas(NodeContext context, ReplicaHost host, ManifestFiles files) {
     this.context = context;
     this.host = host;
-    this.cluster = cluster;
+    this.files = files;
     executor = context.getRuntime().createIoExecutor("set-aside");
   }
 
@@ -48,11 +47,10 @@ public final class SetAsideReplicas {
    * started.
    */
   public static SetAsideReplicas readReplicas(
-      NodeContext context, ReplicaHost host, Cluster cluster, RecoveredStorage storage)
-      throws IOException {
-    var replicas = new SetAsideReplicas(context, host, cluster);
+      NodeContext context, ReplicaHost host, RecoveredStorage storage) throws IOException {
+    var replicas = new SetAsideReplicas(context, host, storage.manifestFiles);
     for (Manifest manifest : storage.manifestFiles.readSetAsideManifests(context.getClusterId())) {
-      if (manifest.raftState().snapshotIndex() > 0 && !replicas.isSuperseded(manifest.groupId())) {
+      if (manifest.raftState().snapshotIndex() > 0) {
         replicas.addCandidate(manifest);
       }
     }
@@ -82,23 +80,28 @@ public final class SetAsideReplicas {
     return isSuperseded(groupId) ? null : candidatesByGroup.get(groupId);
   }
 
-  /** {@link RebuildMonitor} releases the segments only when this holds. */
+  List<Integer> listGroupIds() {
+    return List.copyOf(candidatesByGroup.keySet());
+  }
+
+  /** Precedes the release of the replica's segments. */
+  void discardReplica(int groupId) {
+    if (candidatesByGroup.remove(groupId) != null) {
+      executor.submit(
+          () -> {
+            files.deleteSetAsideManifest(groupId);
+            return groupId;
+          },
+          _ -> {});
+    }
+  }
+
   private boolean isSuperseded(int groupId) {
     Replica replica = host.findReplica(groupId);
-    return replica == null
-        ? RebuildMonitor.hasLeftGroup(cluster, groupId)
-        : replica.getAppliedIndex() > 0;
+    return replica != null && replica.getAppliedIndex() > 0;
   }
 
   private void addCandidate(Manifest manifest) throws IOException {
-    if (manifest.openSegmentBytes().entrySet().stream()
-        .anyMatch(open -> context.getStore().getLength(open.getKey()) < open.getValue())) {
-      LOGGER.warn(
-          "A recovery cannot use a set-aside replica, because an open segment is truncated:"
-              + " groupId={}",
-          manifest.groupId());
-      return;
-    }
     RaftState state = replayLog(manifest).raftState();
     var lastEntry = new EntryId(state.snapshotTerm(), state.snapshotIndex());
     Configuration configuration = state.configuration();

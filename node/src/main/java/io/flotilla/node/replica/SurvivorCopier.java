@@ -7,10 +7,14 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
 import io.flotilla.transfer.SegmentTransfer;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +45,7 @@ final class SurvivorCopier {
       int groupId,
       List<Integer> peerNodeIds,
       Recovery.SegmentQueries request,
+      List<Recovery.SegmentQuery> continuationQueries,
       Consumer<@Nullable List<SegmentInfo>> callback) {}
 
   private final NodeContext context;
@@ -55,25 +60,71 @@ final class SurvivorCopier {
   /**
    * Runs one round of copying. {@code callback} gets null if a further round is needed. Once no
    * reachable peer has bytes that {@code survivor} lacks, it gets the intact prefixes of the
-   * segments that remain incomplete or damaged.
+   * segments that remain incomplete or damaged, and of those that can be ahead of a {@code
+   * setAside} survivor.
    */
-  void copyMissingSegments(Replica survivor, Consumer<@Nullable List<SegmentInfo>> callback) {
+  void copyMissingSegments(
+      Replica survivor, boolean setAside, Consumer<@Nullable List<SegmentInfo>> callback) {
     int groupId = survivor.getGroupId();
+    if (!busyGroupIds.add(groupId)) {
+      callback.accept(null);
+      return;
+    }
     Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(context);
+    List<SegmentInfo> segments =
+        survivor.getGroup().listSurvivorSegments(survivor.getRaft().listUnappliedEntries());
     List<Recovery.SegmentQuery> queries =
-        survivor.getGroup().listSurvivorSegments(survivor.getRaft().listUnappliedEntries()).stream()
+        segments.stream()
             .filter(segment -> isIncomplete(segment) || isDamaged.test(segment.id()))
             .map(segment -> new Recovery.SegmentQuery(groupId, segment, segment.endOffset()))
             .toList();
+    var round =
+        new Round(
+            groupId,
+            listPeerNodes(survivor),
+            new Recovery.SegmentQueries(queries),
+            setAside ? createContinuationQueries(survivor, segments) : List.of(),
+            callback);
     if (queries.isEmpty()) {
-      callback.accept(List.of());
-    } else if (busyGroupIds.add(groupId)) {
-      var round =
-          new Round(
-              groupId, listPeerNodes(survivor), new Recovery.SegmentQueries(queries), callback);
-      SegmentSearch.findStoredSegments(context, queries, local -> findReachablePeers(round, local));
+      finishRound(round, List.of());
     } else {
-      callback.accept(null);
+      SegmentSearch.findStoredSegments(context, queries, local -> findReachablePeers(round, local));
+    }
+  }
+
+  /** In the backup of a running node, the segments can be newer than the manifest and the WAL. */
+  private List<Recovery.SegmentQuery> createContinuationQueries(
+      Replica survivor, List<SegmentInfo> namedSegments) {
+    Map<SegmentId, Long> namedLengths = new HashMap<>();
+    namedSegments.forEach(segment -> namedLengths.put(segment.id(), segment.sizeBytes()));
+    IntSet partitionIds =
+        survivor
+            .getGroup()
+            .findOwnedPartitions(
+                SegmentReferences.listControlCommands(survivor.getRaft().listUnappliedEntries()));
+    SegmentStore store = context.getStore();
+    return store.listSegments().stream()
+        .filter(id -> partitionIds.contains(id.partitionId()))
+        .filter(id -> store.getLength(id) > namedLengths.getOrDefault(id, 0L))
+        .map(id -> new SegmentInfo(id, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, 0))
+        .map(
+            unbounded ->
+                new Recovery.SegmentQuery(survivor.getGroupId(), unbounded, Long.MAX_VALUE))
+        .toList();
+  }
+
+  private void finishRound(Round round, Collection<SegmentInfo> intactPrefixes) {
+    Consumer<Collection<SegmentInfo>> finish =
+        continuations -> {
+          busyGroupIds.remove(round.groupId);
+          round.callback.accept(
+              Stream.concat(intactPrefixes.stream(), continuations.stream()).toList());
+        };
+    if (round.continuationQueries.isEmpty()) {
+      finish.accept(List.of());
+    } else {
+      SegmentSearch.findStoredSegments(
+          context, round.continuationQueries, found -> finish.accept(found.prefixes().values()));
     }
   }
 
@@ -105,11 +156,12 @@ final class SurvivorCopier {
                   return;
                 }
               }
-              busyGroupIds.remove(round.groupId);
-              round.callback.accept(
-                  responses.size() == nodeIds.size()
-                      ? List.copyOf(local.prefixes().values())
-                      : null);
+              if (responses.size() == nodeIds.size()) {
+                finishRound(round, local.prefixes().values());
+              } else {
+                busyGroupIds.remove(round.groupId);
+                round.callback.accept(null);
+              }
             });
   }
 

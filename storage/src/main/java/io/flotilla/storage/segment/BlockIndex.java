@@ -61,6 +61,11 @@ public final class BlockIndex {
         && blocks.maxTimestamp() == info.maxTimestamp();
   }
 
+  /** Returns whether {@code bytes} are the last 4 of a footer. */
+  static boolean isFooterEnd(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getInt() == FOOTER_MAGIC;
+  }
+
   static int computeCrc(byte[] bytes, int position, int lengthBytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, position, lengthBytes);

@@ -43,24 +43,23 @@ final class Inventory {
     this.file = new MirroredFile(disk, SegmentFiles.DIRECTORY + "/inventory", FORMAT);
   }
 
-  /** Loads the inventory, shortens each entry to its file, and deletes files without an entry. */
+  /** Loads the inventory, and shortens each entry to its file. */
   static Inventory recover(Disk disk, long clusterId) throws IOException {
     disk.createDirectory(SegmentFiles.DIRECTORY);
-    Set<String> unlistedNames = new LinkedHashSet<>(disk.list(SegmentFiles.DIRECTORY));
-    unlistedNames.removeIf(name -> !name.endsWith(SegmentFiles.SUFFIX));
+    Set<String> fileNames = new LinkedHashSet<>(disk.list(SegmentFiles.DIRECTORY));
+    fileNames.removeIf(name -> !name.endsWith(SegmentFiles.SUFFIX));
     Inventory inventory = new Inventory(disk);
-    List<Entry> storedEntries = inventory.load(clusterId, !unlistedNames.isEmpty());
+    List<Entry> storedEntries = inventory.load(clusterId, !fileNames.isEmpty());
     for (Entry entry : storedEntries) {
       String name = SegmentFiles.getName(entry.id, entry.fileId);
       long fileBytes =
-          unlistedNames.contains(name) ? disk.getFileSize(SegmentFiles.DIRECTORY + "/" + name) : 0;
+          fileNames.contains(name) ? disk.getFileSize(SegmentFiles.DIRECTORY + "/" + name) : 0;
       long length = Math.min(entry.length, fileBytes - SegmentFiles.HEADER_BYTES);
       if (length < entry.length) {
         LOGGER.warn(
             "A segment file is missing or truncated: entry={} fileBytes={}", entry, fileBytes);
       }
       if (length > 0) {
-        unlistedNames.remove(name);
         inventory.entries.put(entry.id, new Entry(entry.id, entry.fileId, length));
       }
     }
@@ -68,10 +67,21 @@ final class Inventory {
     if (storedEntries.isEmpty() || !storedEntries.equals(inventory.listEntries())) {
       inventory.commit(clusterId, List.of(), List.of());
     }
-    for (String name : unlistedNames) {
+    return inventory;
+  }
+
+  /** Returns the names of the segment files that have no entry. */
+  List<String> listUnlistedNames() throws IOException {
+    Set<String> names = new LinkedHashSet<>(disk.list(SegmentFiles.DIRECTORY));
+    names.removeIf(name -> !name.endsWith(SegmentFiles.SUFFIX));
+    entries.values().forEach(entry -> names.remove(SegmentFiles.getName(entry.id, entry.fileId)));
+    return List.copyOf(names);
+  }
+
+  void deleteUnlistedFiles() throws IOException {
+    for (String name : listUnlistedNames()) {
       disk.delete(SegmentFiles.DIRECTORY + "/" + name);
     }
-    return inventory;
   }
 
   List<Entry> listEntries() {

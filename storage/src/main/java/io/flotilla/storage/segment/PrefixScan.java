@@ -6,7 +6,7 @@ import java.util.function.ObjIntConsumer;
 
 /** Indexes the intact batches at the start of a stored segment, without its footer. */
 public final class PrefixScan {
-  private static final int READ_BYTES = 8 * RecordBatches.MAX_BATCH_BYTES;
+  static final int READ_BYTES = 8 * RecordBatches.MAX_BATCH_BYTES;
 
   private final SegmentStore store;
   private final ActiveSegment prefix;
@@ -49,22 +49,33 @@ public final class PrefixScan {
         List.of(
             new SegmentRange(
                 prefix.getId(), position, (int) Math.min(READ_BYTES, endPosition - position))),
-        ranges -> indexBatches(ranges.getFirst()));
+        ranges -> handleRange(ranges.getFirst()));
   }
 
-  private void indexBatches(byte[] bytes) {
+  /**
+   * Adds the intact batches at the start of {@code bytes} that continue {@code prefix}. Returns the
+   * position of the last one, or -1.
+   */
+  static int indexBatches(ActiveSegment prefix, byte[] bytes, long maxEndOffset) {
     int position = 0;
+    int lastPosition = -1;
     while (RecordBatches.isIntact(bytes, position, bytes.length)
         && RecordBatches.getBaseOffset(bytes, position) == prefix.getEndOffset()
         && prefix.getEndOffset() + RecordBatches.getRecordCount(bytes, position) <= maxEndOffset) {
       int batchBytes = RecordBatches.getSizeBytes(bytes, position);
       prefix.indexBatch(bytes, position, batchBytes);
-      lastLeaderEpoch = RecordBatches.getLeaderEpoch(bytes, position);
+      lastPosition = position;
       position += batchBytes;
     }
-    if (position == 0) {
+    return lastPosition;
+  }
+
+  private void handleRange(byte[] bytes) {
+    int lastPosition = indexBatches(prefix, bytes, maxEndOffset);
+    if (lastPosition < 0) {
       callback.accept(prefix.capture(), lastLeaderEpoch);
     } else {
+      lastLeaderEpoch = RecordBatches.getLeaderEpoch(bytes, lastPosition);
       readNextRange();
     }
   }

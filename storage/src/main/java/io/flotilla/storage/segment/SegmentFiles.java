@@ -7,6 +7,9 @@ import io.flotilla.storage.file.GradualRemoval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,11 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final FileFormat FORMAT = FileFormat.create("FLSG", 1);
 
+  private static final String SURPLUS_SUFFIX = ".surplus";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})\\" + SUFFIX);
+  private static final int COPY_BYTES = 1 << 20;
+
   private final Disk disk;
 
   SegmentFiles(Disk disk) {
@@ -33,6 +41,17 @@ final class SegmentFiles {
 
   static String getName(SegmentId id, long fileId) {
     return id.partitionId() + "-" + id.baseOffset() + "-" + fileId + SUFFIX;
+  }
+
+  /** Returns an entry on branch 0 with length 0, or null if {@code name} is not of a segment. */
+  static Inventory.@Nullable Entry parseName(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return matcher.matches()
+        ? new Inventory.Entry(
+            new SegmentId(Integer.parseInt(matcher.group(1)), Long.parseLong(matcher.group(2))),
+            Long.parseLong(matcher.group(3)),
+            0)
+        : null;
   }
 
   static ByteBuffer putHeader(ByteBuffer target, long clusterId, SegmentId id) {
@@ -75,6 +94,50 @@ final class SegmentFiles {
   void sync(List<StoredSegment> segments) throws IOException {
     disk.syncFiles(
         DIRECTORY, segments.stream().map(segment -> getName(segment.id, segment.fileId)).toList());
+  }
+
+  /** Returns the bytes after the header, including the padding. */
+  long getFileLength(StoredSegment segment) throws IOException {
+    return disk.getFileSize(getPath(segment)) - HEADER_BYTES;
+  }
+
+  /**
+   * Durably moves the bytes of {@code segment} from {@code position} on to a new file with the same
+   * header, and returns its path.
+   */
+  String setAsideSuffix(StoredSegment segment, long position) throws IOException {
+    String path = getPath(segment);
+    String surplusPath = path + SURPLUS_SUFFIX;
+    for (int number = 2; disk.exists(surplusPath); number++) {
+      surplusPath = path + "." + number + SURPLUS_SUFFIX;
+    }
+    if (position == 0) {
+      disk.rename(path, surplusPath);
+      disk.syncDirectory(DIRECTORY);
+      return surplusPath;
+    }
+    try (DiskFile source = disk.open(path);
+        DiskFile target = disk.open(surplusPath)) {
+      copyRange(source, 0, target, 0, HEADER_BYTES);
+      copyRange(
+          source, HEADER_BYTES + position, target, HEADER_BYTES, segment.getLength() - position);
+      target.sync();
+      disk.syncDirectory(DIRECTORY);
+      source.truncate(HEADER_BYTES + position);
+      source.sync();
+    }
+    return surplusPath;
+  }
+
+  private static void copyRange(
+      DiskFile source, long sourcePosition, DiskFile target, long targetPosition, long lengthBytes)
+      throws IOException {
+    for (long copiedBytes = 0; copiedBytes < lengthBytes; copiedBytes += COPY_BYTES) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate((int) Math.min(COPY_BYTES, lengthBytes - copiedBytes));
+      source.read(sourcePosition + copiedBytes, buffer);
+      target.write(targetPosition + copiedBytes, buffer.clear());
+    }
   }
 
   void delete(StoredSegment segment) throws IOException {

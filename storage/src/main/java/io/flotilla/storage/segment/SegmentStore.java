@@ -58,7 +58,9 @@ public final class SegmentStore {
     bulkExecutor = runtime.createIoExecutor("segment-bulk");
     removalExecutor = runtime.createIoExecutor("segment-removal");
     IoExecutor writeExecutor = runtime.createIoExecutor("segment-write");
-    writer = new SegmentWriter(options, writeExecutor, files, clusterId, this::handleWrite);
+    writer =
+        new SegmentWriter(
+            runtime.getScheduler(), options, writeExecutor, files, clusterId, this::handleWrite);
     pendingRepairs = new PendingRepairs(runtime.getDataDisk(), writeExecutor, clusterId);
     IoExecutor syncExecutor = runtime.createIoExecutor("segment-sync");
     syncer =
@@ -80,7 +82,10 @@ public final class SegmentStore {
     inventory.listEntries().forEach(this::loadEntry);
   }
 
-  /** Recovers the directory "segments" of the data disk. Blocks. */
+  /**
+   * Recovers the directory "segments" of the data disk. Blocks. {@link #deleteUnlistedFiles} must
+   * follow before the first write.
+   */
   public static SegmentStore open(
       NodeRuntime runtime, SegmentStoreOptions options, LongSupplier clusterId) throws IOException {
     Inventory inventory = Inventory.recover(runtime.getDataDisk(), clusterId.getAsLong());
@@ -100,14 +105,19 @@ public final class SegmentStore {
             entries.add(new Inventory.Entry(id, getOrCreate(id).fileId, minLength));
           }
         });
-    if (!entries.isEmpty()) {
-      pendingRepairs.addSegments(entries.stream().map(Inventory.Entry::id).toList());
-      inventory.commit(clusterId.getAsLong(), entries, List.of());
-      entries.forEach(this::loadEntry);
-    }
+    addPendingRepairs(entries.stream().map(Inventory.Entry::id).toList());
+    replaceEntries(List.of(), entries);
   }
 
-  /** Returns what {@link #restoreLengths} has extended, in this or an earlier process. */
+  /**
+   * Deletes the files that were never synced, or whose deletion was interrupted. In a backup they
+   * can be newer than the inventory, so {@link CopiedFiles} must have scanned them. Blocks.
+   */
+  public void deleteUnlistedFiles() throws IOException {
+    inventory.deleteUnlistedFiles();
+  }
+
+  /** Returns the segments that a start has found incomplete, in this or an earlier process. */
   public List<SegmentId> listPendingRepairs() {
     return pendingRepairs.listSegments();
   }
@@ -362,10 +372,47 @@ public final class SegmentStore {
     }
   }
 
+  SegmentFiles getFiles() {
+    return files;
+  }
+
+  Inventory getInventory() {
+    return inventory;
+  }
+
+  List<StoredSegment> listStoredSegments() {
+    return List.copyOf(segments.values());
+  }
+
+  StoredSegment createSegment(Inventory.Entry entry) {
+    return new StoredSegment(entry.id(), entry.fileId(), entry.length(), pageBytes);
+  }
+
+  /** Blocks. */
+  void addPendingRepairs(List<SegmentId> ids) throws IOException {
+    if (!ids.isEmpty()) {
+      pendingRepairs.addSegments(ids);
+    }
+  }
+
+  /** Durably forgets {@code removed}, and then records {@code entries}. Blocks. */
+  void replaceEntries(List<StoredSegment> removed, List<Inventory.Entry> entries)
+      throws IOException {
+    if (removed.isEmpty() && entries.isEmpty()) {
+      return;
+    }
+    inventory.commit(clusterId.getAsLong(), entries, removed);
+    for (StoredSegment segment : removed) {
+      totalBytes -= segment.getLength();
+      segments.remove(segment.id);
+    }
+    entries.forEach(this::loadEntry);
+    nextFileId = Math.max(nextFileId, inventory.getNextFileId());
+  }
+
   private void loadEntry(Inventory.Entry entry) {
     totalBytes += entry.length() - getLength(entry.id());
-    segments.put(
-        entry.id(), new StoredSegment(entry.id(), entry.fileId(), entry.length(), pageBytes));
+    segments.put(entry.id(), createSegment(entry));
   }
 
   private void read(

@@ -1,9 +1,11 @@
 package io.flotilla.storage.segment;
 
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -11,13 +13,24 @@ import java.util.function.Supplier;
 /**
  * Buffers appended bytes and decides when they go to the write thread. Owned by the node thread.
  *
- * <p>No timer flushes: the WAL makes the bytes durable and reads see the buffers. A segment is
- * written when it has enough for a large write, when memory is short, or for a sync.
+ * <p>The WAL makes the bytes durable and reads see the buffers. A segment is written when it has
+ * enough for a large write, when memory is short, or for a sync. Bytes also leave the buffers
+ * within 10 s, because a backup that copies the segments before the WAL can miss the WAL files.
  */
 final class SegmentWriter {
   /** The full-size writes that can be queued before bulk writers wait. */
   private static final int BACKLOG_WRITE_COUNT = 16;
 
+  private static final long MIN_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(7_750);
+  private static final long SWEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * Segments that become dirty together are written in this many steps, so that no burst delays the
+   * WAL.
+   */
+  private static final int SWEEP_STEP_COUNT = 8;
+
+  private final Scheduler scheduler;
   private final SegmentStoreOptions options;
   private final IoExecutor executor;
   private final FileAppender appender;
@@ -30,17 +43,20 @@ final class SegmentWriter {
   private final List<StoredSegment> dirtySegments = new ArrayList<>();
 
   private long unsubmittedBytes;
+  private boolean sweepScheduled;
 
   /** The memory of submitted, unfinished writes. */
   private long inFlightBytes;
 
   /** {@code writeListener} is called after the written length of a live segment has grown. */
   SegmentWriter(
+      Scheduler scheduler,
       SegmentStoreOptions options,
       IoExecutor executor,
       SegmentFiles files,
       LongSupplier clusterId,
       Consumer<StoredSegment> writeListener) {
+    this.scheduler = scheduler;
     this.options = options;
     this.executor = executor;
     this.appender = new FileAppender(files, options);
@@ -75,6 +91,11 @@ final class SegmentWriter {
     if (segment.dirtyIndex == StoredSegment.NOT_DIRTY) {
       segment.dirtyIndex = dirtySegments.size();
       dirtySegments.add(segment);
+      segment.writeDeadlineNanos =
+          scheduler.getNanoTime()
+              + MIN_WRITE_DELAY_NANOS
+              + segment.fileId % SWEEP_STEP_COUNT * SWEEP_STEP_NANOS;
+      scheduleSweep();
     }
     if (segment.getUnsubmittedBytes() >= options.flushBytes()) {
       flush(segment);
@@ -152,6 +173,23 @@ final class SegmentWriter {
           segments.forEach(segment -> pool.releaseAllPages(segment.tail));
           callback.run();
         });
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !dirtySegments.isEmpty()) {
+      sweepScheduled = true;
+      scheduler.schedule(SWEEP_STEP_NANOS, this::flushOldSegments);
+    }
+  }
+
+  private void flushOldSegments() {
+    long nowNanos = scheduler.getNanoTime();
+    dirtySegments.stream()
+        .filter(segment -> nowNanos - segment.writeDeadlineNanos >= 0)
+        .toList()
+        .forEach(this::flush);
+    sweepScheduled = false;
+    scheduleSweep();
   }
 
   /** Each dirty segment also occupies the unused part of a page. */

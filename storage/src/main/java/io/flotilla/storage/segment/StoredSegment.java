@@ -32,6 +32,9 @@ final class StoredSegment {
   /** The index in the list of segments with unsubmitted bytes. */
   int dirtyIndex = NOT_DIRTY;
 
+  /** When the unsubmitted bytes are written at the latest. */
+  long writeDeadlineNanos;
+
   boolean deleted;
 
   StoredSegment(SegmentId id, long fileId, long durableLength, int pageBytes) {

@@ -26,6 +26,10 @@ final class Marker implements Closeable {
     this.mappedFile = mappedFile;
   }
 
+  static boolean exists(Disk stateDisk) throws IOException {
+    return stateDisk.exists(SYNCED_PATH);
+  }
+
   static Marker open(Disk stateDisk) throws IOException {
     Marker marker =
         new Marker(

@@ -14,7 +14,7 @@ public final class ReplacedLog {
 
   /**
    * Replays the log of {@code directoryId} up to its end or its first damaged batch. Replays
-   * nothing if that log is missing or has released {@code firstSequence}. Blocks.
+   * nothing if that log is missing or no longer has {@code firstSequence}. Blocks.
    */
   public static void replayRecords(
       Disk disk,
@@ -25,12 +25,9 @@ public final class ReplacedLog {
       throws IOException {
     for (WalDirectory directory : WalDirectory.listReplacedLogs(disk)) {
       try {
-        WalDirectory.Head head = directory.readHead();
-        if (head.directoryId() == directoryId && head.firstSequence() <= firstSequence) {
-          new WalReplay(
-                  directory, directoryId, Blocks.allocateBuffer(options.bufferBytes()), consumer)
-              .replayLog();
-        }
+        new WalReplay(
+                directory, directoryId, Blocks.allocateBuffer(options.bufferBytes()), consumer)
+            .replayFrom(firstSequence);
       } catch (LostWritesException e) {
         LOGGER.warn("A replaced WAL is damaged: {}", e.getMessage());
       }

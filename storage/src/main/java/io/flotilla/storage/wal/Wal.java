@@ -132,6 +132,13 @@ public final class Wal {
     }
   }
 
+  /**
+   * Returns false if the state directory is new, until {@link #create} or {@link #open}. Blocks.
+   */
+  public static boolean hasMarker(NodeRuntime runtime) throws IOException {
+    return Marker.exists(runtime.getStateDisk());
+  }
+
   /** Sets the listener for increases of the durable sequence number. It never runs re-entrantly. */
   public void setDurableListener(LongConsumer listener) {
     durableListener = listener;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the log, and distinguishes a torn last batch from damage to synced batches. */
 final class WalReplay {
@@ -61,6 +62,30 @@ final class WalReplay {
               + WalDirectory.getPath(head.firstFileNumber()));
     }
     return new Result(usedFiles, unusedFileNumbers, nextFileNumber, nextSequence);
+  }
+
+  /**
+   * Replays from the last file that begins at or before {@code firstSequence}, if there is one. In
+   * the backup of a running node, the head and the files have different ages.
+   */
+  void replayFrom(long firstSequence) throws IOException, LostWritesException {
+    List<Long> fileNumbers = directory.listFileNumbers();
+    for (int index = fileNumbers.size() - 1; index >= 0; index--) {
+      BatchHeader header = readFirstHeader(fileNumbers.get(index));
+      if (header != null && header.firstSequence() <= firstSequence) {
+        nextSequence = header.firstSequence();
+        for (long fileNumber : fileNumbers.subList(index, fileNumbers.size())) {
+          replayFile(fileNumber, /* previousFileUsed= */ false);
+        }
+        return;
+      }
+    }
+  }
+
+  private @Nullable BatchHeader readFirstHeader(long fileNumber) throws IOException {
+    try (DiskFile file = directory.openFile(fileNumber)) {
+      return new BatchReader(file, fileNumber, directoryId, buffer).readHeader(0);
+    }
   }
 
   /** Returns whether the file holds a complete batch. */

@@ -74,6 +74,19 @@ class SegmentStoreTest {
   }
 
   @Test
+  void writesIdleBufferWithinTenSeconds() {
+    byte[] bytes = {1, 2, 3};
+    fixture.store.write(ID, 0, bytes, 0, bytes.length);
+
+    fixture.simulation.runFor(SECONDS.toNanos(10));
+
+    assertThat(
+            fixture.disk.copyRange(
+                fixture.store.findPath(ID), SegmentStore.FILE_HEADER_BYTES, bytes.length))
+        .isEqualTo(bytes);
+  }
+
+  @Test
   void segmentWrittenAgainAfterItsDeletionStartsEmptyAndSurvives() {
     fixture.appendBatches(1, createBatches(1, 100, 600));
     fixture.syncAll();

@@ -39,7 +39,13 @@ final class StoreFixture {
 
   void startProcess() {
     process = machine.startProcess();
-    store = process.runBlocking(() -> SegmentStore.open(process, options, () -> clusterId));
+    store =
+        process.runBlocking(
+            () -> {
+              SegmentStore opened = SegmentStore.open(process, options, () -> clusterId);
+              opened.deleteUnlistedFiles();
+              return opened;
+            });
     if (store != null) {
       store.setCorruptionListener(corruptExtents::add);
     }

@@ -1,0 +1,76 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.Payload;
+import io.flotilla.storage.segment.ActiveSegment;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Lists the segments that the state of a data group refers to. */
+public final class StateSegments {
+  private StateSegments() {}
+
+  /** See {@link HostedGroup#listStoredSegments}. */
+  public static List<SegmentExtent> listStoredSegments(GroupState state) {
+    List<SegmentExtent> segments = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      segments.addAll(partition.getClosedSegments());
+      ActiveSegment active = partition.getActiveSegment();
+      if (active != null) {
+        segments.add(active.capture());
+      }
+    }
+    state.getLedger().getHeldCopies().values().forEach(segments::addAll);
+    return segments;
+  }
+
+  /** See {@link HostedGroup#listIncomingSegments}. */
+  public static List<SegmentExtent> listIncomingSegments(GroupState state) {
+    List<SegmentExtent> segments = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
+    }
+    return segments;
+  }
+
+  /** See {@link HostedGroup#listSurvivorSegments}. */
+  public static List<SegmentInfo> listSurvivorSegments(GroupState state, List<Entry> entries) {
+    Map<SegmentId, SegmentInfo> segmentsById = new LinkedHashMap<>();
+    Consumer<SegmentInfo> collector =
+        segment ->
+            segmentsById.merge(
+                segment.id(),
+                segment,
+                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes)));
+    Stream.concat(listStoredSegments(state).stream(), listIncomingSegments(state).stream())
+        .map(
+            segment ->
+                segment instanceof ActiveSegment.State open
+                    ? SegmentInfo.createPrefix(open)
+                    : (SegmentInfo) segment)
+        .forEach(collector);
+    for (Entry entry : entries) {
+      if (entry.payload() instanceof Payload.Command command
+          && !AppendCommand.isAppendCommand(command.data())
+          && GroupCommand.decode(command.data()) instanceof GroupCommand.Activate activate) {
+        activate.handoffs().stream()
+            .flatMap(handoff -> handoff.history().stream())
+            .forEach(range -> range.segments().forEach(collector));
+      }
+    }
+    return List.copyOf(segmentsById.values());
+  }
+}
