@@ -32,8 +32,6 @@ func createConfig() *sarama.Config {
 	// The default of 3 retries ends before an election does.
 	config.Producer.Retry.Max = 100
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
-	// Without a retention, Sarama sends OffsetCommit version 1, which is not served.
-	config.Consumer.Offsets.Retention = 30 * 24 * time.Hour
 	return config
 }
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.kafka.protocol.Api;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,6 +92,41 @@ final class GroupVersionsTest {
           .extracting(OffsetFetchResponsePartition::committedOffset)
           .containsExactly(9L, -1L);
     }
+  }
+
+  @Test
+  void commitOfVersionOneIsStored() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var request = new DataOutputStream(bytes);
+    request.writeShort(Api.OFFSET_COMMIT.getKey());
+    request.writeShort(1); // The version.
+    request.writeInt(0); // The correlation ID.
+    request.writeUTF("sarama");
+    request.writeUTF(GROUP_ID);
+    request.writeInt(-1); // The generation.
+    request.writeUTF(""); // The member ID.
+    request.writeInt(1);
+    request.writeUTF("auth");
+    request.writeInt(2);
+    for (int index = 0; index < 2; index++) {
+      request.writeInt(index);
+      request.writeLong(100 + index);
+      request.writeLong(-1); // The timestamp.
+      request.writeUTF("metadata-" + index);
+    }
+
+    client.sendBytes(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.size()).array());
+    client.sendBytes(bytes.toByteArray());
+
+    var body = new ByteBufferAccessor(client.receiveFrame().position(Integer.BYTES));
+    assertThat(new OffsetCommitResponseData(body, (short) 2).topics().getFirst().partitions())
+        .extracting(partition -> Errors.forCode(partition.errorCode()))
+        .containsExactly(Errors.NONE, Errors.NONE);
+    var fetch = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
+    assertThat(
+            client.call(fetch, 7, OffsetFetchResponseData.class).topics().getFirst().partitions())
+        .extracting(partition -> partition.committedOffset() + " " + partition.metadata())
+        .containsExactlyInAnyOrder("100 metadata-0", "101 metadata-1");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.ElementLimits;
 import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.flotilla.kafka.protocol.OffsetCommitV1;
 import io.flotilla.kafka.protocol.WireReader;
 import io.flotilla.kafka.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -49,13 +50,22 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
     return reader;
   }
 
+  /** Returns the version in which the generated classes read the request and write its response. */
+  short getBodyVersion() {
+    return api == Api.OFFSET_COMMIT && version == 1 ? 2 : version;
+  }
+
   /** Parses the body with a constructor of a generated class, which checks lengths itself. */
   <T> T parseBody(BiFunction<Readable, Short, T> parser) {
     var _ = openBody();
     try {
-      ByteBuffer body = frame.nioBuffer();
-      ElementLimits.checkBody(api, version, body, client.maxElementCount);
-      return parser.apply(new ByteBufferAccessor(body), version);
+      short bodyVersion = getBodyVersion();
+      ByteBuffer body =
+          bodyVersion == version
+              ? frame.nioBuffer()
+              : OffsetCommitV1.convertToVersion2(frame.nioBuffer());
+      ElementLimits.checkBody(api, bodyVersion, body, client.maxElementCount);
+      return parser.apply(new ByteBufferAccessor(body), bodyVersion);
     } catch (InvalidRequestException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -84,7 +94,7 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
   }
 
   void sendResponse(ApiMessage body) {
-    sendResponse(body, version);
+    sendResponse(body, getBodyVersion());
   }
 
   void sendResponse(ApiMessage body, short bodyVersion) {
