@@ -28,7 +28,8 @@ CLOCK_TOLERANCE_SECONDS = 60
 class Append(NamedTuple):
     """One record. `is_idempotent` producers retry it and promise the order of `start_time`.
 
-    `offset` is None if librdkafka inferred the acknowledgment from that of a later batch.
+    `offset` is None if librdkafka, with a short timeout, inferred the acknowledgment from that of
+    a later batch.
     """
 
     producer: str

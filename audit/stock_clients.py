@@ -78,7 +78,11 @@ def run_producer(profile, context, recorder):
 
     def handle_delivery(digest, error, message):
         if error is None:
-            record_result(digest, ACKNOWLEDGED, message.offset(), "")
+            offset = message.offset()
+            # Only a timeout within the client excuses a missing offset. The checker rejects -1.
+            if offset is None and "socket.timeout.ms" not in settings:
+                offset = -1
+            record_result(digest, ACKNOWLEDGED, offset, "")
         else:
             record_result(digest, UNKNOWN, -1, str(error))
 

@@ -8,6 +8,7 @@ prints `consumed PARTITION OFFSET KEY` until it is killed.
 
 import json
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -121,6 +122,11 @@ class ClientRun:
         line = f"{len(self._send_times)}:".ljust(LINE_BYTES - 1, "x")
         self._send_times.append(time.monotonic())
         print(line, file=self._producer.process.stdin, flush=True)
+
+    def announce_kill(self):
+        """Makes kafkajs send one partition per call, as docs/clients.md recommends for failures."""
+        if self.client.name.startswith("kafkajs"):
+            self._producer.process.send_signal(signal.SIGUSR2)
 
     def are_all_consumers_active(self):
         return all(consumer.events for consumer in self._consumers)

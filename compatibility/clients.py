@@ -50,6 +50,10 @@ def run_disruptions(cluster, runs):
             run.send_record()
         time.sleep(SEND_INTERVAL_SECONDS)
 
+    def announce_kill():
+        for run in runs:
+            run.announce_kill()
+
     topics = [OFFSETS_TOPIC, *(run.client.name for run in runs)]
     sender = RepeatingTask("sender", send_records)
     try:
@@ -59,12 +63,14 @@ def run_disruptions(cluster, runs):
             "Moving all coordinators to the source group",
             lambda: move_topics(cluster, [OFFSETS_TOPIC], SOURCE_GROUP),
         )
+        move_window = run_disruption(
+            runs,
+            "Moving all coordinators and half of the partitions",
+            lambda: move_topics(cluster, topics, DESTINATION_GROUP),
+        )
+        run_disruption(runs, "Announcing the kill", announce_kill)
         return {
-            "move": run_disruption(
-                runs,
-                "Moving all coordinators and half of the partitions",
-                lambda: move_topics(cluster, topics, DESTINATION_GROUP),
-            ),
+            "move": move_window,
             "kill": run_disruption(
                 runs,
                 "Killing the leader of all coordinators and partitions",

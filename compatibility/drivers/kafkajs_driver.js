@@ -6,6 +6,7 @@ const { setTimeout: sleep } = require('node:timers/promises')
 const { Kafka, Partitioners } = require('kafkajs')
 
 const PARTITION_COUNT = 4
+const COLLECTION_MILLIS = 100
 const RETRY_DELAY_MILLIS = 300
 const [mode, bootstrapServers, topic, consumerSettings = '{}'] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrapServers.split(',') })
@@ -22,12 +23,22 @@ async function retryUntilSuccess(action) {
   }
 }
 
-// A send() for several partitions can succeed without its refused records: the retry skips every
-// broker that has already answered, even if it is their new leader.
-async function sendPartition(producer, allMessages, partition) {
-  const messages = allMessages.filter(message => message.partition === partition)
-  const [result] = await retryUntilSuccess(() => producer.send({ topic, messages }))
-  console.log(`delivered to partition ${result.partition} (offset ${result.baseOffset})`)
+async function sendMessages(producer, messages) {
+  for (const result of await producer.send({ topic, messages })) {
+    console.log(`delivered to partition ${result.partition} (offset ${result.baseOffset})`)
+  }
+}
+
+// If a node dies, a send() for several partitions can succeed without its records: the retry skips
+// every broker that has already answered, even if it is their new leader.
+function sendEachPartition(producer, messages) {
+  const partitions = new Set(messages.map(message => message.partition))
+  return Promise.all(
+    [...partitions].map(partition => {
+      const part = messages.filter(message => message.partition === partition)
+      return retryUntilSuccess(() => sendMessages(producer, part))
+    })
+  )
 }
 
 async function produceRecords() {
@@ -35,6 +46,8 @@ async function produceRecords() {
   await retryUntilSuccess(() => producer.connect())
   const queuedMessages = []
   let inputOpen = true
+  let killAnnounced = false
+  process.on('SIGUSR2', () => (killAnnounced = true))
   const input = readline.createInterface({ input: process.stdin })
   input.on('line', line => {
     const [key, value] = line.split(':')
@@ -46,9 +59,13 @@ async function produceRecords() {
       await sleep(2)
       continue
     }
-    const messages = queuedMessages.splice(0)
-    const partitions = new Set(messages.map(message => message.partition))
-    await Promise.all([...partitions].map(partition => sendPartition(producer, messages, partition)))
+    if (killAnnounced) {
+      await sendEachPartition(producer, queuedMessages.splice(0))
+    } else {
+      // Lets a call have records for all partitions.
+      await sleep(COLLECTION_MILLIS)
+      await sendMessages(producer, queuedMessages.splice(0))
+    }
   }
   await producer.disconnect()
 }

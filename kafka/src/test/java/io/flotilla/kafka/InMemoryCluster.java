@@ -101,6 +101,7 @@ final class InMemoryCluster implements TopicService {
 
   final List<Runnable> heldAppends = new ArrayList<>();
   final AtomicInteger refreshCount = new AtomicInteger();
+  final AtomicInteger forwardableAppendCount = new AtomicInteger();
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
   volatile LogError appendError = LogError.NONE;
@@ -108,6 +109,7 @@ final class InMemoryCluster implements TopicService {
   volatile boolean holdAppends;
   volatile boolean catalogAvailable = true;
   volatile boolean catalogSilent;
+  volatile boolean ownersAnswerFirst;
 
   private final List<Broker> brokers = new ArrayList<>();
   private final Map<String, Topic> topics = new TreeMap<>();
@@ -183,14 +185,18 @@ final class InMemoryCluster implements TopicService {
             List.copyOf(brokers), new TreeMap<>(topics), routes, policy, replicationFactor, true);
   }
 
+  /** Changes a topic in the catalog, and in the view only at the next refresh. */
+  void changeUnpublishedTopic(Topic topic, TopicChange.Action action) {
+    runOnNodeThread(() -> topics.put(topic.name(), applyAction(topic, action)));
+  }
+
   /** Extends a topic by one partition while the node has no contact with the cluster. */
   void extendTopicUnnoticed(Topic topic) {
+    changeUnpublishedTopic(topic, new TopicChange.Extend(topic.partitionIds().length + 1));
     runOnNodeThread(
-        () -> {
-          var extension = new TopicChange.Extend(topic.partitionIds().length + 1);
-          topics.put(topic.name(), applyAction(topic, extension));
-          view = new View(view.brokers, view.topics, view.routes, policy, replicationFactor, false);
-        });
+        () ->
+            view =
+                new View(view.brokers, view.topics, view.routes, policy, replicationFactor, false));
   }
 
   int getHeldAppendCount() {
@@ -315,12 +321,17 @@ final class InMemoryCluster implements TopicService {
   @Override
   public void resolveNames(
       Map<String, Integer> maxIndexesByName, Consumer<ResolvedTopics> callback) {
-    if (catalogAvailable) {
+    if (catalogAvailable && !ownersAnswerFirst) {
       publishView();
     }
     // The owners of a topic confirm it until it is deleted.
     Map<String, Topic> confirmed = new TreeMap<>(view.topics());
-    confirmed.values().retainAll(topics.values());
+    confirmed
+        .values()
+        .removeIf(
+            topic ->
+                topics.values().stream()
+                    .noneMatch(other -> other.topicId().equals(topic.topicId())));
     callback.accept(new ResolvedTopics(confirmed, catalogAvailable));
   }
 
@@ -345,6 +356,14 @@ final class InMemoryCluster implements TopicService {
         } else {
           applyAppend(nodeId, partitionId, batch, callback);
         }
+      }
+
+      @Override
+      public Appender createForwardingAppender() {
+        return (partitionId, batch, callback) -> {
+          forwardableAppendCount.incrementAndGet();
+          append(partitionId, batch, callback);
+        };
       }
 
       @Override

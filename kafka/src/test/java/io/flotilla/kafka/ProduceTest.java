@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -131,6 +133,60 @@ class ProduceTest {
       assertThat(getError(result)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       assertThat(result.baseOffset()).isEqualTo(-1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 7, 1", "2, 5, 1", "2, 3, 0", "2, 8, 0", "3, 7, 0"})
+  void onlyAppendsThatCanBeFromKafkajsAreForwarded(
+      int apiVersionsVersion, int produceVersion, int expectedCount) throws IOException {
+    RawClient client = servers.connectClient();
+    client.call(new ApiVersionsRequestData(), apiVersionsVersion, ApiVersionsResponseData.class);
+
+    client.sendRequest(createProduce("auth", 0, createBatch(10)), produceVersion);
+
+    assertThat(client.receiveAppendResult().baseOffset()).isZero();
+    assertThat(cluster.forwardableAppendCount).hasValue(expectedCount);
+  }
+
+  @Test
+  void idempotentBatchBehindOthersIsRefusedPermanentlyOnlyAtItsRetry() throws IOException {
+    RawClient client = servers.connectClient();
+    String value = "x".repeat(2 << 20);
+    List<Errors> errors = new ArrayList<>();
+
+    for (int sequence : new int[] {0, 1, 2, 1, 1}) {
+      errors.add(getError(client.appendBatch("auth", 0, encodeValues("none", sequence, 1, value))));
+    }
+
+    assertThat(errors)
+        .containsExactly(
+            Errors.MESSAGE_TOO_LARGE,
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void batchBehindFailedOneIsAcknowledgedOnlyAtItsRetry() throws IOException {
+    RawClient client = servers.connectClient();
+    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
+    List<byte[]> batches = List.of(createIdempotentBatch(7, 0), createIdempotentBatch(7, 1));
+    client.appendBatch("auth", 0, batches.getFirst());
+    cluster.holdAppends = true;
+    for (byte[] batch : batches) {
+      client.sendRequest(createProduce("auth", 0, batch), 10);
+    }
+    await().until(() -> cluster.getHeldAppendCount() == 2);
+    cluster.appendError = LogError.NOT_LEADER;
+    cluster.runOnNodeThread(() -> cluster.heldAppends.removeFirst().run());
+    cluster.appendError = LogError.NONE;
+    cluster.releaseAppends();
+
+    assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    client.sendRequest(createProduce("auth", 0, batches.getLast()), 10);
+    assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(1);
   }
 
   @Test

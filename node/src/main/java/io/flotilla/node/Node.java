@@ -21,6 +21,7 @@ import io.flotilla.coordinator.Coordinator;
 import io.flotilla.coordinator.CoordinatorContext;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.AppendForwarder;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.DataRequestHandler;
 import io.flotilla.node.data.PartitionRouter;
@@ -80,7 +81,8 @@ public final class Node {
             host,
             router,
             ReadService.create(context, router),
-            new ProducerIdAllocator(context));
+            new ProducerIdAllocator(context),
+            new AppendForwarder(context, router, cluster.getProcessId()));
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());

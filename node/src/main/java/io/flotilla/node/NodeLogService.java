@@ -3,6 +3,7 @@ package io.flotilla.node;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.AppendForwarder;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ProducerIdAllocator;
@@ -20,11 +21,17 @@ record NodeLogService(
     ReplicaHost host,
     PartitionRouter router,
     ReadService reads,
-    ProducerIdAllocator producerIds)
+    ProducerIdAllocator producerIds,
+    AppendForwarder forwarder)
     implements LogService {
   @Override
   public void append(int partitionId, byte[] batch, AppendCallback callback) {
     router.append(partitionId, batch, callback);
+  }
+
+  @Override
+  public Appender createForwardingAppender() {
+    return forwarder.createAppender();
   }
 
   @Override

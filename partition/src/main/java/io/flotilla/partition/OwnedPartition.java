@@ -8,6 +8,7 @@ import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -204,6 +205,20 @@ public final class OwnedPartition {
 
   public boolean hasProducer(long producerId) {
     return producers.findRow(producerId) != ProducerTable.NO_ROW;
+  }
+
+  /** Returns whether the producer has no state here, and can have had some. */
+  public boolean mayHaveExpiredProducer(long producerId) {
+    return producers.mayHaveExpired(producerId);
+  }
+
+  /** Returns the offsets of the batches that {@code batch} can repeat if it begins a new epoch. */
+  public LongList findBatchesOfFormerEpoch(byte[] batch) {
+    return producers.findBatchesOfFormerEpoch(
+        producers.findRow(RecordBatches.getProducerId(batch, 0)),
+        RecordBatches.getProducerEpoch(batch, 0),
+        RecordBatches.getRecordCount(batch, 0),
+        endOffset);
   }
 
   /** Returns whether a further producer is accepted only if another one expires. */

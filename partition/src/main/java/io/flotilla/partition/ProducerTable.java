@@ -7,6 +7,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,6 +34,12 @@ final class ProducerTable {
 
   /** Expiry above {@link #TARGET_ROWS}: still above every client's default delivery timeout. */
   static final long EARLY_EXPIRY_MILLIS = MINUTES.toMillis(15);
+
+  /**
+   * Each refusal raises a producer's epoch. Without this bound, one whose batches are all equal
+   * would be refused forever.
+   */
+  private static final int MAX_EPOCH_DISTANCE = 32;
 
   private static final int SEQUENCE_WORD = 1;
   private static final int TIME_WORD = 2;
@@ -128,6 +135,28 @@ final class ProducerTable {
     return batch != 0 && RecordBatches.subtractSequences(baseSequence, sequence) < 0
         ? getBaseOffset(batch, endOffset)
         : -1;
+  }
+
+  /**
+   * Returns the base offsets of the retained batches with {@code recordCount} records, if {@code
+   * epoch} closely follows theirs.
+   */
+  LongList findBatchesOfFormerEpoch(int row, short epoch, int recordCount, long endOffset) {
+    LongList offsets = new LongArrayList();
+    if (row != NO_ROW && epoch > getEpoch(row) && epoch - getEpoch(row) <= MAX_EPOCH_DISTANCE) {
+      for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
+        long batch = words[row * ROW_WORDS + word];
+        if ((batch & RecordBatches.MAX_RECORD_COUNT) == recordCount) {
+          offsets.add(getBaseOffset(batch, endOffset));
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** Returns whether the producer has no row, and can have had one. */
+  boolean mayHaveExpired(long producerId) {
+    return producerId <= highestExpiredId && findRow(producerId) == NO_ROW;
   }
 
   /** Adds a row for a new producer. Returns NO_ROW if the table is full of recent producers. */

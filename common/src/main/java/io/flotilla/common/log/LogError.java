@@ -17,6 +17,8 @@ public enum LogError {
   INVALID_PRODUCER_EPOCH,
   /** Refused: the producer's state has expired. */
   UNKNOWN_PRODUCER,
+  /** Refused: the first batch of an epoch equals a stored batch of the producer's former epoch. */
+  POSSIBLE_DUPLICATE,
   /** The offset is outside the log, as confirmed by a quorum. */
   OFFSET_OUT_OF_RANGE,
   /** The client's leader epoch is lower than the partition's. The result has a route. */

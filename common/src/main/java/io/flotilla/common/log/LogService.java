@@ -31,6 +31,11 @@ public interface LogService {
     }
   }
 
+  /** Takes appends as {@link LogService#append} does. */
+  interface Appender {
+    void append(int partitionId, byte[] batch, AppendCallback callback);
+  }
+
   /** Parses records, which are opaque to a node. Callable from any thread. */
   interface TimestampParser {
     /** Returns the highest timestamp of the records of {@code batch}, whatever its header says. */
@@ -53,6 +58,14 @@ public interface LogService {
    * calls. The service owns {@code batch} afterwards.
    */
   void append(int partitionId, byte[] batch, AppendCallback callback);
+
+  /**
+   * Returns an appender for one client, which passes an append to the partition's leader instead of
+   * redirecting the client. It needs no closing.
+   */
+  default Appender createForwardingAppender() {
+    return this::append;
+  }
 
   /** Returns bounds that include every append acknowledged before this call. */
   void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback);

@@ -140,6 +140,24 @@ public final class RecordBatches {
     return Arrays.equals(first, CRC_POSITION, first.length, second, CRC_POSITION, second.length);
   }
 
+  /** Like {@link #haveEqualContents}, but also ignores the producer's ID, epoch and sequence. */
+  public static boolean haveEqualRecordBytes(byte[] first, byte[] second) {
+    return Arrays.equals(
+            first,
+            ATTRIBUTES_POSITION,
+            PRODUCER_ID_POSITION,
+            second,
+            ATTRIBUTES_POSITION,
+            PRODUCER_ID_POSITION)
+        && Arrays.equals(
+            first,
+            RECORD_COUNT_POSITION,
+            first.length,
+            second,
+            RECORD_COUNT_POSITION,
+            second.length);
+  }
+
   private static int computeCrc(byte[] bytes, int position, int sizeBytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, position + ATTRIBUTES_POSITION, sizeBytes - ATTRIBUTES_POSITION);

@@ -7,8 +7,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ApiVersions. The request body only describes the client, so it is not parsed. */
 final class ApiVersionsHandler implements ApiHandler {
+  private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+
   @Override
   public void handleRequest(Request request) {
+    request.client().softwareNamed |= request.version() >= FIRST_VERSION_WITH_SOFTWARE_NAME;
     var response = new ApiVersionsResponseData();
     for (Api api : Api.values()) {
       response

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.log.LogService;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.RequestProcessor;
 import io.flotilla.kafka.protocol.Api;
@@ -21,9 +22,17 @@ final class Client implements RequestProcessor {
 
   final Connection connection;
   final SequenceGapTracker sequenceGaps;
+  final RefusalTracker refusals = new RefusalTracker();
+  final AcknowledgmentOrder acknowledgments = new AcknowledgmentOrder();
   final FetchState fetchState;
   final int maxElementCount;
   Authorizer authorizer = Authorizer.ALLOW_ALL;
+
+  /** Whether it has sent ApiVersions 3 or later, as the Java client and librdkafka do. */
+  boolean softwareNamed;
+
+  /** Confined to the node thread. Null until an append may be forwarded. */
+  LogService.@Nullable Appender forwardingAppender;
 
   /** Null on a server without TLS. */
   @Nullable Authenticator authenticator;

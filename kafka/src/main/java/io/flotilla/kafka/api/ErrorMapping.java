@@ -23,7 +23,8 @@ final class ErrorMapping {
       case SEQUENCE_CONFLICT -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_PRODUCER -> Errors.UNKNOWN_PRODUCER_ID;
-      case OFFSET_OUT_OF_RANGE -> Errors.UNKNOWN_SERVER_ERROR;
+      // This code fails one batch, and is fatal for no producer.
+      case POSSIBLE_DUPLICATE, OFFSET_OUT_OF_RANGE -> Errors.UNKNOWN_SERVER_ERROR;
     };
   }
 
@@ -42,7 +43,11 @@ final class ErrorMapping {
       case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
       case FENCED_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
       case UNKNOWN_LEADER_EPOCH -> Errors.UNKNOWN_LEADER_EPOCH;
-      case SEQUENCE_GAP, SEQUENCE_CONFLICT, INVALID_PRODUCER_EPOCH, UNKNOWN_PRODUCER ->
+      case SEQUENCE_GAP,
+          SEQUENCE_CONFLICT,
+          INVALID_PRODUCER_EPOCH,
+          UNKNOWN_PRODUCER,
+          POSSIBLE_DUPLICATE ->
           Errors.UNKNOWN_SERVER_ERROR;
     };
   }

@@ -21,6 +21,10 @@ final class PartitionAppend implements LogService.AppendCallback {
   byte[] batch;
   long producerId = RecordBatches.NO_PRODUCER_ID;
   short producerEpoch;
+  int baseSequence;
+
+  /** Set if {@link #refuse} has refused a batch that follows others of its producer. */
+  RefusalTracker.@Nullable BatchId refusedBatchId;
 
   Errors error = Errors.NONE;
   @Nullable String errorMessage;
@@ -43,22 +47,29 @@ final class PartitionAppend implements LogService.AppendCallback {
   void refuse(Errors error, @Nullable String errorMessage) {
     this.error = error;
     this.errorMessage = errorMessage;
+    refusedBatchId = RefusalTracker.BatchId.findSuccessorId(batch);
     batch = NO_BATCH;
   }
 
-  /** Hands the validated batch to {@code logService}, which owns it afterwards. */
-  void submitTo(LogService logService) {
+  /** Hands the validated batch to {@code appender}, which owns it afterwards. */
+  void submitTo(LogService.Appender appender) {
     byte[] submittedBatch = batch;
     batch = NO_BATCH;
     producerId = RecordBatches.getProducerId(submittedBatch, 0);
     producerEpoch = RecordBatches.getProducerEpoch(submittedBatch, 0);
-    logService.append(partitionId, submittedBatch, this);
+    baseSequence = RecordBatches.getBaseSequence(submittedBatch, 0);
+    appender.append(partitionId, submittedBatch, this);
   }
 
   @Override
   public void completeAppend(
       LogError outcome, long baseOffset, long startOffset, @Nullable Route route) {
     error = ErrorMapping.mapAppendError(outcome, route);
+    if (outcome == LogError.POSSIBLE_DUPLICATE) {
+      errorMessage =
+          "producerId=%d has stored equal records with equal timestamps before producerEpoch=%d"
+              .formatted(producerId, producerEpoch);
+    }
     this.outcome = outcome;
     this.baseOffset = outcome == LogError.NONE ? baseOffset : -1;
     this.startOffset = startOffset;

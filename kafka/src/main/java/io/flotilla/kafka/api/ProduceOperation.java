@@ -1,11 +1,13 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
 import io.flotilla.kafka.network.PipelinedResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -13,6 +15,10 @@ import org.apache.kafka.common.protocol.Errors;
  * thread and back, and only one thread uses it at a time.
  */
 final class ProduceOperation extends PipelinedResponse {
+  private static final int MIN_KAFKAJS_VERSION = 5;
+  private static final int MAX_KAFKAJS_VERSION = 7;
+  private static final int MAX_LIBRDKAFKA_VERSION = 10;
+
   final Client client;
   final short version;
   final int correlationId;
@@ -21,8 +27,16 @@ final class ProduceOperation extends PipelinedResponse {
   int timeoutMillis;
   boolean transactional;
 
+  private final long arrivalNanos = System.nanoTime();
   private final Backend backend;
   private final ProduceValidator validator;
+
+  /**
+   * Whether the client can be kafkajs, whose retry skips each node that has answered for other
+   * partitions of the same call. A redirect to such a node loses the records.
+   */
+  private final boolean forwarding;
+
   private int pendingAppendCount;
 
   ProduceOperation(Request request, Backend backend, ProduceValidator validator) {
@@ -40,20 +54,33 @@ final class ProduceOperation extends PipelinedResponse {
     this.correlationId = correlationId;
     this.backend = backend;
     this.validator = validator;
+    forwarding =
+        version >= MIN_KAFKAJS_VERSION && version <= MAX_KAFKAJS_VERSION && !client.softwareNamed;
   }
 
   /** Submits the appends that have no error. Called on the node thread. */
   void submitAppends() {
     // Callbacks can run inside append(), so the loop itself counts as pending.
     pendingAppendCount = 1;
+    LogService.Appender appender = selectAppender();
     for (int i = 0; i < appends.size(); i++) {
       PartitionAppend append = appends.get(i);
       if (!append.hasError()) {
         pendingAppendCount++;
-        append.submitTo(backend.logService());
+        append.submitTo(appender);
       }
     }
     finishAppend();
+  }
+
+  private LogService.Appender selectAppender() {
+    if (!forwarding) {
+      return backend.logService()::append;
+    }
+    if (client.forwardingAppender == null) {
+      client.forwardingAppender = backend.logService().createForwardingAppender();
+    }
+    return client.forwardingAppender;
   }
 
   /** Called on the node thread. */
@@ -73,6 +100,7 @@ final class ProduceOperation extends PipelinedResponse {
     for (int i = 0; i < appends.size(); i++) {
       PartitionAppend append = appends.get(i);
       trackSequenceGap(append);
+      deferRefusal(append);
       if (acks == 0 && append.hasError()) {
         // Without a response, only a disconnection makes the client refresh its metadata.
         client.connection.closeWithReason(
@@ -81,6 +109,17 @@ final class ProduceOperation extends PipelinedResponse {
       }
     }
     client.connection.completePipelinedResponse(this);
+  }
+
+  private void deferRefusal(PartitionAppend append) {
+    if (append.refusedBatchId != null
+        && !(append.error.exception() instanceof RetriableException)
+        && !transactional
+        && client.refusals.tryDeferRefusal(append.partitionId, append.refusedBatchId)) {
+      append.errorMessage =
+          "A retry will fail with %s: %s".formatted(append.error, append.errorMessage);
+      append.error = Errors.NOT_ENOUGH_REPLICAS;
+    }
   }
 
   private void trackSequenceGap(PartitionAppend append) {
@@ -105,6 +144,10 @@ final class ProduceOperation extends PipelinedResponse {
 
   @Override
   protected void writeFrame(ByteBuf output) {
+    if (client.softwareNamed && version <= MAX_LIBRDKAFKA_VERSION) {
+      long nowNanos = System.nanoTime();
+      appends.forEach(append -> client.acknowledgments.checkAppend(append, arrivalNanos, nowNanos));
+    }
     if (acks != 0) {
       ProduceCodec.writeResponse(this, backend.clusterViews(), output);
     }

@@ -38,6 +38,14 @@ public final class PartitionRouter {
   private final List<IntConsumer> changeListeners = new ArrayList<>();
   private Scheduler.@Nullable Timer holdTimer;
   private @Nullable Consumer<RetriedAppend> retryVerifier;
+  private @Nullable AppendFilter appendFilter;
+
+  /** Sees each append before it is proposed. */
+  public interface AppendFilter {
+    /** Returns true if it will answer the append itself, or pass it to {@link #resumeAppend}. */
+    boolean tryTakeAppend(
+        DataGroup group, int partitionId, byte[] batch, LogService.AppendCallback callback);
+  }
 
   /** Finds the local replica of a group. */
   public interface ReplicaLookup {
@@ -57,6 +65,11 @@ public final class PartitionRouter {
   /** Sets the part that answers retries of stored batches. Required before the first append. */
   public void setRetryVerifier(Consumer<RetriedAppend> verifier) {
     retryVerifier = verifier;
+  }
+
+  /** Required before the first append. */
+  public void setAppendFilter(AppendFilter filter) {
+    appendFilter = filter;
   }
 
   public @Nullable DataGroup findServingGroup(int partitionId) {
@@ -84,9 +97,26 @@ public final class PartitionRouter {
   public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
     DataGroup group = servingGroups.get(partitionId);
     if (group != null && (heldAppends.isEmpty() || !heldAppends.containsKey(partitionId))) {
-      group.getAppends().enqueueAppend(partitionId, batch, callback);
+      enqueueAppend(group, partitionId, batch, callback);
     } else {
       holdAppend(partitionId, batch, callback, false);
+    }
+  }
+
+  /** Continues an append that the {@link AppendFilter} has taken. */
+  public void resumeAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    DataGroup group = servingGroups.get(partitionId);
+    if (group == null) {
+      redirectAppend(partitionId, batch, callback);
+    } else {
+      group.getAppends().enqueueAppend(partitionId, batch, callback);
+    }
+  }
+
+  private void enqueueAppend(
+      DataGroup group, int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    if (!requireNonNull(appendFilter).tryTakeAppend(group, partitionId, batch, callback)) {
+      group.getAppends().enqueueAppend(partitionId, batch, callback);
     }
   }
 
@@ -149,7 +179,7 @@ public final class PartitionRouter {
     while (!queue.isEmpty() && !(holding && queue.getFirst().deadlineNanos() - nowNanos > 0)) {
       PendingAppend append = queue.removeFirst();
       if (group != null && !append.refused()) {
-        group.getAppends().enqueueAppend(partitionId, append.batch(), append.callback());
+        enqueueAppend(group, partitionId, append.batch(), append.callback());
       } else {
         Route route = group == null ? findRemoteRoute(partitionId) : group.getRoute(partitionId);
         context.getMetrics().recordAppendErrors(LogError.NOT_LEADER, 1);

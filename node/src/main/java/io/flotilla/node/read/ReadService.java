@@ -35,7 +35,9 @@ public final class ReadService {
   public static ReadService create(NodeContext context, PartitionRouter router) {
     ReadService service = new ReadService(context, router);
     router.addChangeListener(service::wakeCursors);
-    router.setRetryVerifier(new RetryVerifier(context, router)::verifyRetry);
+    var verifier = new RetryVerifier(context, router);
+    router.setRetryVerifier(verifier::verifyRetry);
+    router.setAppendFilter(new DuplicateFilter(context, router, verifier));
     return service;
   }
 

@@ -12,7 +12,9 @@ import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ReadResult;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,18 @@ final class RetryVerifier {
   private static final int SEARCH_READ_BYTES = 256 * 1024;
   private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  private static final int MAX_FOUND_OFFSET_COUNT = 4096;
+
+  private record BatchKey(int partitionId, long producerId, short epoch, int baseSequence) {
+    BatchKey(int partitionId, byte[] batch) {
+      this(
+          partitionId,
+          RecordBatches.getProducerId(batch, 0),
+          RecordBatches.getProducerEpoch(batch, 0),
+          RecordBatches.getBaseSequence(batch, 0));
+    }
+  }
+
   private record QueuedRetry(RetriedAppend retry, long deadlineNanos) {}
 
   private final NodeContext context;
@@ -39,6 +53,9 @@ final class RetryVerifier {
 
   /** Separate, because a search of the log can take many reads. */
   private final ReadQueue searches = new ReadQueue();
+
+  /** The results of recent searches, which can take longer than a client waits for one attempt. */
+  private final SequencedMap<BatchKey, Long> foundOffsets = new LinkedHashMap<>();
 
   private final class ReadQueue {
     private final ArrayDeque<QueuedRetry> retries = new ArrayDeque<>();
@@ -71,7 +88,9 @@ final class RetryVerifier {
     private void readStoredBatch(RetriedAppend retry) {
       DataGroup group = router.findServingGroup(retry.partitionId());
       OwnedPartition partition = findPartition(retry);
-      if (group == null || partition == null || retry.baseOffset() >= partition.getEndOffset()) {
+      if (group == null
+          || partition == null
+          || retry.baseOffset() - (retry.late() ? 1 : 0) >= partition.getEndOffset()) {
         failRetry(retry, LogError.OUTCOME_UNKNOWN);
       } else if (retry.baseOffset() < partition.getStartOffset()) {
         // Retention has deleted the batch, so the records cannot be compared. A refusal would make
@@ -111,12 +130,17 @@ final class RetryVerifier {
                 // A read from memory completes at once, so the search would recurse and not yield.
                 result -> context.getScheduler().schedule(0, () -> callback.accept(result)));
           };
+      var key = new BatchKey(retry.partitionId(), retry.batch());
+      Long foundOffset = foundOffsets.get(key);
       SequenceSearch.findBatch(
           source,
-          partition.getStartOffset(),
-          retry.baseOffset(),
+          foundOffset == null ? partition.getStartOffset() : foundOffset,
+          foundOffset == null ? retry.baseOffset() : Math.min(foundOffset + 1, retry.baseOffset()),
           retry.batch(),
-          stored -> compareBatches(retry, partition, stored));
+          stored -> {
+            recordSearchResult(key, stored);
+            compareBatches(retry, partition, stored);
+          });
     }
 
     private void compareBatches(RetriedAppend retry, OwnedPartition partition, ReadResult stored) {
@@ -166,6 +190,16 @@ final class RetryVerifier {
         !history.isEmpty()
             && retry.baseOffset() < history.getLast().segments().getLast().endOffset();
     (retry.late() ? searches : remote ? remoteReads : localReads).addRetry(retry);
+  }
+
+  private void recordSearchResult(BatchKey key, ReadResult stored) {
+    foundOffsets.remove(key);
+    if (stored.status() == ReadResult.Status.DATA) {
+      foundOffsets.put(key, RecordBatches.getBaseOffset(stored.batches(), 0));
+    }
+    if (foundOffsets.size() > MAX_FOUND_OFFSET_COUNT) {
+      foundOffsets.pollFirstEntry();
+    }
   }
 
   private @Nullable OwnedPartition findPartition(RetriedAppend retry) {

@@ -24,6 +24,7 @@ public record ProducedBatch(
   private static final int ATTRIBUTES_POSITION = 21;
   private static final int LENGTH_END_POSITION = 12;
   private static final int BASE_TIMESTAMP_POSITION = 27;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
 
   public static ProducedBatch create(
       int partitionId, long producerId, int baseSequence, long nowNanos, RandomGenerator random) {
@@ -58,6 +59,18 @@ public record ProducedBatch(
     updateCrc(copy);
     return new ProducedBatch(
         partitionId, producerId, baseSequence, recordCount, firstSendNanos, copy);
+  }
+
+  /** Returns a copy with the same records, as a client makes one when it raises its epoch. */
+  public ProducedBatch withEpoch(int producerEpoch, int newBaseSequence) {
+    byte[] copy = bytes.clone();
+    ByteBuffer.wrap(copy)
+        .position(PRODUCER_EPOCH_POSITION)
+        .putShort((short) producerEpoch)
+        .putInt(newBaseSequence);
+    updateCrc(copy);
+    return new ProducedBatch(
+        partitionId, producerId, newBaseSequence, recordCount, firstSendNanos, copy);
   }
 
   private static void updateCrc(byte[] bytes) {

@@ -70,6 +70,24 @@ final class ProducerMemoryTest {
   }
 
   @Test
+  void retriesOfExpiredProducerGetTheirOriginalOffsets() {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 2);
+    ScenarioClient client = cluster.getClient(0);
+    List<ProducedBatch> stored = Stream.generate(client::createBatch).limit(2).toList();
+    stored.forEach(client::appendBatch);
+    addProducers(client, 7500);
+    cluster.runFor(ofMinutes(16));
+    long producerId = stored.getFirst().producerId();
+    assertThat(appendRecord(client, producerId, 1000)).isEqualTo(LogError.UNKNOWN_PRODUCER);
+
+    stored.forEach(client::appendBatch);
+
+    assertThat(appendRecord(client, producerId, 0))
+        .as("other records under an expired ID")
+        .isEqualTo(LogError.NONE);
+  }
+
+  @Test
   void firstFormatVersionRefusesProducersWithoutProposingAnExpiry() {
     cluster = new ScenarioCluster(1, FormatVersion.FIRST);
     cluster.initializeNodes(3, 1);

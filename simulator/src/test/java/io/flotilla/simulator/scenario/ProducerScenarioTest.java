@@ -96,6 +96,31 @@ final class ProducerScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void storedBatchesThatAreRenumberedForNewEpochAreRefused() {
+    List<ProducedBatch> stored = Stream.generate(client::createBatch).limit(3).toList();
+    stored.forEach(client::appendBatch);
+    activateMove(DESTINATION);
+    int epoch = 0;
+
+    for (ProducedBatch batch : stored) {
+      assertThat(client.tryAppend(client.findLeader(), batch.withEpoch(++epoch, 0)).error())
+          .isEqualTo(LogError.POSSIBLE_DUPLICATE);
+    }
+  }
+
+  @Test
+  void newEpochTakesOtherRecordsAtOnceAndEqualOnesEventually() {
+    ScenarioClient other = cluster.createTopic("other", 1).getFirst();
+    other.appendBatches(MAX_IN_FLIGHT_BATCHES);
+    ProducedBatch batch = other.createBatch();
+
+    for (int epoch : List.of(1, 34)) {
+      assertThat(other.tryAppend(other.findLeader(), batch.withEpoch(epoch, 0)).error())
+          .isEqualTo(LogError.NONE);
+    }
+  }
+
+  @Test
   void appendThatNextLeaderCommitsIsReportedAsUnknownAndStoredOnce() {
     SimulatedNode leader = cluster.waitForLeader(SOURCE);
     frames.dropFrames(frame -> frame.isAddressedTo(leader));

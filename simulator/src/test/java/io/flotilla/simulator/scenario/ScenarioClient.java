@@ -131,11 +131,20 @@ final class ScenarioClient {
 
   /** Makes one attempt. A dead node never answers. */
   CompletableFuture<AppendResult> sendAppend(SimulatedNode node, ProducedBatch batch) {
+    Node running = node.findNode();
+    return running == null
+        ? new CompletableFuture<>()
+        : sendAppend(node, running.getLogService()::append, batch);
+  }
+
+  /** Makes one attempt through {@code appender}, which belongs to {@code node}. */
+  CompletableFuture<AppendResult> sendAppend(
+      SimulatedNode node, LogService.Appender appender, ProducedBatch batch) {
     CompletableFuture<AppendResult> result = new CompletableFuture<>();
     sendRequest(
         node,
-        service ->
-            service.append(
+        _ ->
+            appender.append(
                 partitionId,
                 batch.bytes().clone(),
                 (error, baseOffset, _, route) ->

@@ -1,0 +1,29 @@
+# kafkajs lost a record in every move
+
+**Found by** the compatibility tests, whose driver then avoided it. A model-made test on real processes lost 12 records in 12 moves.
+
+**Symptom.** A `send()` for several partitions succeeded without the records of the one that had just moved, and stored others twice.
+
+**Cause.** After an error, kafkajs 2.2.4 divides the call's messages again, but sends only to the nodes that have not answered yet
+(`sendMessages.js`, `brokersWithoutResponse`). The new leader had answered for other partitions. Messages without a key are also
+divided differently in each attempt, so any error can lose them.
+
+**Fix.** The client must get no error. `ForwardingAppender` passes a refused append to the leader, in the order of arrival, and repeats
+it for up to 5 s while the refusal is definite. kafkajs does not name itself and applications change its client ID, so this applies to
+Produce 5 to 7 on connections without ApiVersions 3. The receiver drops a repeated frame, since these batches have no sequences.
+
+**Cost.** Such a client pays one more round trip between nodes until it refreshes its metadata, within 5 minutes by default. While a
+partition has no leader, the later responses of its connection wait up to 5 s instead of 250 ms. There is a new peer endpoint, which is
+used from format version 3.
+
+**Still open: a node that dies or stops during the call.** The client's error is then a closed connection, and the only request
+before its retry is Metadata. No answer to that is safe:
+
+| Answer | Why not (read in the client's source, not built) |
+| --- | --- |
+| A new rack or ID for each node, so that kafkajs forgets who has answered | `BrokerPool.refreshMetadata` reuses the object of the bootstrap node, which can be the new leader |
+| One node as the leader of everything | A consumer sends the same request, and its fetches would have to be forwarded too |
+| A permanent error after a failover | The request does not show that a call is open, so it would fail unaffected calls and other clients |
+
+**Tests.** `ForwardingScenarioTest` (`NOT_LEADER` without the forwarding), `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
+and `compatibility/run clients`, whose driver now sends all partitions in one call and repeats nothing until the kill.

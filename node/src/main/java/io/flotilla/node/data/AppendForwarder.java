@@ -1,0 +1,92 @@
+package io.flotilla.node.data;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.schema.Tag;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends single appends to other nodes, and serves theirs. An append travels one hop. */
+public final class AppendForwarder {
+  /** Longer than the leader waits for a commit. */
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(6);
+
+  /** {@code sequence} rises within the process that {@code senderId} names. */
+  private record Request(long senderId, long sequence, int partitionId, byte[] batch) {}
+
+  enum Outcome {
+    @Tag(0x3c1f52a7)
+    STORED,
+    @Tag(0x9e04b6d1)
+    NOT_LEADER,
+    /** Not stored, for another reason. */
+    @Tag(0x57d8e03b)
+    REFUSED,
+    @Tag(0xc2a97f48)
+    UNKNOWN
+  }
+
+  record Response(Outcome outcome, long baseOffset, long startOffset) {}
+
+  private record Position(long senderId, long sequence) {}
+
+  private static final Endpoint<Request, Response> FORWARD =
+      Endpoint.create("forward-append", Lane.REPLICATION, Request.class, Response.class);
+
+  private final NodeContext context;
+  private final PartitionRouter router;
+  private final long senderId;
+
+  /** The latest request of each node. A batch without a producer ID must not be appended twice. */
+  private final Map<Integer, Position> positionsByNode = new HashMap<>();
+
+  private long nextSequence;
+
+  /** {@code processId} differs between the starts of the node. */
+  public AppendForwarder(NodeContext context, PartitionRouter router, long processId) {
+    this.context = context;
+    this.router = router;
+    senderId = processId;
+    context.getMessenger().serve(FORWARD, this::handleRequest);
+  }
+
+  /** See {@link LogService#createForwardingAppender}. */
+  public LogService.Appender createAppender() {
+    return new ForwardingAppender(context, router, this);
+  }
+
+  void forwardAppend(
+      int nodeId, int partitionId, byte[] batch, Messenger.Callback<Response> callback) {
+    var request = new Request(senderId, nextSequence++, partitionId, batch);
+    context.getMessenger().call(nodeId, FORWARD, request, CALL_TIMEOUT_NANOS, callback);
+  }
+
+  private void handleRequest(int nodeId, Request request, Consumer<Response> responder) {
+    Position latest = positionsByNode.get(nodeId);
+    if (latest != null
+        && latest.senderId == request.senderId
+        && latest.sequence >= request.sequence) {
+      return;
+    }
+    positionsByNode.put(nodeId, new Position(request.senderId, request.sequence));
+    router.append(
+        request.partitionId,
+        request.batch,
+        (error, baseOffset, startOffset, _) -> {
+          Outcome outcome =
+              switch (error) {
+                case NONE -> Outcome.STORED;
+                case NOT_LEADER -> Outcome.NOT_LEADER;
+                case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
+                default -> Outcome.REFUSED;
+              };
+          responder.accept(new Response(outcome, baseOffset, startOffset));
+        });
+  }
+}

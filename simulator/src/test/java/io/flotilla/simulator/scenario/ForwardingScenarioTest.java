@@ -1,0 +1,94 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client that keeps sending to the first leader of its partition. */
+final class ForwardingScenarioTest extends ScenarioBase {
+  private final Map<ProducedBatch, CompletableFuture<AppendResult>> results = new LinkedHashMap<>();
+  private SimulatedNode node;
+  private LogService.Appender appender;
+
+  @BeforeEach
+  void createAppender() {
+    node = cluster.waitForLeader(SOURCE);
+    appender = node.findNode().getLogService().createForwardingAppender();
+  }
+
+  @Test
+  void pipelinedAppendsSucceedInOrderAcrossMove() {
+    submitMove(DESTINATION);
+    appendUntil(() -> findPartition(DESTINATION) != null);
+    int countAtActivation = results.size();
+    appendUntil(() -> results.size() == countAtActivation + 50);
+
+    assertAppendsSucceed();
+  }
+
+  @Test
+  void appendWaitsForActivationThatTakesLongerThanTheHold() {
+    sealMove();
+    appendUntil(() -> !results.isEmpty());
+    cluster.runFor(ofSeconds(1));
+    frames.stopDropping();
+
+    assertAppendsSucceed();
+  }
+
+  @Test
+  void repeatedFrameStoresNothingTwice() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
+    ProducedBatch batch = other.createFillerBatch();
+    List<PeerFrames.Frame> sent =
+        frames.recordFrames(frame -> frame.isAddressedTo(other.findLeader()));
+    assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)).baseOffset())
+        .isZero();
+
+    frames.replayFrames(List.copyOf(sent));
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(other.getOffsets(other.findLeader()).endOffset()).isEqualTo(batch.recordCount());
+  }
+
+  @Test
+  void clientIsRedirectedAfterLeaderWasUnreachable() {
+    movePartition(DESTINATION);
+    cluster.isolateNode(node);
+    ProducedBatch batch = client.createBatch();
+
+    for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NOT_LEADER)) {
+      assertThat(cluster.waitForResult(client.sendAppend(node, appender, batch)).error())
+          .isEqualTo(expected);
+    }
+    client.appendBatch(batch);
+  }
+
+  private void appendUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      ProducedBatch batch = client.createBatch();
+      results.put(batch, client.sendAppend(node, appender, batch));
+      cluster.runFor(ofMillis(1));
+    }
+  }
+
+  private void assertAppendsSucceed() {
+    results.forEach(
+        (batch, result) ->
+            assertThat(cluster.waitForResult(result))
+                .isEqualTo(new AppendResult(LogError.NONE, client.getOffset(batch), null)));
+  }
+}
