@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.kafka.protocol.Api;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,10 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -159,6 +164,22 @@ class ControlApiTest {
         .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
     assertThat(getTopicError("auth")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(client.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void describeConfigsHasTheRetentionThatTheCatalogHasAcknowledged() throws IOException {
+    cluster.ownersAnswerFirst = true;
+    cluster.changeUnpublishedTopic(topic, new TopicChange.SetRetention(60_000L, null));
+    var resource =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName("auth")
+            .setConfigurationKeys(List.of("retention.ms"));
+    var request = new DescribeConfigsRequestData().setResources(List.of(resource));
+
+    var response = client.call(request, 4, DescribeConfigsResponseData.class);
+
+    assertThat(response.results().getFirst().configs().getFirst().value()).isEqualTo("60000");
   }
 
   @Test

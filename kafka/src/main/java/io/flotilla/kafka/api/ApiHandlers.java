@@ -74,7 +74,7 @@ public final class ApiHandlers {
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsHandler(backend);
       case CREATE_TOPICS -> new CreateTopicsHandler(backend);
       case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
-      case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend);
+      case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend, topicResolver);
       case DESCRIBE_CLUSTER -> new DescribeClusterHandler(backend);
     };
   }

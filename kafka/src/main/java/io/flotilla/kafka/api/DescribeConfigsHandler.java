@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -35,9 +36,11 @@ final class DescribeConfigsHandler implements ApiHandler {
               .toList();
 
   private final Backend backend;
+  private final TopicResolver topicResolver;
 
-  DescribeConfigsHandler(Backend backend) {
+  DescribeConfigsHandler(Backend backend, TopicResolver topicResolver) {
     this.backend = backend;
+    this.topicResolver = topicResolver;
   }
 
   @Override
@@ -51,8 +54,7 @@ final class DescribeConfigsHandler implements ApiHandler {
         .map(DescribeConfigsResource::resourceName)
         .filter(name -> request.isTopicAllowed(Permission.DESCRIBE, name))
         .forEach(name -> maxIndexesByName.put(name, 0));
-    request.<ResolvedTopics>callNode(
-        callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
+    Consumer<ResolvedTopics> responder =
         resolved ->
             request.sendResponse(
                 new DescribeConfigsResponseData()
@@ -61,7 +63,22 @@ final class DescribeConfigsHandler implements ApiHandler {
                             .map(
                                 resource ->
                                     describeResource(resource, maxIndexesByName.keySet(), resolved))
-                            .toList())));
+                            .toList()));
+    // Only the catalog knows the latest retention. The owners of a topic confirm only its identity.
+    topicResolver.resolveTopics(
+        request,
+        _ -> maxIndexesByName.isEmpty(),
+        lookup -> {
+          if (lookup.confirmed()) {
+            responder.accept(new ResolvedTopics(lookup.view().getTopics(), /* complete= */ true));
+          } else if (lookup.view().isRecent()) {
+            request.callNode(
+                callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
+                responder);
+          } else {
+            responder.accept(new ResolvedTopics(Map.of(), /* complete= */ false));
+          }
+        });
   }
 
   private DescribeConfigsResult describeResource(
