@@ -17,8 +17,7 @@ from stock_clients import create_consumer, create_settings
 from workload import create_java_command
 
 GROUP = "recreation"
-# Each incarnation has one record fewer than its predecessor. A consumer's old position is then out
-# of range, which is the case in which Kafka's consumers reset.
+# The incarnations grow and shrink in turn, so a consumer's old position is in and out of range.
 INITIAL_RECORD_COUNT = 1000
 # In incarnations. A move waits for a running resize, so one in each would make recreations rare.
 MOVE_INTERVAL = 4
@@ -50,7 +49,8 @@ class TopicRecreator:
 
     def _run_incarnation(self, index: int, java_output: TextIO) -> None:
         wait_until(lambda: self._try_recreation(index), f"the creation of incarnation {index}")
-        values = [f"{index}-{offset}" for offset in range(INITIAL_RECORD_COUNT - index)]
+        record_count = INITIAL_RECORD_COUNT + (-index if index % 2 else index)
+        values = [f"{index}-{offset}" for offset in range(record_count)]
         self._recorder.record_event(Incarnation(index, values, self._append_values(values)))
         self._consume_and_commit(index, values[-1])
         if index % MOVE_INTERVAL == 0:

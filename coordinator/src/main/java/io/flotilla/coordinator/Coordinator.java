@@ -17,10 +17,10 @@ import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.coordinator.PartitionCoordinator.LoadedPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +36,7 @@ public final class Coordinator implements ConsumerGroupService {
   private static final int NEARLY_FULL_PERCENT = 75;
 
   private final CoordinatorContext context;
+  private final GroupListing listing;
   private final List<Runnable> creationWaiters = new ArrayList<>();
 
   /** By partition index. Empty until this node knows the topic. */
@@ -43,6 +44,7 @@ public final class Coordinator implements ConsumerGroupService {
 
   private Coordinator(CoordinatorContext context) {
     this.context = context;
+    listing = new GroupListing(context, this::getPartitions);
   }
 
   /** Callable from any thread; the result is confined to the node thread. */
@@ -197,36 +199,12 @@ public final class Coordinator implements ConsumerGroupService {
 
   @Override
   public void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback) {
-    collectSummaries(
-        getPartitions().stream().filter(PartitionCoordinator::isRoutedHere).toList().iterator(),
-        new ArrayList<>(),
-        callback);
+    listing.listGroups(callback);
   }
 
-  private static void collectSummaries(
-      Iterator<PartitionCoordinator> remaining,
-      List<GroupSummary> summaries,
-      Consumer<GroupResult<List<GroupSummary>>> callback) {
-    if (!remaining.hasNext()) {
-      callback.accept(GroupResult.createSuccess(summaries));
-      return;
-    }
-    remaining
-        .next()
-        .<List<GroupSummary>>executeRequest(
-            (partition, responder) -> {
-              for (StoredGroup group : partition.store().getTable().getGroups()) {
-                summaries.add(group.getSummary());
-              }
-              responder.accept(GroupResult.createSuccess(summaries));
-            },
-            result -> {
-              if (result.error() == GroupError.NONE) {
-                collectSummaries(remaining, summaries, callback);
-              } else {
-                callback.accept(result);
-              }
-            });
+  /** Lets this node and its peers list the groups of the partitions that they have handed over. */
+  public void connectPeers(Messenger messenger) {
+    listing.connectPeers(messenger);
   }
 
   private void executeCommand(

@@ -9,27 +9,16 @@ import java.time.Duration;
  * @param maxStateBytes the estimated memory of all its groups, beyond which none can grow
  * @param minCompactionBytes the log growth below which no compaction starts
  * @param retention how long a group without members and commits is kept
- * @param minRetention the same, while the memory is nearly full
  * @param expiryInterval the pause between two searches for expired groups
  */
 public record CoordinatorLimits(
-    long maxStateBytes,
-    long minCompactionBytes,
-    Duration retention,
-    Duration minRetention,
-    Duration expiryInterval) {
+    long maxStateBytes, long minCompactionBytes, Duration retention, Duration expiryInterval) {
   public static final CoordinatorLimits DEFAULT =
-      new CoordinatorLimits(
-          16 << 20, 1 << 20, Duration.ofDays(30), Duration.ofDays(7), Duration.ofMinutes(10));
+      new CoordinatorLimits(16 << 20, 1 << 20, Duration.ofDays(30), Duration.ofMinutes(10));
 
   /** A simulation reaches compactions and searches for expired groups with these. */
   public static final CoordinatorLimits SMALL =
-      new CoordinatorLimits(
-          DEFAULT.maxStateBytes,
-          2048,
-          DEFAULT.retention,
-          DEFAULT.minRetention,
-          Duration.ofSeconds(1));
+      new CoordinatorLimits(DEFAULT.maxStateBytes, 2048, DEFAULT.retention, Duration.ofSeconds(1));
 
   // These three keep every record smaller than a record batch.
   static final int MAX_NAME_CHARACTERS = 255;

@@ -25,13 +25,19 @@ sealed interface GroupRecord {
    *
    * @param lastActiveMillis a wall clock time, which only releases of format version 1 read
    * @param idleMillis a lower bound of the time that the group has had no member and no commit
+   * @param partitionIdLimit a topic whose first partition has this ID or a higher one can be newer
+   *     than the group's assignments; 0 if unknown
    */
   @Tag(0x8099cead)
-  record Header(GroupSummary summary, long lastActiveMillis, @Since(2) long idleMillis)
+  record Header(
+      GroupSummary summary,
+      long lastActiveMillis,
+      @Since(2) long idleMillis,
+      @Since(3) int partitionIdLimit)
       implements GroupRecord {
     /** Creates the header of a group that is in use. */
     Header(GroupSummary summary, long lastActiveMillis) {
-      this(summary, lastActiveMillis, /* idleMillis= */ 0);
+      this(summary, lastActiveMillis, /* idleMillis= */ 0, /* partitionIdLimit= */ 0);
     }
 
     @Override

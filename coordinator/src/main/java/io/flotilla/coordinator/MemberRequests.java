@@ -13,6 +13,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.SyncResponse;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.log.Topic;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -40,10 +41,9 @@ final class MemberRequests {
     for (StoredGroup group : store.getTable().getGroups()) {
       if (group.isEmpty() != group.getMembers().isEmpty()) {
         // A recovery has left a gap in the log, which had the header or the members.
-        new Membership(context.scheduler(), store, group).removeAllMembers();
+        new Membership(context, store, group).removeAllMembers();
       } else if (!group.isEmpty()) {
-        memberships.put(
-            group.getSummary().groupId(), new Membership(context.scheduler(), store, group));
+        memberships.put(group.getSummary().groupId(), new Membership(context, store, group));
       }
     }
   }
@@ -78,8 +78,7 @@ final class MemberRequests {
     // The membership of an empty group can belong to a group that has been deleted since.
     if (membership == null || membership.isEmpty()) {
       membership =
-          new Membership(
-              context.scheduler(), store, requireNonNull(store.getTable().findGroup(groupId)));
+          new Membership(context, store, requireNonNull(store.getTable().findGroup(groupId)));
       memberships.put(groupId, membership);
     }
     membership.joinGroup(memberId, request, responder);
@@ -109,6 +108,11 @@ final class MemberRequests {
     return membership == null
         ? GroupError.UNKNOWN_MEMBER_ID
         : membership.renewSession(identity, generation, refusedPhase);
+  }
+
+  /** See {@link Membership#isAssignedPredecessor}. {@code identity} must be that of a member. */
+  boolean isAssignedPredecessor(String groupId, MemberIdentity identity, Topic topic) {
+    return requireNonNull(memberships.get(groupId)).isAssignedPredecessor(identity, topic);
   }
 
   GroupError leaveGroup(String groupId, MemberIdentity identity) {

@@ -12,6 +12,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.SyncResponse;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.coordinator.GroupRecord.Member;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -36,6 +38,7 @@ final class Membership {
 
   private static final byte[] NO_ASSIGNMENT = {};
 
+  private final CoordinatorContext context;
   private final Scheduler scheduler;
   private final GroupStore store;
   private final StoredGroup group;
@@ -51,13 +54,21 @@ final class Membership {
   private long phaseStartNanos;
   private long earliestGenerationNanos;
 
-  Membership(Scheduler scheduler, GroupStore store, StoredGroup group) {
-    this.scheduler = scheduler;
+  /** See {@link GroupRecord.Header#partitionIdLimit}, which is stored from format version 3. */
+  private int partitionIdLimit;
+
+  Membership(CoordinatorContext context, GroupStore store, StoredGroup group) {
+    this.context = context;
+    scheduler = context.scheduler();
     this.store = store;
     this.group = group;
     groupId = group.getSummary().groupId();
     phaseStartNanos = scheduler.getNanoTime();
     earliestGenerationNanos = phaseStartNanos;
+    partitionIdLimit = group.getHeader().partitionIdLimit();
+    if (partitionIdLimit == 0 && !group.isEmpty() && !group.getMembers().isEmpty()) {
+      partitionIdLimit = computePartitionIdLimit();
+    }
     group.getMembers().forEach(member -> recordContact(member.getMemberId()));
   }
 
@@ -143,6 +154,27 @@ final class Membership {
     }
     recordContact(identity.memberId());
     return getPhase() == refusedPhase ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+  }
+
+  /**
+   * Returns whether the member subscribes to {@code topic}, but got its assignment before that
+   * topic was created. Any position that it has under that name is then from a deleted topic.
+   */
+  boolean isAssignedPredecessor(MemberIdentity identity, Topic topic) {
+    if (partitionIdLimit == 0 || topic.partitionIds()[0] < partitionIdLimit) {
+      return false;
+    }
+    Member member = requireNonNull(group.findMember(identity));
+    Set<String> names = Protocols.findTopics(group.getSummary().protocolType(), member.profile());
+    return names != null && names.contains(topic.name());
+  }
+
+  /** Partition IDs only rise, so an outdated view can only make a topic seem newer. */
+  private int computePartitionIdLimit() {
+    return context.clusterViews().get().getTopics().values().stream()
+        .mapToInt(topic -> topic.partitionIds()[0] + 1)
+        .max()
+        .orElse(0);
   }
 
   GroupError leaveGroup(MemberIdentity identity) {
@@ -257,6 +289,7 @@ final class Membership {
           new Member(
               groupId, member.identity(), member.profile(), getAssignment(assignments, member)));
     }
+    partitionIdLimit = computePartitionIdLimit();
     writePhase(GroupPhase.STABLE);
   }
 
@@ -365,6 +398,8 @@ final class Membership {
     store.writeRecord(
         new GroupRecord.Header(
             new GroupSummary(groupId, phase, generation, protocolType, protocolName, leaderId),
-            scheduler.getWallClockMillis()));
+            scheduler.getWallClockMillis(),
+            /* idleMillis= */ 0,
+            partitionIdLimit > 0 && context.getFormatVersion() >= 3 ? partitionIdLimit : 0));
   }
 }

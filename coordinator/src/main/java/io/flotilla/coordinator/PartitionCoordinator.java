@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Loads one partition of the offsets topic while this node leads it, and runs its requests. */
 final class PartitionCoordinator {
   private static final long LOAD_RETRY_NANOS = SECONDS.toNanos(1);
-  private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Longer than the time between the requests with which a client lists the groups of all nodes.
+   */
+  private static final long HANDOVER_NANOS = SECONDS.toNanos(2);
 
   /** The parts that exist while the partition is loaded. */
   record LoadedPartition(
@@ -33,6 +37,8 @@ final class PartitionCoordinator {
   private boolean loading;
   private long lastLoadNanos;
   private long lastExpiryNanos;
+  private boolean previouslyRoutedHere;
+  private long handoverEndNanos;
 
   /** The topics at the latest search for offsets of deleted ones. */
   private Map<String, Topic> checkedTopics = Map.of();
@@ -42,12 +48,30 @@ final class PartitionCoordinator {
     this.partitionId = partitionId;
     lastExpiryNanos = context.scheduler().getNanoTime();
     lastLoadNanos = lastExpiryNanos - LOAD_RETRY_NANOS;
+    handoverEndNanos = lastExpiryNanos;
   }
 
   /** Returns whether the route table, which can be outdated, names this node as the leader. */
   boolean isRoutedHere() {
     Route route = findRoute();
     return route != null && route.leaderNodeId() == context.nodeId();
+  }
+
+  /** Returns whether the partition has left this node so recently that a listing can miss it. */
+  boolean isInHandover() {
+    trackRoute();
+    return !previouslyRoutedHere && handoverEndNanos - context.scheduler().getNanoTime() > 0;
+  }
+
+  void extendHandover() {
+    handoverEndNanos = context.scheduler().getNanoTime() + HANDOVER_NANOS;
+  }
+
+  private void trackRoute() {
+    if (previouslyRoutedHere) {
+      extendHandover();
+    }
+    previouslyRoutedHere = isRoutedHere();
   }
 
   /**
@@ -81,6 +105,7 @@ final class PartitionCoordinator {
 
   /** Follows the route, and enforces session timeouts and the retention. */
   void runMaintenance() {
+    trackRoute();
     long nowNanos = context.scheduler().getNanoTime();
     LoadedPartition partition = loaded;
     if (partition == null) {
@@ -109,11 +134,7 @@ final class PartitionCoordinator {
 
   @SuppressWarnings("ReferenceEquality") // The view replaces its topics only on a change.
   private void removeUnusedState(LoadedPartition partition, long nowNanos) {
-    long intervalNanos =
-        partition.expiry.needsEviction()
-            ? EVICTION_INTERVAL_NANOS
-            : context.limits().expiryInterval().toNanos();
-    boolean expiryDue = nowNanos - lastExpiryNanos >= intervalNanos;
+    boolean expiryDue = nowNanos - lastExpiryNanos >= context.limits().expiryInterval().toNanos();
     if (expiryDue) {
       lastExpiryNanos = nowNanos;
       partition.expiry.expireGroups();
@@ -126,7 +147,7 @@ final class PartitionCoordinator {
     }
   }
 
-  private @Nullable Route findRoute() {
+  @Nullable Route findRoute() {
     return context.clusterViews().get().findRoute(partitionId);
   }
 

@@ -203,7 +203,9 @@ final class StoredGroup {
                 old.protocolType(),
                 old.protocolName(),
                 member.getMemberId());
-        header = new Header(summary, header.lastActiveMillis());
+        header =
+            new Header(
+                summary, header.lastActiveMillis(), /* idleMillis= */ 0, header.partitionIdLimit());
       }
     }
     sizeBytes += estimateBytes(member) - estimateBytes(members.put(member.getMemberId(), member));

@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -95,6 +97,41 @@ final class ConsumerGroupTest {
     consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(8)));
     assertThat(consumer.groupMetadata().generationId()).isEqualTo(generation);
     assertThat(describeGroup().coordinator().id()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionInDeletedTopicIsRefusedAndGroupStartsAtBeginningOfSuccessor(
+      boolean coordinatorMoves) {
+    var consumer = subscribeConsumer(Map.of());
+    pollUntil(() -> !consumer.assignment().isEmpty());
+    servers.cluster.createTopic(PARTITION.topic(), 4);
+    if (coordinatorMoves) {
+      servers.cluster.moveLeader(getOffsetsPartitionId(), 2);
+      servers.cluster.runOnNodeThread(servers.cluster::publishView);
+    }
+    var oldPosition = Map.of(PARTITION, new OffsetAndMetadata(100));
+
+    assertThatThrownBy(() -> consumer.commitSync(oldPosition))
+        .isInstanceOf(CommitFailedException.class);
+
+    assertThat(consumer.committed(consumer.assignment()).values())
+        .extracting(OffsetAndMetadata::offset)
+        .containsExactly(0L, 0L, 0L, 0L);
+    pollUntil(() -> consumer.groupMetadata().generationId() > 1);
+    consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(5)));
+  }
+
+  @Test
+  void positionWithLeaderEpochOfRecreatedTopicIsCommitted() {
+    var consumer = subscribeConsumer(Map.of());
+    pollUntil(() -> !consumer.assignment().isEmpty());
+    int partitionId = servers.cluster.createTopic(PARTITION.topic(), 4).partitionIds()[0];
+    int leaderEpoch = servers.cluster.getView().findRoute(partitionId).leaderEpoch();
+
+    consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(5, Optional.of(leaderEpoch), "")));
+
+    assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(5);
   }
 
   @Test

@@ -99,6 +99,7 @@ public final class Node {
                 cluster::getView,
                 context.getMessenger()::getFormatVersion,
                 context.getTuning().coordinator()));
+    consumerGroups.connectPeers(context.getMessenger());
     reporter =
         new NodeReporter(context, host, storage.getWal(), cluster.getProcessId(), consumerGroups);
   }

@@ -143,7 +143,7 @@ final class ProblemReporter {
     if (!usedPercents.isEmpty()) {
       problems.addProblem(
           AdminResponse.ProblemKind.CONSUMER_GROUP_LIMIT,
-          "Consumer groups are near their memory limit: used_percent=%d. From 90, groups that are unused for 7 days are deleted, and at 100 new offsets and members are refused. Delete the groups that are not needed"
+          "Consumer groups are near their memory limit: used_percent=%d. At 100, new offsets and members are refused. Delete the groups that are not needed"
               .formatted(Collections.max(usedPercents.values())),
           usedPercents::containsKey,
           "kafka-consumer-groups.sh --bootstrap-server HOST:PORT --list --state Empty");

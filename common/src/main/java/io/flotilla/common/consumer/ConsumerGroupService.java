@@ -124,6 +124,10 @@ public interface ConsumerGroupService {
 
   void deleteGroup(String groupId, Consumer<GroupError> callback);
 
-  /** Returns the groups that this node coordinates. */
+  /**
+   * Returns the groups that this node coordinates, or has until just now. After
+   * COORDINATOR_LOAD_IN_PROGRESS a client asks this node again, and after NOT_COORDINATOR it must
+   * ask all nodes again.
+   */
   void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback);
 }

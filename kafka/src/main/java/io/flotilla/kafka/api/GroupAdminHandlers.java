@@ -24,7 +24,6 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
-import org.apache.kafka.common.protocol.Errors;
 
 /** ListGroups, DescribeGroups and DeleteGroups. */
 record GroupAdminHandlers(GroupDispatcher dispatcher) {
@@ -43,8 +42,7 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
           var response = new ListGroupsResponseData();
           List<GroupSummary> groups = result.value();
           if (groups == null) {
-            // Clients retry this code on the same node.
-            response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+            response.setErrorCode(GroupDispatcher.getErrorCode(result.error()));
           } else if (matchesFilter(types, GROUP_TYPE)) {
             response.setGroups(
                 groups.stream()

@@ -12,7 +12,9 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
 import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.consumer.GroupError;
@@ -213,8 +215,7 @@ final class CommittedOffsetsTest {
   @Test
   void fullPartitionRefusesNewOffsetsAndAcceptsUpdates() {
     Target target =
-        consumers.startCoordinator(
-            new CoordinatorLimits(2048, 1 << 20, ofDays(1), ofDays(1), ofDays(1)));
+        consumers.startCoordinator(new CoordinatorLimits(2048, 1 << 20, ofDays(1), ofDays(1)));
 
     assertThat(consumers.callTarget(target, createCommit(NO_MEMBER, -1, createOffsets(8, 1, ""))))
         .isEqualTo(GroupError.NONE);
@@ -305,12 +306,12 @@ final class CommittedOffsetsTest {
   }
 
   @Test
-  void nearlyFullPartitionEvictsLongestUnusedGroupAfterMinRetention() {
+  void nearlyFullPartitionKeepsUnusedGroups() {
     var offsets = createOffsets(1, 1, "");
     // Ten groups fill 94% of the limit.
     Target target =
         consumers.startCoordinator(
-            new CoordinatorLimits(12_200, 1 << 20, ofDays(30), ofSeconds(10), ofSeconds(1)));
+            new CoordinatorLimits(12_200, 1 << 20, ofDays(30), ofSeconds(1)));
     for (int index = 0; index < 10; index++) {
       assertThat(commitGroup(target, index, offsets)).isEqualTo(GroupError.NONE);
     }
@@ -320,9 +321,26 @@ final class CommittedOffsetsTest {
 
     cluster.runFor(ofSeconds(5));
 
-    assertThat(IntStream.range(0, 10).filter(index -> fetchGroup(index).isEmpty()))
-        .containsExactly(1);
-    assertThat(commitGroup(target, 10, offsets)).isEqualTo(GroupError.NONE);
+    assertThat(IntStream.range(0, 10).filter(index -> fetchGroup(index).isEmpty())).isEmpty();
+    assertThat(commitGroup(target, 10, offsets)).isEqualTo(GroupError.INVALID_COMMIT_OFFSET_SIZE);
+  }
+
+  @Test
+  void formerCoordinatorStillListsItsGroupsForTwoSeconds() {
+    consumers.commitOffset(17);
+    Target former = consumers.findCoordinator();
+    ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> listing =
+        ConsumerGroupService::listGroups;
+    assertThat(consumers.callTarget(former, listing).value()).hasSize(1);
+
+    submitMove();
+    cluster.waitUntil(() -> consumers.getRoute().leaderNodeId() != former.node().getNodeId());
+    cluster.runFor(ofMillis(500));
+    assertThat(consumers.callTarget(former, listing).value()).hasSize(1);
+
+    cluster.runFor(ofSeconds(2));
+    assertThat(consumers.callTarget(former, listing).value()).isEmpty();
+    assertThat(consumers.callTarget(consumers.findCoordinator(), listing).value()).hasSize(1);
   }
 
   @Test
@@ -345,7 +363,7 @@ final class CommittedOffsetsTest {
   }
 
   private static CoordinatorLimits createLimits(Duration retention) {
-    return new CoordinatorLimits(1 << 20, 1 << 20, retention, retention, ofSeconds(1));
+    return new CoordinatorLimits(1 << 20, 1 << 20, retention, ofSeconds(1));
   }
 
   /** Returns the ID of another group in the same partition of the offsets topic. */

@@ -1,0 +1,27 @@
+# A consumer committed its position in a deleted topic for the successor
+
+**Found by** a model-made review of topic recreation. A model-made test on real processes showed it with four clients.
+
+**Symptom.** A member read 100 records, the topic was deleted and created again with 150, and the member committed 100. Its group then
+got 50 records. A running consumer without leader epochs skipped the same ones.
+
+**Cause.** A commit has only the topic's name, and the coordinator did not know that the assignment was older than the topic.
+
+**Fix.** Partition IDs only rise, so a group records, with each assignment, a limit above the first partition ID of every topic. A commit for a
+subscribed topic at or above it is refused, unless it has offset 0 or that partition's current leader epoch. The member is removed,
+and the group gets offset 0 for that topic's partitions that have none. A consumer that has skipped records thereby returns to them.
+
+| Option | Outcome |
+| --- | --- |
+| `REBALANCE_IN_PROGRESS` | Not built. A cooperative consumer keeps its positions and commits them in the next generation |
+| Only remove the member | Not built. With the default `auto.offset.reset` it would continue at the end |
+| Remove all members when the topic changes | Not built. It disturbs the consumers that follow a recreation by their leader epochs |
+
+**Cost.** One failed commit, a rebalance and repeated records after a recreation; also if the coordinator had not heard of a new topic when
+it was first assigned. The limit is in the group's header from format version 3. Before that, a new coordinator takes its own view.
+
+**Still open.** A commit without a membership has nothing that dates it. A cooperative member can also carry its position through an unrelated
+rebalance that ends between the recreation and its next fetch or commit.
+
+**Tests.** In `ConsumerGroupTest`: `positionInDeletedTopicIsRefusedAndGroupStartsAtBeginningOfSuccessor`, whose commit succeeded before the
+fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recreated topic now also grows.
