@@ -25,3 +25,5 @@ rebalance that ends between the recreation and its next fetch or commit.
 
 **Tests.** In `ConsumerGroupTest`: `positionInDeletedTopicIsRefusedAndGroupStartsAtBeginningOfSuccessor`, whose commit succeeded before the
 fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recreated topic now also grows.
+
+**Case on real processes:** `false_results.commit_for_recreated_topic`.

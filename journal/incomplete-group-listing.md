@@ -18,3 +18,5 @@ was not built, because it would show deleted ones.
 **Limit.** A client whose requests to the two nodes are over 2 s apart can still miss the groups.
 
 **Test.** `CommittedOffsetsTest.formerCoordinatorStillListsItsGroupsForTwoSeconds`, which got an empty success before the fix.
+
+**Case on real processes:** `false_results.list_groups_in_move`.

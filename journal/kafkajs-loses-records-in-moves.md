@@ -27,3 +27,5 @@ before its retry is Metadata. No answer to that is safe:
 
 **Tests.** `ForwardingScenarioTest` (`NOT_LEADER` without the forwarding), `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
 and `compatibility/run clients`, whose driver now sends all partitions in one call and repeats nothing until the kill.
+
+**Case on real processes:** `false_results.kafkajs_send_in_move`.

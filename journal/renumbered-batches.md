@@ -31,3 +31,5 @@ equals one of them fails. Since that raises the epoch again, the comparison ends
 
 **Tests.** `ProduceTest.idempotentBatchBehindOthersIsRefusedPermanentlyOnlyAtItsRetry`, and in `ProducerScenarioTest`
 `storedBatchesThatAreRenumberedForNewEpochAreRefused` (stored again before the fix) and `newEpochTakesOtherRecordsAtOnceAndEqualOnesEventually`.
+
+**Case on real processes:** `duplicates.oversized_record_in_java` and `duplicates.oversized_record_in_librdkafka`.

@@ -27,3 +27,5 @@ oldest retained batch at worst, and a few blocks if the producer writes often. A
 **Tests.** In `ProducerScenarioTest`: `retriesBehindManyLaterBatchesGetTheirOriginalOffsets`,
 `lateRetryIsFoundAmongBatchesOfOtherProducers` and `lateRetryOfBatchThatRetentionDeletedHasUnknownOutcome` got
 `SEQUENCE_CONFLICT` before the fix. `lateBatchWithOtherRecordsIsRefused` shows that the search acknowledges nothing else.
+
+**Case on real processes:** `duplicates.move_while_responses_are_lost` and `duplicates.move_while_leader_hangs`.

@@ -23,3 +23,5 @@ timestamps are too recent. Refusing it then would stop every such producer of a 
 No client's default delivery timeout reaches this case.
 
 **Test.** `ProducerMemoryTest.retriesOfExpiredProducerGetTheirOriginalOffsets`, which got a new offset before the fix.
+
+**Case on real processes:** `duplicates.retry_after_eviction`.

@@ -12,3 +12,5 @@ retention. Flotilla uses neither. The responses are equal. It costs one copy of 
 
 **Tests.** `GroupVersionsTest.commitOfVersionOneIsStored` (a closed connection before the fix), and `compatibility/run clients`, whose
 driver no longer sets a retention.
+
+**Case on real processes:** `false_results.sarama_commits`.
