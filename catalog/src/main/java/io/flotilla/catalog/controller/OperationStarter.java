@@ -5,9 +5,11 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.OpenMove;
+import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Progress;
 import java.util.HashMap;
 import java.util.List;
@@ -113,12 +115,13 @@ final class OperationStarter {
 
   /**
    * As after the start, other nodes stand in for a successor that has timed out, and a group's
-   * substitute for that group.
+   * substitute for that group. Deleted partitions are skipped.
    */
   private OperationSpec adaptSpec(OperationSpec spec) {
     if (spec instanceof OperationSpec.Move move) {
       return new OperationSpec.Move(
-          move.partitions(), context.getFleet().resolveSubstitute(move.toGroup()));
+          SpecChecks.listExistingPartitions(context.state(), move),
+          context.getFleet().resolveSubstitute(move.toGroup()));
     }
     if (spec instanceof OperationSpec.ReplaceNode replace
         && context.hasTimedOut(replace.withNode())) {
@@ -130,8 +133,12 @@ final class OperationStarter {
   private @Nullable CatalogCommand createCommand(CatalogOperation operation) {
     long operationId = operation.operationId();
     try {
+      OperationSpec spec = adaptSpec(operation.spec());
       return new CatalogCommand.StartOperation(
-          operationId, Planner.createPlan(context.state(), context, adaptSpec(operation.spec())));
+          operationId,
+          spec instanceof OperationSpec.Move move && move.partitions().isEmpty()
+              ? Plan.EMPTY
+              : Planner.createPlan(context.state(), context, spec));
     } catch (RefusalException e) {
       AdminResponse.Failure failure = e.toFailure();
       long now = context.scheduler().getNanoTime();

@@ -6,6 +6,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.common.log.Topic;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,20 @@ public final class SpecChecks {
       }
       case OperationSpec.Rebalance _, OperationSpec.ReplaceNode _ -> spec;
     };
+  }
+
+  /** Returns the names in an accepted {@code move}, without those of deleted partitions. */
+  public static List<String> listExistingPartitions(CatalogState state, OperationSpec.Move move) {
+    List<String> names = new ArrayList<>();
+    for (String name : move.partitions()) {
+      try {
+        var _ = resolvePartition(state, name);
+        names.add(name);
+      } catch (RefusalException _) {
+        // The name was valid when the move was submitted.
+      }
+    }
+    return names;
   }
 
   /** Returns the IDs of the named partitions, each once. */
