@@ -11,6 +11,7 @@ import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
 import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.TopicChange;
@@ -52,6 +53,7 @@ public final class AdminClient implements TopicService {
   private final TopicClient topics;
   private final UpgradeClient upgrades;
   private final TopicNameResolver topicNames;
+  private final RequestSender sender;
 
   AdminClient(Cluster cluster, Messenger messenger, Scheduler scheduler) {
     this.cluster = cluster;
@@ -60,16 +62,32 @@ public final class AdminClient implements TopicService {
     this.upgrades = new UpgradeClient(cluster, messenger);
     this.topics = new TopicClient(cluster, scheduler);
     this.topicNames = new TopicNameResolver(cluster, scheduler, topics, messenger.getLocalNodeId());
+    this.sender = RequestSender.LOCAL;
+  }
+
+  private AdminClient(AdminClient parent, RequestSender sender) {
+    this.cluster = parent.cluster;
+    this.messenger = parent.messenger;
+    this.scheduler = parent.scheduler;
+    this.upgrades = parent.upgrades;
+    this.topics = parent.topics;
+    this.topicNames = parent.topicNames;
+    this.sender = sender;
+  }
+
+  @Override
+  public AdminClient bindSender(RequestSender requestSender) {
+    return new AdminClient(this, requestSender);
   }
 
   /** Carries out {@code request}. {@code callback} runs once, in bounded time. */
   public void execute(AdminRequest request, Consumer<AdminResponse> callback) {
     if (request instanceof AdminRequest.Init init) {
-      initCluster(init, callback);
+      createCaller().runIfSenderWaits(() -> initCluster(init, callback), callback);
     } else if (!cluster.isJoined()) {
       callback.accept(cluster.findFounding() == null ? NOT_INITIALIZED : NO_CATALOG);
     } else if (request instanceof AdminRequest.CreateTopics create) {
-      topics.createAtomically(create, callback);
+      topics.createAtomically(create, createCaller(), callback);
     } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
       changeTopic(
           new TopicChange(name, null, new TopicChange.Extend(partitionCount)),
@@ -93,10 +111,10 @@ public final class AdminClient implements TopicService {
               AdminResponse.FailureKind.REFUSED,
               "Reinstating a node needs format version 2; run 'flotilla upgrade finish'"));
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
-      scrubNode(scrub, callback);
+      createCaller().runIfSenderWaits(() -> scrubNode(scrub, callback), callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {
       // The catalog can lack a quorum, because its recovery needs the new version.
-      refreshTopics(_ -> upgrades.finishUpgrade(lostNodeIds, callback));
+      refreshTopics(_ -> upgrades.finishUpgrade(lostNodeIds, createCaller(), callback));
     } else if (request instanceof AdminRequest.ChangeAccess) {
       changeAccess(request, callback);
     } else {
@@ -107,7 +125,7 @@ public final class AdminClient implements TopicService {
   @Override
   public void createTopics(
       List<NewTopic> newTopics, boolean validateOnly, Consumer<List<CreationResult>> callback) {
-    topics.createIndependently(newTopics, validateOnly, callback);
+    topics.createIndependently(newTopics, validateOnly, createCaller(), callback);
   }
 
   @Override
@@ -115,7 +133,8 @@ public final class AdminClient implements TopicService {
       List<TopicChange> changes,
       boolean validateOnly,
       Consumer<List<TopicChange.Result>> callback) {
-    new TopicChangeCall(cluster, scheduler, topics, validateOnly, callback).startCall(changes);
+    new TopicChangeCall(cluster, scheduler, topics, createCaller(), validateOnly, callback)
+        .startCall(changes);
   }
 
   @Override
@@ -154,11 +173,44 @@ public final class AdminClient implements TopicService {
     CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
   }
 
+  private FencedCaller createCaller() {
+    return new FencedCaller(cluster.getGroupClient(), messenger, scheduler, sender);
+  }
+
   private void forwardRequest(AdminRequest request, Consumer<AdminResponse> callback) {
-    callLeader(
-        request,
-        REQUEST_TIMEOUT_NANOS,
-        response -> callback.accept(response == null ? NO_CATALOG : response));
+    FencedCaller caller = createCaller();
+    Messenger.Callback<AdminResponse> completion =
+        response -> {
+          String stopReason = caller.findStopReason();
+          if (stopReason != null) {
+            callback.accept(
+                new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, stopReason));
+          } else {
+            callback.accept(response == null ? NO_CATALOG : response);
+          }
+        };
+    if (isReadOnly(request)) {
+      callLeader(request, REQUEST_TIMEOUT_NANOS, completion);
+    } else {
+      caller.callLeader(CatalogEndpoints.ADMIN, request, REQUEST_TIMEOUT_NANOS, completion);
+    }
+  }
+
+  private static boolean isReadOnly(AdminRequest request) {
+    return switch (request) {
+      case AdminRequest.SubmitOperation submit -> submit.dryRun();
+      case AdminRequest.RecoverGroup recover -> recover.dryRun();
+      case AdminRequest.ListTopics _,
+          AdminRequest.DescribeTopic _,
+          AdminRequest.ListOperations _,
+          AdminRequest.GetOperation _,
+          AdminRequest.ListBusiestPartitions _,
+          AdminRequest.GetRecovery _,
+          AdminRequest.ListSettings _,
+          AdminRequest.ListUsers _ ->
+          true;
+      default -> false;
+    };
   }
 
   private void recoverGroup(AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback) {
@@ -173,7 +225,8 @@ public final class AdminClient implements TopicService {
               AdminResponse.FailureKind.REFUSED,
               "At format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first"));
     } else if (request.group() == CATALOG_GROUP_ID) {
-      new CatalogRecoveryClient(cluster, messenger).recoverCatalog(request, callback);
+      new CatalogRecoveryClient(cluster, messenger, createCaller())
+          .recoverCatalog(request, callback);
     } else if (request.dryRun() || request.planId() != null) {
       forwardRequest(request, callback);
     } else {
@@ -199,9 +252,8 @@ public final class AdminClient implements TopicService {
   }
 
   private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
-    callLeader(
+    forwardRequest(
         request,
-        REQUEST_TIMEOUT_NANOS,
         response -> {
           if (response instanceof AdminResponse.AccessChanged) {
             TopologyConfirmation.confirmOnAllNodes(
@@ -209,7 +261,7 @@ public final class AdminClient implements TopicService {
                 cluster.getTopology(),
                 nodeIds -> callback.accept(new AdminResponse.AccessChanged(nodeIds)));
           } else {
-            callback.accept(response == null ? NO_CATALOG : response);
+            callback.accept(response);
           }
         });
   }

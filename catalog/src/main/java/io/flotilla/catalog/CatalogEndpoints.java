@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.RequestFence;
 import io.flotilla.catalog.controller.TopicChanges;
 import io.flotilla.catalog.controller.TopicCreation;
 import io.flotilla.cluster.GroupClient;
@@ -12,15 +13,27 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints between an {@link AdminClient} and the catalog's leader. */
 final class CatalogEndpoints {
-  /** A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. */
-  record LeaderEndpoint<Q, R>(Endpoint<Q, GroupResponse> endpoint, Codec<R> resultCodec) {
+  /** {@code request} is in the encoding of its {@link LeaderEndpoint#endpoint}. */
+  record FencedRequest(RequestFence fence, byte[] request) {}
+
+  /**
+   * A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. {@link
+   * FencedCaller} sends a request that changes state to {@code fencedEndpoint}.
+   */
+  record LeaderEndpoint<Q, R>(
+      Endpoint<Q, GroupResponse> endpoint,
+      Endpoint<FencedRequest, GroupResponse> fencedEndpoint,
+      Codec<R> resultCodec) {
     static <Q, R> LeaderEndpoint<Q, R> create(
         String name, Lane lane, Class<Q> requestType, Class<R> resultType) {
       return new LeaderEndpoint<>(
-          Endpoint.create(name, lane, requestType, GroupResponse.class), Codec.create(resultType));
+          Endpoint.create(name, lane, requestType, GroupResponse.class),
+          Endpoint.create(name + "-fenced", lane, FencedRequest.class, GroupResponse.class),
+          Codec.create(resultType));
     }
 
     /** {@code callback} gets null if no leader has answered within {@code timeoutNanos}. */
@@ -31,11 +44,13 @@ final class CatalogEndpoints {
           endpoint,
           request,
           timeoutNanos,
-          response ->
-              callback.handleResponse(
-                  response instanceof GroupResponse.Encoded(byte[] bytes)
-                      ? resultCodec.decode(bytes)
-                      : null));
+          response -> callback.handleResponse(decodeResult(response)));
+    }
+
+    @Nullable R decodeResult(@Nullable GroupResponse response) {
+      return response instanceof GroupResponse.Encoded(byte[] bytes)
+          ? resultCodec.decode(bytes)
+          : null;
     }
   }
 
@@ -61,6 +76,10 @@ final class CatalogEndpoints {
   static final LeaderEndpoint<Endpoint.Empty, TopologyVersion> TOPOLOGY_VERSION =
       LeaderEndpoint.create(
           "catalog-topology-version", Lane.CONTROL, Endpoint.Empty.class, TopologyVersion.class);
+
+  static final LeaderEndpoint<Endpoint.Empty, RequestFence> ISSUE_FENCE =
+      LeaderEndpoint.create(
+          "catalog-issue-fence", Lane.CONTROL, Endpoint.Empty.class, RequestFence.class);
 
   /** Served by every node. */
   static final Endpoint<Endpoint.Empty, Endpoint.Empty> PING =

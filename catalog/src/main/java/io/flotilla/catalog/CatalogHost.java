@@ -3,23 +3,36 @@ package io.flotilla.catalog;
 import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.catalog.controller.Controller;
 import io.flotilla.catalog.controller.ControllerEnvironment;
+import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The catalog's presence on one node. Every node has one, whether or not it hosts a catalog
  * replica. Confined to the node thread.
  */
 public final class CatalogHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogHost.class);
+
   /** Serves a request on the leader. A null result means that the leadership was lost. */
   private interface LeaderHandler<Q, R> {
     void handleRequest(
-        CatalogService leader, Controller controller, Q request, Messenger.Callback<R> callback);
+        CatalogService leader,
+        Controller controller,
+        Q request,
+        Predicate<CatalogCommand> admitsCommand,
+        Messenger.Callback<R> callback);
   }
 
   private final Cluster cluster;
@@ -86,52 +99,99 @@ public final class CatalogHost {
         });
     serveOnLeader(
         CatalogEndpoints.ADMIN,
-        (_, controller, request, callback) -> controller.handleAdminRequest(request, callback));
+        (_, controller, request, admitsCommand, callback) ->
+            controller.handleAdminRequest(request, admitsCommand, callback));
     serveOnLeader(
         CatalogEndpoints.CREATE_TOPICS,
-        (_, controller, request, callback) -> controller.createTopics(request, callback));
+        (_, controller, request, admitsCommand, callback) ->
+            controller.createTopics(request, admitsCommand, callback));
     serveOnLeader(
         CatalogEndpoints.CHANGE_TOPICS,
-        (_, controller, request, callback) -> controller.changeTopics(request, callback));
+        (_, controller, request, admitsCommand, callback) ->
+            controller.changeTopics(request, admitsCommand, callback));
+    serveOnLeader(
+        CatalogEndpoints.ISSUE_FENCE,
+        (_, controller, _, _, callback) ->
+            callback.handleResponse(controller.getFences().issueFence()));
     serveOnLeader(
         CatalogEndpoints.TOPOLOGY_VERSION,
-        (leader, _, _, callback) ->
+        (leader, _, _, _, callback) ->
             callback.handleResponse(
                 new CatalogEndpoints.TopologyVersion(leader.getTopologyVersion())));
   }
 
-  /** Runs {@code handler} after a ReadIndex check, so that a deposed leader gives no old answer. */
   private <Q, R> void serveOnLeader(
       CatalogEndpoints.LeaderEndpoint<Q, R> endpoint, LeaderHandler<Q, R> handler) {
-    environment
-        .messenger()
-        .serve(
-            endpoint.endpoint(),
-            (_, request, responder) -> {
-              CatalogService leader = service;
-              if (leader == null || leader.findController() == null) {
-                responder.accept(createRedirect());
-                return;
-              }
-              leader.confirmRead(
-                  confirmed -> {
-                    Controller controller = leader.findController();
-                    if (!confirmed || controller == null) {
-                      responder.accept(createRedirect());
-                      return;
-                    }
+    Messenger messenger = environment.messenger();
+    messenger.serve(
+        endpoint.endpoint(),
+        (_, request, responder) ->
+            runOnLeader(
+                responder,
+                (leader, controller) ->
                     handler.handleRequest(
                         leader,
                         controller,
                         request,
-                        result ->
-                            responder.accept(
-                                result == null
-                                    ? createRedirect()
-                                    : new GroupResponse.Encoded(
-                                        endpoint.resultCodec().encode(result))));
-                  });
-            });
+                        _ -> true,
+                        encodeResult(endpoint, responder))));
+    messenger.serve(
+        endpoint.fencedEndpoint(),
+        (_, fenced, responder) -> {
+          Q request;
+          try {
+            request = endpoint.endpoint().requestCodec().decode(fenced.request());
+          } catch (MalformedDataException e) {
+            LOGGER.warn(
+                "Dropped a malformed request: endpoint={} cause={}",
+                endpoint.fencedEndpoint().name(),
+                e.getMessage());
+            return;
+          }
+          runOnLeader(
+              responder,
+              (leader, controller) ->
+                  controller
+                      .getFences()
+                      .runRequest(
+                          fenced.fence(),
+                          (admitsCommand, fencedResponder) ->
+                              handler.handleRequest(
+                                  leader,
+                                  controller,
+                                  request,
+                                  admitsCommand,
+                                  encodeResult(endpoint, fencedResponder)),
+                          responder));
+        });
+  }
+
+  /** Runs {@code action} after a ReadIndex check, so that a deposed leader gives no old answer. */
+  private void runOnLeader(
+      Consumer<GroupResponse> responder, BiConsumer<CatalogService, Controller> action) {
+    CatalogService leader = service;
+    if (leader == null || leader.findController() == null) {
+      responder.accept(createRedirect());
+      return;
+    }
+    leader.confirmRead(
+        confirmed -> {
+          Controller controller = leader.findController();
+          if (!confirmed || controller == null) {
+            responder.accept(createRedirect());
+          } else {
+            action.accept(leader, controller);
+          }
+        });
+  }
+
+  private <R> Messenger.Callback<R> encodeResult(
+      CatalogEndpoints.LeaderEndpoint<?, R> endpoint, Consumer<GroupResponse> responder) {
+    return result ->
+        responder.accept(
+            result == null
+                ? createRedirect()
+                : new GroupResponse.Encoded(endpoint.resultCodec().encode(result)));
   }
 
   private @Nullable Controller findController() {

@@ -27,10 +27,12 @@ final class CatalogRecoveryClient {
 
   private final Cluster cluster;
   private final Messenger messenger;
+  private final FencedCaller caller;
 
-  CatalogRecoveryClient(Cluster cluster, Messenger messenger) {
+  CatalogRecoveryClient(Cluster cluster, Messenger messenger, FencedCaller caller) {
     this.cluster = cluster;
     this.messenger = messenger;
+    this.caller = caller;
   }
 
   /**
@@ -58,13 +60,16 @@ final class CatalogRecoveryClient {
         messenger,
         cluster.getTopology().nodes(),
         CATALOG_GROUP_ID,
-        survey -> {
-          try {
-            restartSurvivor(survey, request, callback);
-          } catch (RefusalException e) {
-            callback.accept(e.toFailure());
-          }
-        });
+        survey ->
+            caller.runIfSenderWaits(
+                () -> {
+                  try {
+                    restartSurvivor(survey, request, callback);
+                  } catch (RefusalException e) {
+                    callback.accept(e.toFailure());
+                  }
+                },
+                callback));
   }
 
   private void restartSurvivor(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.controller.Controller;
 import io.flotilla.catalog.controller.ControllerEnvironment;
+import io.flotilla.catalog.controller.RecentChanges;
 import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -31,6 +32,7 @@ public final class CatalogService implements StateMachine {
   private final Cluster cluster;
   private final ControllerEnvironment environment;
   private final ReplicatedLog log;
+  private final RecentChanges recentChanges;
   private CatalogState state = CatalogState.createEmpty();
   private @Nullable Controller controller;
   private boolean leading;
@@ -41,12 +43,14 @@ public final class CatalogService implements StateMachine {
     this.cluster = cluster;
     this.environment = environment;
     this.log = log;
+    recentChanges = new RecentChanges(environment.scheduler());
   }
 
   @Override
   public void applyCommand(long index, long term, byte[] bytes) {
     CatalogCommand command = CatalogCommand.CODEC.decode(bytes);
     state.applyCommand(index, command);
+    recentChanges.recordCommand(command);
     schedulePublication();
     if (leading) {
       logCommand(command);
@@ -66,6 +70,7 @@ public final class CatalogService implements StateMachine {
           "Snapshot restored on the catalog's leader: term=" + log.getTerm());
     }
     state = CatalogState.decodeSnapshot(snapshot);
+    recentChanges.recordSnapshot();
     schedulePublication();
   }
 
@@ -111,7 +116,7 @@ public final class CatalogService implements StateMachine {
   private void runController() {
     if (state.isFounded()) {
       if (controller == null) {
-        controller = new Controller(environment, state, log);
+        controller = new Controller(environment, state, log, recentChanges);
       }
       controller.requestPass();
     }

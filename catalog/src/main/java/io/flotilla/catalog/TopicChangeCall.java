@@ -32,6 +32,7 @@ final class TopicChangeCall {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final TopicClient topics;
+  private final FencedCaller caller;
   private final boolean validateOnly;
   private final Consumer<List<Result>> callback;
   private final long deadlineNanos;
@@ -49,11 +50,13 @@ final class TopicChangeCall {
       Cluster cluster,
       Scheduler scheduler,
       TopicClient topics,
+      FencedCaller caller,
       boolean validateOnly,
       Consumer<List<Result>> callback) {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.topics = topics;
+    this.caller = caller;
     this.validateOnly = validateOnly;
     this.callback = callback;
     deadlineNanos = scheduler.getNanoTime() + TIMEOUT_NANOS;
@@ -94,8 +97,8 @@ final class TopicChangeCall {
   private void advanceCall() {
     if (!pendingChanges.isEmpty() && getRemainingNanos() > 0) {
       var request = new TopicChanges.Request(List.copyOf(pendingChanges.values()), validateOnly);
-      CatalogEndpoints.CHANGE_TOPICS.callLeader(
-          cluster.getGroupClient(), request, getRemainingNanos(), this::handleResponse);
+      caller.callLeader(
+          CatalogEndpoints.CHANGE_TOPICS, request, getRemainingNanos(), this::handleResponse);
       return;
     }
     boolean viewCurrent = cluster.getTopology().version() >= topicsVersion;
@@ -126,6 +129,15 @@ final class TopicChangeCall {
       for (int i = 0; i < indexes.size(); i++) {
         recordResult(indexes.get(i), response.results().get(i));
       }
+    }
+    String stopReason = caller.findStopReason();
+    if (stopReason != null) {
+      for (int index : pendingChanges.keySet()) {
+        if (results.get(index).equals(NO_CATALOG)) {
+          results.set(index, new Result(Outcome.UNAVAILABLE, stopReason));
+        }
+      }
+      pendingChanges.clear();
     }
     scheduler.schedule(RETRY_INTERVAL_NANOS, this::advanceCall);
   }

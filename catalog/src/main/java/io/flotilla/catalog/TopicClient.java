@@ -1,5 +1,7 @@
 package io.flotilla.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.TopicCreation;
@@ -45,12 +47,14 @@ final class TopicClient {
   void createIndependently(
       List<TopicService.NewTopic> topics,
       boolean validateOnly,
+      FencedCaller caller,
       Consumer<List<TopicService.CreationResult>> callback) {
     String requestId = cluster.getProcessId() + "-" + ++requestCount;
-    createTopics(requestId, topics, /* atomic= */ false, validateOnly, callback);
+    createTopics(requestId, topics, /* atomic= */ false, validateOnly, caller, callback);
   }
 
-  void createAtomically(AdminRequest.CreateTopics request, Consumer<AdminResponse> callback) {
+  void createAtomically(
+      AdminRequest.CreateTopics request, FencedCaller caller, Consumer<AdminResponse> callback) {
     int count = request.partitionCount();
     if (request.names().isEmpty()) {
       callback.accept(
@@ -79,6 +83,7 @@ final class TopicClient {
             .toList(),
         /* atomic= */ true,
         /* validateOnly= */ false,
+        caller,
         results ->
             callback.accept(
                 results.stream()
@@ -105,6 +110,7 @@ final class TopicClient {
       List<TopicService.NewTopic> topics,
       boolean atomic,
       boolean validateOnly,
+      FencedCaller caller,
       Consumer<List<TopicService.CreationResult>> callback) {
     List<CatalogCommand.TopicDefinition> definitions =
         topics.stream()
@@ -120,8 +126,8 @@ final class TopicClient {
         new TopicCreation.Request(
             new CatalogCommand.CreateTopics(definitions, atomic), validateOnly);
     long deadlineNanos = scheduler.getNanoTime() + CREATE_TIMEOUT_NANOS;
-    CatalogEndpoints.CREATE_TOPICS.callLeader(
-        cluster.getGroupClient(),
+    caller.callLeader(
+        CatalogEndpoints.CREATE_TOPICS,
         request,
         CREATE_TIMEOUT_NANOS,
         response -> {
@@ -131,7 +137,10 @@ final class TopicClient {
                     .map(
                         topic ->
                             createUnavailable(
-                                topic.name(), "The catalog did not answer and may have no quorum"))
+                                topic.name(),
+                                requireNonNullElse(
+                                    caller.findStopReason(),
+                                    "The catalog did not answer and may have no quorum")))
                     .toList());
           } else if (validateOnly) {
             callback.accept(response.results());

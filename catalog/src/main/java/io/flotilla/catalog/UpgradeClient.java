@@ -37,7 +37,8 @@ final class UpgradeClient {
    * Refuses if one of {@code lostNodeIds} answers, or if the local topology can lack a node,
    * because such a node could run the older release.
    */
-  void finishUpgrade(List<Integer> lostNodeIds, Consumer<AdminResponse> callback) {
+  void finishUpgrade(
+      List<Integer> lostNodeIds, FencedCaller caller, Consumer<AdminResponse> callback) {
     Topology topology = cluster.getTopology();
     ReplicaSurvey.surveyNodes(
         messenger,
@@ -51,6 +52,7 @@ final class UpgradeClient {
                 Topologies.listUnretiredNodeIds(topology).stream()
                     .filter(id -> !lostNodeIds.contains(id))
                     .toList(),
+                caller,
                 callback);
           } catch (RefusalException e) {
             callback.accept(e.toFailure());
@@ -69,11 +71,13 @@ final class UpgradeClient {
     }
   }
 
-  private void raiseVersion(List<Integer> nodeIds, Consumer<AdminResponse> callback) {
+  private void raiseVersion(
+      List<Integer> nodeIds, FencedCaller caller, Consumer<AdminResponse> callback) {
     cluster
         .getFormatUpgrade()
         .raiseVersion(
             nodeIds,
+            action -> caller.runIfSenderWaits(action, callback),
             failedIds ->
                 callback.accept(
                     messenger.getFormatVersion() == FormatVersion.LATEST

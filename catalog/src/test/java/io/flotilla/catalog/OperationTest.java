@@ -112,6 +112,25 @@ class OperationTest {
   }
 
   @Test
+  void queuedMoveAndItsRetrySkipDeletedTopic() {
+    cluster.execute(
+        new AdminRequest.CreateTopics("u", List.of("u"), 1), AdminResponse.TopicList.class);
+    cluster.handoffsEnabled = false;
+    cluster.submitOperation(new Move(List.of("t:4"), 2));
+    AdminRequest request = cluster.createSubmission(new Move(List.of("t:0", "u:0", "t:2"), 2));
+    var submitted = cluster.execute(request, AdminResponse.Submitted.class);
+    long emptiedId = cluster.submitOperation(new Move(List.of("u:0"), 2));
+    cluster.execute(new AdminRequest.DeleteTopic("u", null), AdminResponse.TopicDeleted.class);
+
+    assertThat(cluster.execute(request)).isEqualTo(submitted);
+
+    cluster.handoffsEnabled = true;
+    cluster.waitForSuccess(submitted.operationId());
+    cluster.waitForSuccess(emptiedId);
+    assertThat(cluster.checkOwnership()).containsExactly(57, 63);
+  }
+
+  @Test
   void cancelledMoveStaysAtTheSourceAndCanBeRepeated() {
     cluster.handoffsEnabled = false;
     Move move = new Move(List.of("t:0", "t:2"), 2);

@@ -60,13 +60,16 @@ public final class FormatUpgrade {
   /**
    * Raises the version to the latest one. {@code callback} gets those of {@code nodeIds} that
    * prevented it, because they did not answer or do not support it. A repetition completes it.
+   *
+   * @param confirmation runs its argument unless the first change is to be omitted
    */
-  public void raiseVersion(List<Integer> nodeIds, Consumer<List<Integer>> callback) {
+  public void raiseVersion(
+      List<Integer> nodeIds, Consumer<Runnable> confirmation, Consumer<List<Integer>> callback) {
     var target = new Target(FormatVersion.LATEST);
     Runnable activate =
         () -> runRound(nodeIds, ACTIVATE, target, callback, () -> callback.accept(List.of()));
     Runnable require = () -> runRound(nodeIds, REQUIRE, target, callback, activate);
-    runRound(nodeIds, GET_RELEASE, new Empty(), callback, require);
+    runRound(nodeIds, GET_RELEASE, new Empty(), callback, () -> confirmation.accept(require));
   }
 
   private <Q> void runRound(

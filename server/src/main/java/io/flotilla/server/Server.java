@@ -2,6 +2,7 @@ package io.flotilla.server;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.KafkaServer;
 import io.flotilla.kafka.KafkaServerOptions;
@@ -40,8 +41,14 @@ public final class Server implements AutoCloseable {
   private record AdminBackend(@Nullable NodeTls tls, NodeThread nodeThread, Node node)
       implements AdminServer.Backend {
     @Override
-    public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
-      nodeThread.execute(() -> node.getAdminClient().execute(request, callback));
+    public void executeRequest(
+        AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
+      nodeThread.execute(() -> node.getAdminClient().bindSender(sender).execute(request, callback));
+    }
+
+    @Override
+    public Executor getNodeThread() {
+      return nodeThread::execute;
     }
 
     @Override

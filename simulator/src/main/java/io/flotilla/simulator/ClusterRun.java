@@ -18,6 +18,7 @@ import io.flotilla.simulator.fault.ClockFaults;
 import io.flotilla.simulator.fault.FaultInjector;
 import io.flotilla.simulator.invariant.InvariantMonitor;
 import io.flotilla.simulator.workload.AdminCaller;
+import io.flotilla.simulator.workload.LateRequestWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
 import io.flotilla.simulator.workload.UpgradeWorkload;
 import java.util.List;
@@ -107,6 +108,10 @@ public final class ClusterRun {
       workloads.startWorkload(upgrade);
     }
     workloads.startAdminWorkloads();
+    // A recovery can undo these changes, and an unfinished upgrade fences no request.
+    if (!upgraded && random.nextBoolean()) {
+      workloads.startWorkload(new LateRequestWorkload(cluster));
+    }
     workloads.startClients();
     if (!faultFree && random.nextBoolean()) {
       ClockFaults.startJumps(cluster);

@@ -18,6 +18,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,19 @@ public final class Controller {
   private final ControllerContext context;
   private final List<Runnable> reconcilers;
   private final StatusReporter statusReporter;
-  private final MaintenanceRequests maintenanceRequests;
+  private final ProblemReporter problemReporter;
+  private final RequestFences fences;
   private final OperationRequests operationRequests;
   private Scheduler.@Nullable Timer passTimer;
   private boolean passRequested;
   private long lastPassNanos;
 
   /** {@code state} is founded. */
-  public Controller(ControllerEnvironment environment, CatalogState state, ReplicatedLog log) {
+  public Controller(
+      ControllerEnvironment environment,
+      CatalogState state,
+      ReplicatedLog log,
+      RecentChanges recentChanges) {
     this.environment = environment;
     Scheduler scheduler = environment.scheduler();
     Steps steps = new Steps(environment, state, log, this::requestPass);
@@ -72,14 +78,15 @@ public final class Controller {
             new LeaderBalancer(context)::reconcile);
     statusReporter = new StatusReporter(context);
     var operationReporter = new OperationReporter(context, starter, membership);
-    maintenanceRequests =
-        new MaintenanceRequests(
-            context,
-            new RecoveryRequests(context, environment.messenger()),
-            new ProblemReporter(
-                context, statusReporter, operationReporter, environment.messenger()));
+    problemReporter =
+        new ProblemReporter(context, statusReporter, operationReporter, environment.messenger());
+    fences = new RequestFences(scheduler, log.getTerm(), recentChanges);
     operationRequests = new OperationRequests(context, starter, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
+  }
+
+  public RequestFences getFences() {
+    return fences;
   }
 
   public void stop() {
@@ -193,18 +200,26 @@ public final class Controller {
 
   /** {@code callback} gets null if the leadership is lost. */
   public void createTopics(
-      TopicCreation.Request request, Messenger.Callback<TopicCreation.Response> callback) {
-    TopicCreation.createTopics(context, request, callback);
+      TopicCreation.Request request,
+      Predicate<CatalogCommand> admitsCommand,
+      Messenger.Callback<TopicCreation.Response> callback) {
+    TopicCreation.createTopics(context.restrictCommands(admitsCommand), request, callback);
   }
 
   /** {@code callback} gets null if the leadership is lost. */
   public void changeTopics(
-      TopicChanges.Request request, Messenger.Callback<TopicChanges.Response> callback) {
-    TopicChanges.changeTopics(context, request, callback);
+      TopicChanges.Request request,
+      Predicate<CatalogCommand> admitsCommand,
+      Messenger.Callback<TopicChanges.Response> callback) {
+    TopicChanges.changeTopics(context.restrictCommands(admitsCommand), request, callback);
   }
 
   /** {@code callback} gets null if the leadership is lost. */
-  public void handleAdminRequest(AdminRequest request, Messenger.Callback<AdminResponse> callback) {
+  public void handleAdminRequest(
+      AdminRequest request,
+      Predicate<CatalogCommand> admitsCommand,
+      Messenger.Callback<AdminResponse> callback) {
+    ControllerContext requestContext = context.restrictCommands(admitsCommand);
     try {
       switch (request) {
         case AdminRequest.GetStatus _ -> callback.handleResponse(statusReporter.createStatus());
@@ -212,21 +227,25 @@ public final class Controller {
         case AdminRequest.DescribeTopic(String name) ->
             statusReporter.describeTopic(
                 SpecChecks.getTopic(context.state(), name), callback::handleResponse);
-        case AdminRequest.AlterTopic alter -> alterTopic(alter, callback);
+        case AdminRequest.AlterTopic alter -> alterTopic(alter, requestContext.steps(), callback);
         case AdminRequest.MaintenanceRequest maintenance ->
-            maintenanceRequests.handleRequest(maintenance, callback);
+            new MaintenanceRequests(
+                    requestContext,
+                    new RecoveryRequests(requestContext, environment.messenger()),
+                    problemReporter)
+                .handleRequest(maintenance, callback);
         case AdminRequest.SubmitOperation submit ->
-            operationRequests.submitOperation(submit, callback);
+            operationRequests.submitOperation(submit, requestContext.steps(), callback);
         case AdminRequest.ListUsers _ ->
             callback.handleResponse(AccessRequests.listUsers(context.state().getAccessPolicy()));
         case AdminRequest.ChangeAccess access ->
-            AccessRequests.changeAccess(context, access.change(), callback);
+            AccessRequests.changeAccess(requestContext, access.change(), callback);
         case AdminRequest.ListOperations _ ->
             callback.handleResponse(operationRequests.listOperations());
         case AdminRequest.GetOperation(long id) ->
             callback.handleResponse(operationRequests.describeOperation(id));
         case AdminRequest.ControlOperation control ->
-            operationRequests.controlOperation(control, callback);
+            operationRequests.controlOperation(control, requestContext.steps(), callback);
         case AdminRequest.Init _,
             AdminRequest.ScrubNode _,
             AdminRequest.FinishUpgrade _,
@@ -244,7 +263,7 @@ public final class Controller {
   }
 
   private void alterTopic(
-      AdminRequest.AlterTopic request, Messenger.Callback<AdminResponse> callback)
+      AdminRequest.AlterTopic request, Steps steps, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     String name = request.name();
     Topic topic = SpecChecks.getTopic(context.state(), name);
@@ -253,17 +272,14 @@ public final class Controller {
     if (error != null) {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }
-    context
-        .steps()
-        .commitCommand(
-            new CatalogCommand.ChangeTopics(
-                List.of(new TopicChange(name, topic.topicId(), limits))),
-            applied -> {
-              if (applied) {
-                handleAdminRequest(new AdminRequest.DescribeTopic(name), callback);
-              } else {
-                callback.handleResponse(null);
-              }
-            });
+    steps.commitCommand(
+        new CatalogCommand.ChangeTopics(List.of(new TopicChange(name, topic.topicId(), limits))),
+        applied -> {
+          if (applied) {
+            handleAdminRequest(new AdminRequest.DescribeTopic(name), _ -> false, callback);
+          } else {
+            callback.handleResponse(null);
+          }
+        });
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.planner.Measurements;
 import io.flotilla.catalog.planner.ReplicaPlacer;
+import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
@@ -14,6 +15,7 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the reconcilers of one leadership term share. They only read {@code state}. */
@@ -26,6 +28,18 @@ record ControllerContext(
     PartitionMonitor descriptions,
     Steps steps)
     implements Measurements {
+
+  /** Returns the context of one request, which proposes only what {@code admitsCommand} accepts. */
+  ControllerContext restrictCommands(Predicate<CatalogCommand> admitsCommand) {
+    return new ControllerContext(
+        state,
+        scheduler,
+        tuning,
+        nodes,
+        lostEntries,
+        descriptions,
+        new Steps(steps, admitsCommand));
+  }
 
   Fleet getFleet() {
     return state.getFleet();

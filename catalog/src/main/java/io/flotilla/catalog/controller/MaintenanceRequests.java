@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Serves the maintenance requests. A null response makes the requester repeat its request. */
+/** Serves one maintenance request. A null response makes the requester repeat its request. */
 final class MaintenanceRequests {
   private static final int MAX_PARTITION_LIMIT = 10_000;
 
@@ -48,7 +48,14 @@ final class MaintenanceRequests {
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
       case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
       case AdminRequest.GetRecovery _ -> callback.handleResponse(recovery.describeRecovery());
-      case AdminRequest.ResumePartitions resume -> recovery.resumePartitions(resume, callback);
+      case AdminRequest.ResumePartitions resume -> {
+        // The groups resume their partitions before the catalog records it.
+        if (context.steps().tryAdmitCommand(new CatalogCommand.ResumePartitions(List.of()))) {
+          recovery.resumePartitions(resume, callback);
+        } else {
+          callback.handleResponse(null);
+        }
+      }
       case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }

@@ -13,7 +13,6 @@ import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.common.messaging.Messenger;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,13 +23,15 @@ import java.util.Map;
  */
 final class OperationRequests {
   private static final int MAX_REQUEST_ID_LENGTH = 200;
-  private static final long REFUSAL_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ControllerContext context;
   private final OperationStarter starter;
   private final OperationReporter reporter;
 
-  /** A node repeats a request while it waits, and no duplicate may start a refused operation. */
+  /**
+   * A node repeats a request while it waits, and no duplicate may start a refused operation. A
+   * refusal is kept until the fences of those duplicates have expired.
+   */
   private final Map<AdminRequest.SubmitOperation, RefusalException> recentRefusals =
       new HashMap<>();
 
@@ -51,13 +52,18 @@ final class OperationRequests {
   }
 
   void submitOperation(
-      AdminRequest.SubmitOperation request, Messenger.Callback<AdminResponse> callback)
+      AdminRequest.SubmitOperation request, Steps steps, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     if (request.requestId().isEmpty() || request.requestId().length() > MAX_REQUEST_ID_LENGTH) {
       throw new RefusalException(
           AdminResponse.FailureKind.INVALID_REQUEST,
           "request_id must have 1 to %d characters: length=%d"
               .formatted(MAX_REQUEST_ID_LENGTH, request.requestId().length()));
+    }
+    // The spec of an accepted request can have become invalid since.
+    if (!request.dryRun() && context.getOperations().findByRequestId(request.requestId()) != null) {
+      callback.handleResponse(describeSubmission(request.requestId()));
+      return;
     }
     SpecChecks.checkSpec(context.state(), request.spec());
     long submittedAtMillis = context.scheduler().getWallClockMillis();
@@ -69,7 +75,7 @@ final class OperationRequests {
               callback.handleResponse(
                   PlanSummary.summarizePlan(context.state(), createPlan(request.spec())));
             } else {
-              commitSubmission(request, submittedAtMillis, callback);
+              commitSubmission(request, submittedAtMillis, steps, callback);
             }
           } catch (RefusalException e) {
             callback.handleResponse(context.steps().isStopped() ? null : e.toFailure());
@@ -84,20 +90,19 @@ final class OperationRequests {
   private void commitSubmission(
       AdminRequest.SubmitOperation request,
       long atMillis,
+      Steps steps,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     if (context.getOperations().findByRequestId(request.requestId()) == null) {
       checkSubmission(request);
     }
-    context
-        .steps()
-        .commitCommand(
-            new CatalogCommand.SubmitOperation(
-                request.requestId(),
-                SpecChecks.removeDuplicates(context.state(), request.spec()),
-                atMillis),
-            applied ->
-                callback.handleResponse(applied ? describeSubmission(request.requestId()) : null));
+    steps.commitCommand(
+        new CatalogCommand.SubmitOperation(
+            request.requestId(),
+            SpecChecks.removeDuplicates(context.state(), request.spec()),
+            atMillis),
+        applied ->
+            callback.handleResponse(applied ? describeSubmission(request.requestId()) : null));
   }
 
   private void checkSubmission(AdminRequest.SubmitOperation request) throws RefusalException {
@@ -110,7 +115,9 @@ final class OperationRequests {
         createPlan(request.spec());
       } catch (RefusalException e) {
         recentRefusals.put(request, e);
-        context.scheduler().schedule(REFUSAL_RETENTION_NANOS, () -> recentRefusals.remove(request));
+        context
+            .scheduler()
+            .schedule(RequestFences.PROPOSAL_TIMEOUT_NANOS, () -> recentRefusals.remove(request));
         throw e;
       }
     }
@@ -136,7 +143,9 @@ final class OperationRequests {
   }
 
   void controlOperation(
-      AdminRequest.ControlOperation request, Messenger.Callback<AdminResponse> callback)
+      AdminRequest.ControlOperation request,
+      Steps steps,
+      Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     long operationId = request.operationId();
     CatalogOperation operation = getOperation(operationId);
@@ -153,10 +162,8 @@ final class OperationRequests {
                       reporter.measureProgress(operation),
                       null));
         };
-    context
-        .steps()
-        .commitCommand(
-            command, applied -> callback.handleResponse(applied ? describeControl(request) : null));
+    steps.commitCommand(
+        command, applied -> callback.handleResponse(applied ? describeControl(request) : null));
   }
 
   private AdminResponse describeControl(AdminRequest.ControlOperation request) {

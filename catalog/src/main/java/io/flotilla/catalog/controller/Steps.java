@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  * shows the effect. A step is skipped while one with an equal key is under way or has just ended.
  */
 final class Steps {
+  private static final class TermState {
+    final Set<Object> busyKeys = new HashSet<>();
+    boolean stopped;
+  }
+
   private final ControllerEnvironment environment;
   private final CatalogState state;
   private final ReplicatedLog log;
   private final Runnable onStepEnded;
-  private final Set<Object> busyKeys = new HashSet<>();
-  private boolean stopped;
+  private final TermState termState;
+  private final Predicate<CatalogCommand> admitsCommand;
 
   Steps(
       ControllerEnvironment environment,
@@ -37,6 +43,18 @@ final class Steps {
     this.state = state;
     this.log = log;
     this.onStepEnded = onStepEnded;
+    termState = new TermState();
+    admitsCommand = _ -> true;
+  }
+
+  /** Creates the steps of one request, which propose only what {@code admitsCommand} accepts. */
+  Steps(Steps parent, Predicate<CatalogCommand> admitsCommand) {
+    environment = parent.environment;
+    state = parent.state;
+    log = parent.log;
+    onStepEnded = parent.onStepEnded;
+    termState = parent.termState;
+    this.admitsCommand = admitsCommand;
   }
 
   Messenger getMessenger() {
@@ -61,22 +79,23 @@ final class Steps {
   }
 
   void stop() {
-    stopped = true;
+    termState.stopped = true;
   }
 
   boolean isStopped() {
-    return stopped;
+    return termState.stopped;
   }
 
   /** {@code step} runs its argument once when it has ended. */
   void runStep(Object key, Consumer<Runnable> step) {
-    if (!stopped && busyKeys.add(key)) {
+    if (!isStopped() && termState.busyKeys.add(key)) {
       step.accept(
           () -> {
             environment
                 .scheduler()
                 .schedule(
-                    environment.tuning().reconcileIntervalNanos() / 2, () -> busyKeys.remove(key));
+                    environment.tuning().reconcileIntervalNanos() / 2,
+                    () -> termState.busyKeys.remove(key));
             onStepEnded.run();
           });
     }
@@ -90,9 +109,14 @@ final class Steps {
     runStep(key, onComplete -> commitCommand(command, _ -> onComplete.run()));
   }
 
+  /** Returns whether {@code command} may take effect now. */
+  boolean tryAdmitCommand(CatalogCommand command) {
+    return !isStopped() && admitsCommand.test(command);
+  }
+
   /** Proposes without a key. {@code callback} gets true once the command is applied. */
   void commitCommand(CatalogCommand command, Consumer<Boolean> callback) {
-    if (stopped) {
+    if (!tryAdmitCommand(command)) {
       callback.accept(false);
     } else {
       log.propose(CatalogCommand.CODEC.encode(command), callback);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * A client of the admin API that fails over between addresses. Every request is idempotent, so it
- * can be sent again to any node. Not thread-safe.
+ * A client of the admin API that fails over between addresses. It closes the connection of an
+ * attempt before it starts the next one, so that a node runs no abandoned attempt later. Not
+ * thread-safe.
  */
 public final class AdminConnection {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
@@ -189,7 +191,18 @@ public final class AdminConnection {
       throws IOException, InterruptedException {
     var reply =
         new FutureTask<>(() -> AdminHttp.sendCall(address, call, credentials, REPLY_TIMEOUT));
-    Thread.ofPlatform().daemon().start(reply);
+    // Interrupting a virtual thread closes the socket that it waits for.
+    Thread thread = Thread.startVirtualThread(reply);
+    try {
+      return waitWhileLive(address, reply);
+    } finally {
+      thread.interrupt();
+      thread.join();
+    }
+  }
+
+  private AdminHttp.Reply waitWhileLive(HostAndPort address, Future<AdminHttp.Reply> reply)
+      throws IOException, InterruptedException {
     List<HostAndPort> probeOrder = new ArrayList<>(addresses);
     probeOrder.remove(address);
     probeOrder.addFirst(address);

@@ -1,5 +1,6 @@
 package io.flotilla.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,10 @@ import io.flotilla.catalog.admin.AdminResponse.Failure;
 import io.flotilla.catalog.admin.AdminResponse.FailureKind;
 import io.flotilla.catalog.admin.AdminResponse.Submitted;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Progress;
 import io.flotilla.client.Credentials;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,6 +72,39 @@ class AdminConnectionTest {
 
     assertThat(submitOperation(freezingAddress, healthyAddress)).isEqualTo(7);
     assertThat(receivedRequests).containsOnly(receivedRequests.getFirst());
+  }
+
+  @Test
+  void closesConnectionOfAbandonedRequest() throws Exception {
+    var freezingSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    resources.add(freezingSocket);
+    var abandonedConnection =
+        new FutureTask<>(
+            () -> {
+              try (Socket probe = freezingSocket.accept()) {
+                assertThat(probe.getInputStream().read(new byte[4096])).isPositive();
+                probe.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n".getBytes(UTF_8));
+              }
+              return freezingSocket.accept();
+            });
+    Thread.ofPlatform().daemon().start(abandonedConnection);
+    var admin =
+        new AdminConnection(
+            List.of(new HostAndPort("127.0.0.1", freezingSocket.getLocalPort())), Credentials.NONE);
+
+    assertThatThrownBy(
+            () ->
+                admin.executeUntilTimeout(
+                    new AdminRequest.ReinstateNodes(List.of(1)),
+                    AdminResponse.Status.class,
+                    Duration.ZERO,
+                    new Progress()))
+        .isInstanceOf(CommandException.class);
+
+    try (Socket connection = abandonedConnection.get()) {
+      connection.setSoTimeout(5_000);
+      assertThat(new String(connection.getInputStream().readAllBytes(), UTF_8)).startsWith("POST");
+    }
   }
 
   @Test
@@ -129,7 +167,8 @@ class AdminConnectionTest {
     var backend =
         new AdminServer.Backend() {
           @Override
-          public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+          public void executeRequest(
+              AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
             receivedRequests.add(request);
             callback.accept(responses.get());
           }

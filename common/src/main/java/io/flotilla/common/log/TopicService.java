@@ -33,6 +33,14 @@ public interface TopicService {
   /** The result for one {@link NewTopic}; {@code message} explains a failure. */
   record CreationResult(String name, Outcome outcome, String message, @Nullable Topic topic) {}
 
+  /**
+   * Returns a service for one request, whose changes stop when {@code sender} gives it up. A
+   * service that completes every change at once returns itself.
+   */
+  default TopicService bindSender(RequestSender sender) {
+    return this;
+  }
+
   /** Completes, in request order, when the partitions of the created topics take appends. */
   void createTopics(
       List<NewTopic> topics, boolean validateOnly, Consumer<List<CreationResult>> callback);

@@ -50,7 +50,7 @@ final class AlterConfigsHandler {
           Retention.UNLIMITED,
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
-    batch.submitChanges(body.validateOnly(), response);
+    batch.submitChanges(body.validateOnly(), /* timeoutMillis= */ 0, response);
   }
 
   /** IncrementalAlterConfigs: a limit that the request omits stays as it is. */
@@ -75,7 +75,7 @@ final class AlterConfigsHandler {
           /* omittedLimit= */ null,
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
-    batch.submitChanges(body.validateOnly(), response);
+    batch.submitChanges(body.validateOnly(), /* timeoutMillis= */ 0, response);
   }
 
   private void addChange(

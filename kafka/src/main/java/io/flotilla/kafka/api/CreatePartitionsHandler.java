@@ -35,6 +35,6 @@ final class CreatePartitionsHandler implements ApiHandler {
             "Replica assignments are not supported; give only the partition count");
       }
     }
-    batch.submitChanges(body.validateOnly(), response);
+    batch.submitChanges(body.validateOnly(), body.timeoutMs(), response);
   }
 }

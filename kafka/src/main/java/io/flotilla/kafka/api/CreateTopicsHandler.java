@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
@@ -67,8 +68,13 @@ final class CreateTopicsHandler implements ApiHandler {
       request.sendResponse(response);
       return;
     }
+    RequestSender sender = request.getConnection().createSender(body.timeoutMs());
     request.<List<TopicService.CreationResult>>callNode(
-        callback -> backend.topicService().createTopics(newTopics, body.validateOnly(), callback),
+        callback ->
+            backend
+                .topicService()
+                .bindSender(sender)
+                .createTopics(newTopics, body.validateOnly(), callback),
         results -> {
           for (int i = 0; i < results.size(); i++) {
             response.topics().add(convertResult(newTopics.get(i), results.get(i)));

@@ -42,7 +42,7 @@ final class DeleteTopicsHandler implements ApiHandler {
           var batch = new TopicChangeBatch(backend, request);
           entries.forEach(
               entry -> response.responses().add(addDeletion(request, entry, lookup, batch)));
-          batch.submitChanges(/* validateOnly= */ false, response);
+          batch.submitChanges(/* validateOnly= */ false, body.timeoutMs(), response);
         });
   }
 

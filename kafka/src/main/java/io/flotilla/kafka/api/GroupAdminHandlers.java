@@ -82,10 +82,15 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
   }
 
   void deleteGroups(Request request) {
+    List<String> groupIds = request.parseBody(DeleteGroupsRequestData::new).groupsNames();
+    GroupDispatcher.runIfSenderWaits(request, () -> deleteNamedGroups(request, groupIds));
+  }
+
+  private void deleteNamedGroups(Request request, List<String> groupIds) {
     dispatcher.callGroups(
         request,
         Permission.MANAGE,
-        request.parseBody(DeleteGroupsRequestData::new).groupsNames(),
+        groupIds,
         GroupDispatcher.wrapCommand(ConsumerGroupService::deleteGroup),
         results -> {
           var response = new DeleteGroupsResponseData();

@@ -4,6 +4,7 @@ import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.security.Permission;
+import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -70,6 +71,22 @@ record GroupDispatcher(Backend backend) {
             }
           });
     }
+  }
+
+  /** Runs {@code deletion} on the event loop, unless the sender can have given it up. */
+  static void runIfSenderWaits(Request request, Runnable deletion) {
+    Connection connection = request.getConnection();
+    request.<Boolean>callNode(
+        connection.createSender(/* timeoutMillis= */ 0)::checkWaiting,
+        waiting -> {
+          if (waiting) {
+            deletion.run();
+          } else {
+            connection.closeWithReason(
+                "The request was delayed, and its sender can have given it up: api="
+                    + request.api());
+          }
+        });
   }
 
   /** Adapts a call whose only result is its outcome. */

@@ -70,6 +70,10 @@ record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
 
   void deleteOffsets(Request request) {
     OffsetDeleteRequestData body = request.parseBody(OffsetDeleteRequestData::new);
+    GroupDispatcher.runIfSenderWaits(request, () -> deleteNamedOffsets(request, body));
+  }
+
+  private void deleteNamedOffsets(Request request, OffsetDeleteRequestData body) {
     var response = new OffsetDeleteResponseData();
     List<PartitionName> partitions = new ArrayList<>();
     for (var topic : body.topics()) {

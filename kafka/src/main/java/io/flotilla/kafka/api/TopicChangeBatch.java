@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
@@ -57,14 +58,20 @@ final class TopicChangeBatch {
     }
   }
 
-  /** Passes each writer its result, and then sends {@code response}, which the writers fill in. */
-  void submitChanges(boolean validateOnly, ApiMessage response) {
+  /**
+   * Passes each writer its result, and then sends {@code response}, which the writers fill in.
+   *
+   * @param timeoutMillis of the request, or 0 if it has none
+   */
+  void submitChanges(boolean validateOnly, int timeoutMillis, ApiMessage response) {
     if (changes.isEmpty()) {
       request.sendResponse(response);
       return;
     }
+    RequestSender sender = request.getConnection().createSender(timeoutMillis);
     request.<List<TopicChange.Result>>callNode(
-        callback -> backend.topicService().changeTopics(changes, validateOnly, callback),
+        callback ->
+            backend.topicService().bindSender(sender).changeTopics(changes, validateOnly, callback),
         results -> {
           for (int i = 0; i < results.size(); i++) {
             Errors error = mapOutcome(changes.get(i).action(), results.get(i).outcome());

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -28,6 +29,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final Runnable serviceTask = this::service;
 
   private int suspensionCount;
+
+  /** The earliest time at which the oldest unprocessed input can have arrived. */
+  private long inputArrivalNanos;
+
+  /** The same for the request that is being processed. */
+  private long requestArrivalNanos;
+
   private boolean serviceScheduled;
   private boolean inputShutDown;
   private boolean closing;
@@ -123,6 +131,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * Returns the sender of the request for which processing is suspended.
+   *
+   * @param timeoutMillis of that request, or at most 0 if it has none
+   */
+  public RequestSender createSender(int timeoutMillis) {
+    // The length of a response below 16 MiB begins with 0.
+    var response =
+        new ChannelSender.PendingResponse((byte) 0, () -> responses.getEntryCount() == 0);
+    return new ChannelSender(
+        channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis);
+  }
+
   /** Can be called on any thread. */
   public boolean isOpen() {
     return channel.isOpen();
@@ -156,6 +177,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (input.isEmpty()) {
+      inputArrivalNanos = group.stalls.getEarliestArrivalNanos();
+    }
     input.addBytes((ByteBuf) message);
     processRequests();
   }
@@ -220,6 +244,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void processRequests() {
     while (!closed && input.hasCompleteFrame() && tryAdmitRequest()) {
+      requestArrivalNanos = inputArrivalNanos;
       processor.processRequest(input.readFrame());
     }
     input.discardReadFrames();

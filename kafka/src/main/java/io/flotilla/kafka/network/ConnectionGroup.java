@@ -30,6 +30,8 @@ public final class ConnectionGroup {
   final MemoryBudget incompleteRequestBudget;
   final MemoryBudget appendBudget;
   final MemoryBudget responseBudget;
+  final Executor nodeThread;
+  final StallDetector stalls;
   final BurstQueue toNodeThread;
   final BurstQueue fromNodeThread;
 
@@ -48,6 +50,8 @@ public final class ConnectionGroup {
     incompleteRequestBudget = new MemoryBudget(eventLoop, shareBytes);
     appendBudget = new MemoryBudget(eventLoop, shareBytes);
     responseBudget = new MemoryBudget(eventLoop, shareBytes);
+    this.nodeThread = nodeThread;
+    stalls = StallDetector.start(eventLoop);
     toNodeThread = new BurstQueue(eventLoop, nodeThread);
     fromNodeThread = new BurstQueue(nodeThread, eventLoop);
     var _ =

@@ -4,6 +4,8 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.Failure;
 import io.flotilla.catalog.admin.AdminResponse.FailureKind;
+import io.flotilla.kafka.network.ChannelSender;
+import io.flotilla.kafka.network.StallDetector;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -30,13 +32,18 @@ import org.slf4j.LoggerFactory;
 final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger logger = LoggerFactory.getLogger(AdminHandler.class);
 
+  private static final ChannelSender.PendingResponse HTTP_RESPONSE =
+      new ChannelSender.PendingResponse((byte) 'H', () -> true);
+
   private final AdminServer.Backend backend;
   private final AdminRequestParser parser;
+  private final StallDetector stalls;
   private boolean requestReceived;
 
-  AdminHandler(AdminServer.Backend backend, AdminRequestParser parser) {
+  AdminHandler(AdminServer.Backend backend, AdminRequestParser parser, StallDetector stalls) {
     this.backend = backend;
     this.parser = parser;
+    this.stalls = stalls;
   }
 
   @Override
@@ -119,6 +126,13 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     // The response is encoded on this connection's event loop, to keep the node thread free.
     backend.executeRequest(
         request.get(),
+        new ChannelSender(
+            context.channel(),
+            HTTP_RESPONSE,
+            stalls,
+            backend.getNodeThread(),
+            stalls.getEarliestArrivalNanos(),
+            /* timeoutMillis= */ 0),
         response -> {
           if (context.channel().isActive()) {
             context.executor().execute(() -> sendResponse(context, response));

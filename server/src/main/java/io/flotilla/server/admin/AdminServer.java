@@ -2,7 +2,9 @@ package io.flotilla.server.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.kafka.network.StallDetector;
 import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -12,8 +14,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -37,7 +39,13 @@ public final class AdminServer implements AutoCloseable {
   /** The node behind the admin port. The methods are called on the admin thread. */
   public interface Backend {
     /** Must not block. {@code callback} can be called on any thread. */
-    void executeRequest(AdminRequest request, Consumer<AdminResponse> callback);
+    void executeRequest(
+        AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback);
+
+    /** Returns the thread on which a {@link RequestSender} calls back. */
+    default Executor getNodeThread() {
+      return Runnable::run;
+    }
 
     /** Returns whether the node has joined an initialized cluster and serves clients. */
     boolean isReady();
@@ -72,13 +80,13 @@ public final class AdminServer implements AutoCloseable {
       throws IOException {
     var eventLoop =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("admin"), NioIoHandler.newFactory());
+            1, new DefaultThreadFactory("admin"), EpollIoHandler.newFactory());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
-            .channel(NioServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(new ConnectionInitializer(backend))
+            .childHandler(new ConnectionInitializer(backend, StallDetector.start(eventLoop.next())))
             .bind(listenAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -109,11 +117,13 @@ public final class AdminServer implements AutoCloseable {
 
   private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
     private final Backend backend;
+    private final StallDetector stalls;
     private final AdminRequestParser parser = new AdminRequestParser();
     private int connectionCount;
 
-    ConnectionInitializer(Backend backend) {
+    ConnectionInitializer(Backend backend, StallDetector stalls) {
       this.backend = backend;
+      this.stalls = stalls;
     }
 
     @Override
@@ -134,7 +144,7 @@ public final class AdminServer implements AutoCloseable {
       pipeline.addLast(
           new HttpObjectAggregator(MAX_BODY_BYTES),
           new AdminAuditHandler(),
-          new AdminHandler(backend, parser));
+          new AdminHandler(backend, parser, stalls));
     }
   }
 }

@@ -8,6 +8,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.common.log.RequestSender;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,7 +34,8 @@ class AdminServerTest {
     volatile boolean ready;
 
     @Override
-    public void executeRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+    public void executeRequest(
+        AdminRequest request, RequestSender sender, Consumer<AdminResponse> callback) {
       requests.add(request);
       callback.accept(response);
     }

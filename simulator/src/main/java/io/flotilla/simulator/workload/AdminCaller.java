@@ -6,6 +6,7 @@ import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.simulator.cluster.SimulatedSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +32,12 @@ public final class AdminCaller {
 
   public void execute(AdminRequest request, Consumer<AdminResponse> callback) {
     Runnable retry = () -> cluster.scheduleWithin(50, 200, () -> execute(request, callback));
+    var sender = new SimulatedSender(cluster.getSimulation());
     new ClientConnection(cluster, targets.get())
         .<AdminResponse>call(
             REQUEST_TIMEOUT_MILLIS,
-            (node, responder) -> node.getAdminClient().execute(request, responder),
+            (node, responder) ->
+                node.getAdminClient().bindSender(sender).execute(request, responder),
             response -> {
               if (isRetriable(response)) {
                 retry.run();
@@ -42,7 +45,10 @@ public final class AdminCaller {
                 callback.accept(response);
               }
             },
-            retry);
+            () -> {
+              sender.closeConnection();
+              retry.run();
+            });
   }
 
   /** Runs the simulation until {@code request} is answered with an {@code expectedType}. */

@@ -3,6 +3,7 @@ package io.flotilla.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.controller.RequestFence;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Lane;
@@ -14,10 +15,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Drops, records and replays chosen peer messages. */
 final class PeerFrames {
   // Positions in the frame header of Messenger.
+  private static final int RECIPIENT_POSITION = 12;
   private static final int ENDPOINT_POSITION = 16;
   private static final int CALL_ID_POSITION = 20;
   private static final int PAYLOAD_POSITION = 28;
@@ -29,6 +32,11 @@ final class PeerFrames {
 
   /** Has the encoding of a request to {@link #COMMIT_ENDPOINT}. */
   private record CommandRequest(int groupId, GroupCommand command, @Since(2) long minGeneration) {}
+
+  private static final Codec<FencedRequest> FENCED_CODEC = Codec.create(FencedRequest.class);
+
+  /** Has the encoding of a request to a fenced endpoint of the catalog. */
+  private record FencedRequest(RequestFence fence, byte[] request) {}
 
   record Frame(String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
     boolean isAddressedTo(SimulatedNode node) {
@@ -56,9 +64,31 @@ final class PeerFrames {
 
     /** Returns the request that a node forwards to the catalog's leader, or null. */
     AdminRequest findAdminRequest() {
+      if (hasEndpoint("catalog-admin-fenced") && !isResponse()) {
+        return ADMIN_CODEC.decode(
+            FENCED_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION)).request);
+      }
       return hasEndpoint("catalog-admin") && !isResponse()
           ? ADMIN_CODEC.decode(ByteBuffer.wrap(bytes).position(PAYLOAD_POSITION))
           : null;
+    }
+
+    /** Returns whether the frame carries a client's request to the catalog's leader. */
+    boolean isCatalogRequest() {
+      return !isResponse()
+          && Stream.of("catalog-admin", "catalog-create-topics", "catalog-change-topics")
+              .anyMatch(name -> hasEndpoint(name) || hasEndpoint(name + "-fenced"));
+    }
+
+    boolean hasSameCall(Frame other) {
+      return ByteBuffer.wrap(bytes).getLong(CALL_ID_POSITION)
+          == ByteBuffer.wrap(other.bytes).getLong(CALL_ID_POSITION);
+    }
+
+    Frame redirectTo(SimulatedNode node) {
+      byte[] copy = bytes.clone();
+      ByteBuffer.wrap(copy).putInt(RECIPIENT_POSITION, node.getNodeId());
+      return new Frame(senderAddress, node.getMachine().getAddress(), lane, copy);
     }
 
     int getFormatVersion() {

@@ -1,0 +1,163 @@
+package io.flotilla.catalog;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.RequestFence;
+import io.flotilla.catalog.controller.RequestFences;
+import io.flotilla.cluster.GroupClient;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the catalog's leader for one request that changes state. Each attempt gets a {@link
+ * RequestFence} first, and then checks that the sender still waits. So whatever the sender does
+ * after giving up is later than the fence, wherever the attempt is delayed.
+ */
+final class FencedCaller {
+  /** A client can give up without closing its connection, but is assumed to wait this long. */
+  private static final long MIN_SENDER_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** Until then, the catalog's leader can have a release that issues no fences. */
+  private static final int FENCED_FORMAT_VERSION = 3;
+
+  private final GroupClient groupClient;
+  private final Messenger messenger;
+  private final Scheduler scheduler;
+  private final RequestSender sender;
+  private final long arrivalNanos;
+  private @Nullable String stopReason;
+
+  FencedCaller(
+      GroupClient groupClient, Messenger messenger, Scheduler scheduler, RequestSender sender) {
+    this.groupClient = groupClient;
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+    this.sender = sender;
+    arrivalNanos = scheduler.getNanoTime() - sender.getQueuedNanos();
+  }
+
+  /** Returns why the request must not be attempted again, or null. */
+  @Nullable String findStopReason() {
+    return stopReason;
+  }
+
+  /** Runs {@code action} if the sender still waits, and otherwise fails {@code callback}. */
+  void runIfSenderWaits(Runnable action, Consumer<AdminResponse> callback) {
+    checkSender(
+        action,
+        reason ->
+            callback.accept(
+                new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason)));
+  }
+
+  /** {@code callback} gets null after {@code timeoutNanos}, or with a {@link #findStopReason}. */
+  <Q, R> void callLeader(
+      CatalogEndpoints.LeaderEndpoint<Q, R> endpoint,
+      Q request,
+      long timeoutNanos,
+      Messenger.Callback<R> callback) {
+    new Call<>(endpoint, request, scheduler.getNanoTime() + timeoutNanos, callback).startAttempt();
+  }
+
+  private void checkSender(Runnable onWaiting, Consumer<String> onStopped) {
+    sender.checkWaiting(
+        waiting -> {
+          if (waiting) {
+            onWaiting.run();
+          } else {
+            stopReason =
+                "Node %d stopped the request, because it was delayed and its sender can have given it up; send it again"
+                    .formatted(messenger.getLocalNodeId());
+            onStopped.accept(stopReason);
+          }
+        });
+  }
+
+  private final class Call<Q, R> {
+    private final CatalogEndpoints.LeaderEndpoint<Q, R> endpoint;
+    private final Q request;
+    private final long deadlineNanos;
+    private final Messenger.Callback<R> callback;
+
+    Call(
+        CatalogEndpoints.LeaderEndpoint<Q, R> endpoint,
+        Q request,
+        long deadlineNanos,
+        Messenger.Callback<R> callback) {
+      this.endpoint = endpoint;
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+
+    void startAttempt() {
+      if (messenger.getFormatVersion() >= FENCED_FORMAT_VERSION) {
+        prepareAttempt(CatalogEndpoints.ISSUE_FENCE, this::sendFenced);
+      } else {
+        prepareAttempt(
+            CatalogEndpoints.TOPOLOGY_VERSION,
+            _ -> endpoint.callLeader(groupClient, request, getRemainingNanos(), callback));
+      }
+    }
+
+    private <T> void prepareAttempt(
+        CatalogEndpoints.LeaderEndpoint<Endpoint.Empty, T> firstEndpoint, Consumer<T> send) {
+      firstEndpoint.callLeader(
+          groupClient,
+          new Endpoint.Empty(),
+          getRemainingNanos(),
+          result -> {
+            if (result == null) {
+              callback.handleResponse(null);
+              return;
+            }
+            checkSender(
+                () -> {
+                  if (getRemainingNanos() > 0) {
+                    send.accept(result);
+                  } else {
+                    callback.handleResponse(null);
+                  }
+                },
+                _ -> callback.handleResponse(null));
+          });
+    }
+
+    private void sendFenced(RequestFence fence) {
+      long overdueNanos =
+          Math.max(0, scheduler.getNanoTime() - arrivalNanos - MIN_SENDER_TIMEOUT_NANOS);
+      groupClient.call(
+          CATALOG_GROUP_ID,
+          endpoint.fencedEndpoint(),
+          new CatalogEndpoints.FencedRequest(
+              fence.backdateSender(overdueNanos),
+              endpoint.endpoint().requestCodec().encode(request)),
+          getRemainingNanos(),
+          response -> {
+            if (!(response instanceof GroupResponse.Refused refusal)) {
+              callback.handleResponse(endpoint.decodeResult(response));
+            } else if (overdueNanos == 0 || refusal.equals(RequestFences.EXPIRED)) {
+              scheduler.schedule(RETRY_INTERVAL_NANOS, this::startAttempt);
+            } else {
+              stopReason =
+                  "Another request can have changed %s while this one was delayed; check the result, and send it again"
+                      .formatted(refusal.reason());
+              callback.handleResponse(null);
+            }
+          });
+    }
+
+    private long getRemainingNanos() {
+      return Math.max(0, deadlineNanos - scheduler.getNanoTime());
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.flotilla.common.log;
+
+import java.util.function.Consumer;
+
+/** The client of one request that changes state. Called, and calling back, on the node thread. */
+public interface RequestSender {
+  /** A caller in the node's own process, which waits for every result. */
+  RequestSender LOCAL =
+      new RequestSender() {
+        @Override
+        public long getQueuedNanos() {
+          return 0;
+        }
+
+        @Override
+        public void checkWaiting(Consumer<Boolean> callback) {
+          callback.accept(true);
+        }
+      };
+
+  /** Returns the longest time that the request can have been on this machine, also unread. */
+  long getQueuedNanos();
+
+  /**
+   * Passes false to {@code callback} if the client has given up the request before this call, or
+   * can have done so unnoticed.
+   */
+  void checkWaiting(Consumer<Boolean> callback);
+}
