@@ -1,5 +1,6 @@
 package io.flotilla.simulator.scenario;
 
+import java.util.Arrays;
 import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -32,7 +33,10 @@ class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
     cluster.runFor(CHECKPOINT_DURATION);
     SegmentId openId = findPartition(DESTINATION).getActiveSegment().getId();
     long sharedEndOffset = client.getEndOffset();
+    byte[] idleHeader = readManifestHeader(learner);
     cluster.transferLeadership(DESTINATION, voters.get(1));
+    // The transfer starts a checkpoint, which must not capture the last batch.
+    cluster.waitUntil(() -> !Arrays.equals(readManifestHeader(learner), idleHeader));
     frames.dropFrames(
         frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(voters.getLast()));
     frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
@@ -81,6 +85,13 @@ class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
     client.assertCompleteLog(client::findLeader);
     OwnedPartition partition = findPartition(movesPartition ? SOURCE : DESTINATION);
     cluster.waitUntil(() -> partition.getRemoteHistory().isEmpty());
+  }
+
+  /** The header has the checksum of the manifest. */
+  private byte[] readManifestHeader(SimulatedNode node) {
+    return cluster
+        .getDisk(node.getNodeId())
+        .copyRange("replicas/group-" + DESTINATION + ".manifest", 0, 24);
   }
 
   private void restartWithTruncatedFile(SimulatedNode node, SegmentId id, long sizeBytes)
