@@ -52,4 +52,5 @@ just sent it and waits. No server can tell them apart.
 ## Tests
 
 `LateRequestScenarioTest` (ten of its twelve scenarios fail without fences and checks; two guard against needless refusals),
-`AdminSenderTest`, `RequestSenderTest`, `AdminConnectionTest`, and `LateRequestWorkload` in random seeds.
+`AdminSenderTest`, `RequestSenderTest`, `LateGroupRequestTest`, `AdminConnectionTest`, `LateRequestWorkload` in random seeds, and the
+cases `late_requests.*` on real processes.

@@ -82,16 +82,13 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
   }
 
   void deleteGroups(Request request) {
-    List<String> groupIds = request.parseBody(DeleteGroupsRequestData::new).groupsNames();
-    GroupDispatcher.runIfSenderWaits(request, () -> deleteNamedGroups(request, groupIds));
-  }
-
-  private void deleteNamedGroups(Request request, List<String> groupIds) {
     dispatcher.callGroups(
         request,
         Permission.MANAGE,
-        groupIds,
-        GroupDispatcher.wrapCommand(ConsumerGroupService::deleteGroup),
+        request.parseBody(DeleteGroupsRequestData::new).groupsNames(),
+        GroupDispatcher.requireSender(
+            request.getConnection().createSender(/* timeoutMillis= */ 0),
+            GroupDispatcher.wrapCommand(ConsumerGroupService::deleteGroup)),
         results -> {
           var response = new DeleteGroupsResponseData();
           results.forEach(

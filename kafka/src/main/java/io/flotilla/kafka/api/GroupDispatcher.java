@@ -3,8 +3,8 @@ package io.flotilla.kafka.api;
 import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.security.Permission;
-import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -73,20 +73,18 @@ record GroupDispatcher(Backend backend) {
     }
   }
 
-  /** Runs {@code deletion} on the event loop, unless the sender can have given it up. */
-  static void runIfSenderWaits(Request request, Runnable deletion) {
-    Connection connection = request.getConnection();
-    request.<Boolean>callNode(
-        connection.createSender(/* timeoutMillis= */ 0)::checkWaiting,
-        waiting -> {
-          if (waiting) {
-            deletion.run();
-          } else {
-            connection.closeWithReason(
-                "The request was delayed, and its sender can have given it up: api="
-                    + request.api());
-          }
-        });
+  /** Returns a call that fails with a retriable error if {@code sender} can have given it up. */
+  static <T> GroupCall<GroupResult<T>> requireSender(
+      RequestSender sender, GroupCall<GroupResult<T>> call) {
+    return (service, groupId, callback) ->
+        sender.checkWaiting(
+            waiting -> {
+              if (waiting) {
+                call.startCall(service, groupId, callback);
+              } else {
+                callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
+              }
+            });
   }
 
   /** Adapts a call whose only result is its outcome. */

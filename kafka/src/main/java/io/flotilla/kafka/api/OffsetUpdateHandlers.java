@@ -63,17 +63,15 @@ record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
         request,
         Permission.READ,
         body.groupId(),
-        (_, groupId, callback) ->
-            service.commitOffsets(groupId, identity, generation, offsets, callback),
+        GroupDispatcher.requireSender(
+            request.getConnection().createFrequentSender(),
+            (_, groupId, callback) ->
+                service.commitOffsets(groupId, identity, generation, offsets, callback)),
         result -> request.sendResponse(addCommitErrors(response, result)));
   }
 
   void deleteOffsets(Request request) {
     OffsetDeleteRequestData body = request.parseBody(OffsetDeleteRequestData::new);
-    GroupDispatcher.runIfSenderWaits(request, () -> deleteNamedOffsets(request, body));
-  }
-
-  private void deleteNamedOffsets(Request request, OffsetDeleteRequestData body) {
     var response = new OffsetDeleteResponseData();
     List<PartitionName> partitions = new ArrayList<>();
     for (var topic : body.topics()) {
@@ -98,7 +96,9 @@ record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
         request,
         Permission.MANAGE,
         body.groupId(),
-        (_, groupId, callback) -> service.deleteOffsets(groupId, partitions, callback),
+        GroupDispatcher.requireSender(
+            request.getConnection().createSender(/* timeoutMillis= */ 0),
+            (_, groupId, callback) -> service.deleteOffsets(groupId, partitions, callback)),
         result -> request.sendResponse(addDeleteErrors(response, result)));
   }
 

@@ -6,6 +6,8 @@ import io.flotilla.common.log.RequestSender;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,8 +33,9 @@ public final class ChannelSender implements RequestSender {
    * The response to the request, which is not written before a check has ended.
    *
    * @param isNext whether all earlier responses of the connection have been written
+   * @param needsProbe false if it is enough that the client acknowledges those responses
    */
-  public record PendingResponse(byte firstByte, BooleanSupplier isNext) {}
+  public record PendingResponse(byte firstByte, BooleanSupplier isNext, boolean needsProbe) {}
 
   private final EpollSocketChannel channel;
   private final PendingResponse response;
@@ -41,6 +44,9 @@ public final class ChannelSender implements RequestSender {
   private final long arrivalNanos;
   private final long timeoutNanos;
   private @Nullable ConnectionProbe probe;
+
+  /** They share one series of polls, because a request can name thousands of groups. */
+  private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
 
   /**
    * Creates the sender of one request.
@@ -75,30 +81,44 @@ public final class ChannelSender implements RequestSender {
 
   @Override
   public void checkWaiting(Consumer<Boolean> callback) {
-    Consumer<Boolean> completion =
-        waiting -> BurstQueue.submitUnlessStopped(nodeThread, () -> callback.accept(waiting));
-    BurstQueue.submitUnlessStopped(channel.eventLoop(), () -> pollConnection(1, completion));
+    BurstQueue.submitUnlessStopped(
+        channel.eventLoop(),
+        () -> {
+          callbacks.add(callback);
+          if (callbacks.size() == 1) {
+            pollConnection(/* nextIntervalMillis= */ 1);
+          }
+        });
   }
 
-  private void pollConnection(long nextIntervalMillis, Consumer<Boolean> completion) {
-    if (stalls.hasStalledSince(arrivalNanos) || getQueuedNanos() >= timeoutNanos) {
-      completion.accept(false);
+  private void pollConnection(long nextIntervalMillis) {
+    if (!channel.isActive()
+        || stalls.hasStalledSince(arrivalNanos)
+        || getQueuedNanos() >= timeoutNanos) {
+      completeChecks(false);
       return;
     }
-    if (probe == null && channel.isActive() && response.isNext().getAsBoolean()) {
+    boolean isNext = probe != null || response.isNext().getAsBoolean();
+    if (isNext && response.needsProbe() && probe == null) {
       probe = ConnectionProbe.sendProbe(channel, response.firstByte());
     }
+    // A failed write closes the channel.
     EpollTcpInfo socket = channel.isActive() ? channel.tcpInfo() : null;
     if (socket == null || socket.state() != TCP_ESTABLISHED) {
-      completion.accept(false);
-    } else if (probe != null && probe.isWritten() && socket.unacked() == 0) {
-      completion.accept(true);
+      completeChecks(false);
+    } else if (isNext && (probe == null || probe.isWritten()) && socket.unacked() == 0) {
+      completeChecks(true);
     } else {
       Runnable poll =
-          () ->
-              pollConnection(
-                  Math.min(2 * nextIntervalMillis, MAX_POLL_INTERVAL_MILLIS), completion);
+          () -> pollConnection(Math.min(2 * nextIntervalMillis, MAX_POLL_INTERVAL_MILLIS));
       var _ = channel.eventLoop().schedule(poll, nextIntervalMillis, MILLISECONDS);
     }
+  }
+
+  private void completeChecks(boolean waiting) {
+    List<Consumer<Boolean>> completed = List.copyOf(callbacks);
+    callbacks.clear();
+    BurstQueue.submitUnlessStopped(
+        nodeThread, () -> completed.forEach(callback -> callback.accept(waiting)));
   }
 }

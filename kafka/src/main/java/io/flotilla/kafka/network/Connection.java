@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Channel channel;
   private final ConnectionGroup group;
@@ -137,11 +139,26 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    * @param timeoutMillis of that request, or at most 0 if it has none
    */
   public RequestSender createSender(int timeoutMillis) {
+    return createSender(timeoutMillis, /* needsProbe= */ true);
+  }
+
+  private RequestSender createSender(int timeoutMillis, boolean needsProbe) {
     // The length of a response below 16 MiB begins with 0.
     var response =
-        new ChannelSender.PendingResponse((byte) 0, () -> responses.getEntryCount() == 0);
+        new ChannelSender.PendingResponse(
+            (byte) 0, () -> responses.getEntryCount() == 0 && !responses.isBlocked(), needsProbe);
     return new ChannelSender(
         channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis);
+  }
+
+  /**
+   * As {@link #createSender(int)}, for a request that clients send in quick succession. A recent
+   * response takes the role of the probe, whose acknowledgment a client can delay by 40 ms.
+   */
+  public RequestSender createFrequentSender() {
+    boolean hasRecentResponse =
+        responses.hasFlushedSince(System.nanoTime() - RECENT_RESPONSE_NANOS);
+    return createSender(/* timeoutMillis= */ 0, /* needsProbe= */ !hasRecentResponse);
   }
 
   /** Can be called on any thread. */

@@ -22,6 +22,8 @@ final class ResponseQueue {
   private long unwrittenBytes;
   private int blockedWriteCount;
   private long lastProgressNanos;
+  private boolean flushed;
+  private long lastFlushNanos;
 
   /**
    * {@code writeListener} runs when a write that the socket did not take at once has finished, and
@@ -66,6 +68,10 @@ final class ResponseQueue {
     return isBlocked() && lastProgressNanos - cutoffNanos < 0;
   }
 
+  boolean hasFlushedSince(long cutoffNanos) {
+    return flushed && lastFlushNanos - cutoffNanos >= 0;
+  }
+
   /** Writes the complete responses at the front, and flushes the channel once. */
   void flush() {
     ChannelFuture lastWrite = null;
@@ -78,6 +84,8 @@ final class ResponseQueue {
     if (lastWrite == null) {
       return;
     }
+    flushed = true;
+    lastFlushNanos = System.nanoTime();
     channel.flush();
     if (lastWrite.isDone()) {
       releaseBytes(flushedBytes);

@@ -33,7 +33,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger logger = LoggerFactory.getLogger(AdminHandler.class);
 
   private static final ChannelSender.PendingResponse HTTP_RESPONSE =
-      new ChannelSender.PendingResponse((byte) 'H', () -> true);
+      new ChannelSender.PendingResponse((byte) 'H', () -> true, /* needsProbe= */ true);
 
   private final AdminServer.Backend backend;
   private final AdminRequestParser parser;

@@ -1,6 +1,5 @@
 package io.flotilla.simulator.scenario;
 
-import java.util.Arrays;
 import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +13,7 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

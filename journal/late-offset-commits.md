@@ -1,0 +1,17 @@
+# A retransmitted commit replaced a later one
+
+Found by a model-made test of clients, with a stock Java consumer and no failure of a node.
+
+Packets from the consumer were dropped for 8.5 s. `commitSync(100)` succeeded on a new connection, and so did `commitSync(200)`. The
+kernel then retransmitted the first request on the connection that the client had closed, and the group's offset became 100. The member and
+the generation were still valid, and nothing else was checked.
+
+A commit now runs only if its sender still waits, by the [check of administrative requests](late-admin-requests.md). That also covers commits
+without a member, and needs no state that a new coordinator would lack, as an order of each member's connections would. A failed check
+is answered with `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry.
+
+**Cost.** A commit waits for the client's TCP acknowledgment of a probe, which Linux can delay by 40 ms. A response of the last 500 ms takes the
+probe's role, so commits in quick succession do not wait. A commit whose sender closes the connection without waiting for the answer
+can be dropped.
+
+Test: `LateGroupRequestTest`.
