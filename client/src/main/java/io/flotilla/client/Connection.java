@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private final EventLoop eventLoop;
   private final Broker broker;
-  private final @Nullable ChannelSecurity security;
+  private final MetadataCache metadata;
   private final long timeoutNanos;
-  private final Runnable requestRefresh;
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>(4);
   private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
   private final Runnable flushTask = this::flushWrites;
@@ -53,6 +53,9 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Null until the connection is established; no request is written before that. */
   private @Nullable Channel channel;
+
+  /** The first request of the connection, until it is answered. No other is written meanwhile. */
+  private @Nullable Request clusterQuery;
 
   /** The channel during its TLS and SCRAM handshakes, which have their own timeout. */
   private @Nullable Channel handshakingChannel;
@@ -74,14 +77,8 @@ final class Connection extends ByteToMessageDecoder {
   private boolean timeoutScheduled;
   private boolean closed;
 
-  Connection(
-      EventLoop eventLoop,
-      Broker broker,
-      Duration timeout,
-      Runnable requestRefresh,
-      @Nullable ChannelSecurity security) {
-    this.security = security;
-    this.requestRefresh = requestRefresh;
+  Connection(EventLoop eventLoop, Broker broker, Duration timeout, MetadataCache metadata) {
+    this.metadata = metadata;
     this.eventLoop = eventLoop;
     this.broker = broker;
     this.timeoutNanos = timeout.toNanos();
@@ -122,7 +119,7 @@ final class Connection extends ByteToMessageDecoder {
       lastProgressNanos = System.nanoTime();
     }
     pendingRequests.add(request);
-    if (channel != null) {
+    if (channel != null && clusterQuery == null) {
       writeRequest(channel, request);
     }
     scheduleTimeoutCheck(Math.min(STALL_NANOS, timeoutNanos));
@@ -139,11 +136,12 @@ final class Connection extends ByteToMessageDecoder {
     } else if (handshakingChannel != null) {
       handshakingChannel.close();
     }
+    boolean written = channel != null && clusterQuery == null;
     for (Request request; (request = pendingRequests.poll()) != null; ) {
       if (refused) {
-        request.handleRefusal(reason, channel != null);
+        request.handleRefusal(reason, written);
       } else {
-        request.handleFailure(reason, channel != null);
+        request.handleFailure(reason, written);
       }
     }
   }
@@ -161,11 +159,12 @@ final class Connection extends ByteToMessageDecoder {
       closeAfterFailure(String.valueOf(future.cause().getMessage()));
     } else if (closed) {
       future.channel().close();
-    } else if (security == null) {
-      startRequests(future.channel());
+    } else if (metadata.security == null) {
+      queryClusterId(future.channel());
     } else {
       handshakingChannel = future.channel();
-      security
+      metadata
+          .security
           .secureChannel(future.channel(), broker.getAddress())
           .addListener(
               handshake -> {
@@ -173,17 +172,32 @@ final class Connection extends ByteToMessageDecoder {
                   broker.recordConnectFailure(/* refused= */ false);
                   closeAfterException(handshake.cause());
                 } else if (!closed) {
-                  startRequests(future.channel());
+                  queryClusterId(future.channel());
                 }
               });
     }
   }
 
-  private void startRequests(Channel readyChannel) {
+  private void queryClusterId(Channel readyChannel) {
     handshakingChannel = null;
     channel = readyChannel;
     lastProgressNanos = System.nanoTime();
-    pendingRequests.forEach(request -> writeRequest(readyChannel, request));
+    clusterQuery = ClusterIdentity.createQuery();
+    writeRequest(readyChannel, clusterQuery);
+    eventLoop.schedule(
+        () -> {
+          // With pending requests, their own timeout applies.
+          if (clusterQuery != null && pendingRequests.isEmpty()) {
+            closeAfterFailure("no response to the query of the cluster ID");
+          }
+        },
+        timeoutNanos,
+        TimeUnit.NANOSECONDS);
+  }
+
+  private void startRequests() {
+    clusterQuery = null;
+    pendingRequests.forEach(request -> writeRequest(Objects.requireNonNull(channel), request));
     connected.complete(true);
   }
 
@@ -256,7 +270,7 @@ final class Connection extends ByteToMessageDecoder {
       return false;
     }
     broker.recordFailure();
-    requestRefresh.run();
+    metadata.requestRefresh();
     return !route.leader().equals(broker);
   }
 
@@ -265,6 +279,7 @@ final class Connection extends ByteToMessageDecoder {
     long nowNanos = System.nanoTime();
     // The only pending request was answered quickly, so the node has no backlog any more.
     if (pendingRequests.size() == 1
+        && clusterQuery == null
         && nowNanos - lastProgressNanos < STALL_NANOS
         && idleBeforeRequest) {
       timeoutFactor = 1;
@@ -290,7 +305,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private void handleFrame(ByteBufferAccessor frame) {
     int correlationId = frame.readInt();
-    Request request = pendingRequests.peek();
+    Request request = clusterQuery != null ? clusterQuery : pendingRequests.peek();
     if (request == null || correlationId != expectedCorrelationId++) {
       closeAfterFailure("unexpected response: correlationId=" + correlationId);
       return;
@@ -301,8 +316,17 @@ final class Connection extends ByteToMessageDecoder {
     }
     ApiMessage response = request.getApiKey().messageType.newResponse();
     response.read(frame, request.getVersion());
-    pendingRequests.remove();
-    request.handleResponse(response);
+    String mismatch =
+        response instanceof MetadataResponseData data ? metadata.identity.findMismatch(data) : null;
+    if (mismatch != null) {
+      broker.recordConnectFailure(/* refused= */ false);
+      closeAfterFailure(mismatch);
+    } else if (clusterQuery != null) {
+      startRequests();
+    } else {
+      pendingRequests.remove();
+      request.handleResponse(response);
+    }
   }
 
   @Override

@@ -31,9 +31,7 @@ final class ConnectionPool {
     if (closed || !broker.isConnectAllowed()) {
       return null;
     }
-    connection =
-        new Connection(
-            eventLoop, broker, requestTimeout, metadata::requestRefresh, metadata.security);
+    connection = new Connection(eventLoop, broker, requestTimeout, metadata);
     Connection predecessor = connections.put(broker, connection);
     if (predecessor != null) {
       connection.inheritTimeout(predecessor);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Results are handled in callbacks.
 final class MetadataCache {
-  private static final int METADATA_VERSION = 12;
+  static final int METADATA_VERSION = 12;
   private static final long MIN_REFRESH_INTERVAL_MILLIS = 25;
 
   /** After this delay another node is asked as well, because the first one may be frozen. */
@@ -41,6 +41,8 @@ final class MetadataCache {
 
   /** Shared by all connections of the client, and null without TLS. */
   final @Nullable ChannelSecurity security;
+
+  final ClusterIdentity identity = new ClusterIdentity();
 
   private final EventLoop eventLoop;
   private final ConnectionPool connections;

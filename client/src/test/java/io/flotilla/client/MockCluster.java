@@ -39,6 +39,7 @@ final class MockCluster implements AutoCloseable {
     STORE_AND_DISCONNECT
   }
 
+  final String clusterId = Uuid.randomUuid().toString();
   final List<MockNode> nodes = new ArrayList<>();
   final List<Integer> fetchRequestSizes = new CopyOnWriteArrayList<>();
   final AtomicInteger listOffsetsRequestCount = new AtomicInteger();
@@ -111,7 +112,7 @@ final class MockCluster implements AutoCloseable {
   }
 
   private ApiMessage handleMetadata(MetadataRequestData request) {
-    var response = new MetadataResponseData();
+    var response = new MetadataResponseData().setClusterId(clusterId);
     for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
       response
           .brokers()

@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 /** A loopback listener that decodes requests with kafka-clients and passes them to the cluster. */
 final class MockNode implements AutoCloseable {
   private final int nodeId;
-  private final MockCluster cluster;
+  private volatile MockCluster cluster;
   private final ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
 
@@ -44,6 +44,16 @@ final class MockNode implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    closeConnections();
+  }
+
+  /** Gives this node's address to the node of {@code otherCluster} that has the same ID. */
+  void reassignAddress(MockCluster otherCluster) throws IOException {
+    cluster = otherCluster;
+    closeConnections();
+  }
+
+  private void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
