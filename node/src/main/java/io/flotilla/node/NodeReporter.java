@@ -8,6 +8,7 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.TopologySummary;
+import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.coordinator.Coordinator;
@@ -15,6 +16,7 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
+import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
 import io.flotilla.schema.Release;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the node's state to the catalog's leader, periodically and after each change. */
 final class NodeReporter {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long UNKNOWN_LAG_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final NodeContext context;
   private final ReplicaHost host;
@@ -36,6 +39,7 @@ final class NodeReporter {
   private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
+  private boolean repetitionScheduled;
   private boolean stopping;
   private @Nullable TopologySummary topologySummary;
 
@@ -155,7 +159,7 @@ final class NodeReporter {
     return remainingBytes > 0 ? remainingBytes : replica.getIncompleteBytes();
   }
 
-  private static NodeReport.@Nullable Leadership describeLeadership(Replica replica) {
+  private NodeReport.@Nullable Leadership describeLeadership(Replica replica) {
     RaftStatus status = replica.getStatus();
     if (status.role() != Role.LEADER || status.term() != replica.getTerm()) {
       return null;
@@ -170,12 +174,32 @@ final class NodeReporter {
                     new NodeReport.MemberStatus(
                         member.member(),
                         member.responsive(),
-                        NANOSECONDS.toMillis(member.lagNanos()),
+                        reportLag(member),
                         member.regressed()))
             .toList(),
         usage.partitionCount(),
         usage.storedBytes(),
         usage.remoteBytes(),
         usage.appendsPerSecond());
+  }
+
+  /** An unknown lag does not count as current, so the report is repeated soon. */
+  private long reportLag(MemberStatus member) {
+    long lagMillis = NANOSECONDS.toMillis(member.lagNanos());
+    if (member.lagMeasured() || lagMillis > GroupHealth.MAX_LAG_MILLIS) {
+      return lagMillis;
+    }
+    if (member.responsive() && !member.snapshotNeeded() && !repetitionScheduled) {
+      repetitionScheduled = true;
+      context
+          .getScheduler()
+          .schedule(
+              UNKNOWN_LAG_INTERVAL_NANOS,
+              () -> {
+                repetitionScheduled = false;
+                requestReport();
+              });
+    }
+    return NodeReport.MemberStatus.UNKNOWN_LAG;
   }
 }

@@ -10,6 +10,7 @@ final class LagTracker {
   private long lagNanos;
   private long previousRoundNanos;
   private long keepingUpSinceNanos;
+  private boolean measured;
 
   LagTracker(long lastIndex, long nowNanos) {
     roundTargetIndex = lastIndex;
@@ -19,6 +20,7 @@ final class LagTracker {
 
   void recordProgress(long matchIndex, long lastIndex, long nowNanos) {
     if (matchIndex >= roundTargetIndex) {
+      measured = true;
       previousRoundNanos = matchIndex >= lastIndex ? 0 : nowNanos - roundStartNanos;
       roundTargetIndex = lastIndex;
       roundStartNanos = nowNanos;
@@ -28,6 +30,11 @@ final class LagTracker {
 
   long getLagNanos() {
     return lagNanos;
+  }
+
+  /** Until the first round ends, the lag is only a lower bound. */
+  boolean isMeasured() {
+    return measured;
   }
 
   void restartKeepingUpInterval(long nowNanos) {

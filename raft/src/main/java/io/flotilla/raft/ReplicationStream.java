@@ -84,7 +84,13 @@ final class ReplicationStream {
 
   MemberStatus getStatus() {
     return new MemberStatus(
-        member, getMatchIndex(), lag.getLagNanos(), isResponsive(), isSnapshotNeeded(), regressed);
+        member,
+        getMatchIndex(),
+        lag.getLagNanos(),
+        lag.isMeasured(),
+        isResponsive(),
+        isSnapshotNeeded(),
+        regressed);
   }
 
   void handleProcessDeath() {

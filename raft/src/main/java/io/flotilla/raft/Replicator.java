@@ -87,6 +87,7 @@ final class Replicator {
         member,
         writer.getDurableIndex(),
         writer.getPendingNanos(context.getNowNanos()),
+        /* lagMeasured= */ true,
         true,
         false,
         false);

@@ -10,9 +10,11 @@ import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.MaintenanceTable;
+import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends the maintenance of nodes. */
@@ -30,14 +32,23 @@ final class NodeMaintenance {
       throws RefusalException {
     List<Integer> nodeIds = resolveNodes(request);
     boolean enabled = request.enabled();
-    if (hasState(nodeIds, enabled)) {
+    boolean repeated = hasState(nodeIds, enabled);
+    if (enabled) {
+      // A repetition polls during its own leadership transfers, so a lag keeps it pending.
+      for (CatalogGroup group : context.getFleet().listGroups()) {
+        checkQuorum(
+            group,
+            nodeIds,
+            voter -> isIntact(group, voter) && (repeated || mayBeCurrent(group, voter)));
+      }
+    }
+    if (repeated) {
       callback.handleResponse(describeProgress(nodeIds, enabled));
       return;
     }
-    if (enabled) {
-      for (CatalogGroup group : context.getFleet().listGroups()) {
-        checkQuorum(group, nodeIds);
-      }
+    if (enabled && findGroupWithoutCurrentQuorum(nodeIds) != null) {
+      callback.handleResponse(null);
+      return;
     }
     // A concurrent start can void the command. The repeated request is then refused with the
     // reason.
@@ -82,9 +93,10 @@ final class NodeMaintenance {
     return nodeIds;
   }
 
-  private void checkQuorum(CatalogGroup group, List<Integer> nodeIds) throws RefusalException {
+  private void checkQuorum(CatalogGroup group, List<Integer> nodeIds, Predicate<Member> available)
+      throws RefusalException {
     MaintenanceTable maintenance = context.getMaintenance();
-    if (maintenance.keepsQuorum(group, nodeIds, voter -> isCurrent(group, voter))) {
+    if (maintenance.keepsQuorum(group, nodeIds, available)) {
       return;
     }
     List<Integer> otherIds =
@@ -95,7 +107,7 @@ final class NodeMaintenance {
     String remedy;
     if (maintenance.keepsQuorum(group, nodeIds, _ -> true)) {
       remedy =
-          "another member is down or behind; start it, and wait until 'flotilla status --check' passes";
+          "another member is down or behind, or is repairing segments; start it, and wait until 'flotilla status --check' passes";
     } else if (!maintainedIds.isEmpty()) {
       remedy =
           "another member is in maintenance; first run 'flotilla node maintenance stop %s --wait'"
@@ -116,10 +128,32 @@ final class NodeMaintenance {
 
   private boolean isCurrent(CatalogGroup group, Member voter) {
     NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
-    return leader != null
-        && leader.isCurrent(voter)
-        && nodes.isServing(voter.nodeId())
-        && nodes.findReplica(group.groupId(), voter) != null;
+    return leader != null && leader.isCurrent(voter) && isIntact(group, voter);
+  }
+
+  /** Is true also while a new leader has yet to measure the lag of {@code voter}. */
+  private boolean mayBeCurrent(CatalogGroup group, Member voter) {
+    NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+    NodeReport.MemberStatus status = leader == null ? null : leader.findStatus(voter);
+    return isCurrent(group, voter)
+        || (status != null && status.lagMillis() == NodeReport.MemberStatus.UNKNOWN_LAG);
+  }
+
+  /** Returns whether {@code voter} runs, and has no segment to copy, repair or verify. */
+  private boolean isIntact(CatalogGroup group, Member voter) {
+    NodeReport.Replica replica = nodes.findReplica(group.groupId(), voter);
+    return nodes.isServing(voter.nodeId()) && replica != null && replica.remainingCopyBytes() == 0;
+  }
+
+  private @Nullable CatalogGroup findGroupWithoutCurrentQuorum(List<Integer> nodeIds) {
+    return context.getFleet().listGroups().stream()
+        .filter(
+            group ->
+                !context
+                    .getMaintenance()
+                    .keepsQuorum(group, nodeIds, voter -> isCurrent(group, voter)))
+        .findFirst()
+        .orElse(null);
   }
 
   private AdminResponse describeProgress(List<Integer> nodeIds, boolean enabled) {
@@ -145,6 +179,9 @@ final class NodeMaintenance {
         }
       }
     }
-    return null;
+    CatalogGroup group = enabled ? findGroupWithoutCurrentQuorum(nodeIds) : null;
+    return group == null
+        ? null
+        : "another member of %s is catching up".formatted(Names.formatGroup(group.groupId()));
   }
 }

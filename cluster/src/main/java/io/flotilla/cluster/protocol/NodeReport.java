@@ -79,9 +79,12 @@ public record NodeReport(
   /**
    * A member as the leader sees it.
    *
-   * @param lagMillis how long ago it last had everything that was committed
+   * @param lagMillis how long ago it last had everything that was committed, or {@link
+   *     #UNKNOWN_LAG}
    * @param regressed it has lost entries that it had acknowledged and must be replaced
    */
-  public record MemberStatus(
-      Member member, boolean responsive, long lagMillis, boolean regressed) {}
+  public record MemberStatus(Member member, boolean responsive, long lagMillis, boolean regressed) {
+    /** A new leader has not heard yet how far the member is. This lasts at most a second. */
+    public static final long UNKNOWN_LAG = Long.MAX_VALUE;
+  }
 }

@@ -332,12 +332,6 @@ class MaintenanceScenarioTest extends ScenarioBase {
         new AdminRequest.SetSetting(key, value), AdminResponse.SettingList.class);
   }
 
-  private <R extends AdminResponse> R setMaintenance(
-      SimulatedNode node, boolean enabled, Class<R> expectedType) {
-    return cluster.executeAdminRequest(
-        new AdminRequest.SetMaintenance(List.of(node.getNodeId()), "", enabled), expectedType);
-  }
-
   private <R extends AdminResponse> R setZoneMaintenance(
       String zone, boolean enabled, Class<R> expectedType) {
     return cluster.executeAdminRequest(

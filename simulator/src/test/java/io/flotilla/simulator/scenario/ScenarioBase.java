@@ -5,6 +5,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.runtime.Lane;
@@ -75,6 +77,12 @@ abstract class ScenarioBase {
   }
 
   /** Returns the replicated state on the leader of {@code groupId}. */
+  <R extends AdminResponse> R setMaintenance(
+      SimulatedNode node, boolean enabled, Class<R> expectedType) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.SetMaintenance(List.of(node.getNodeId()), "", enabled), expectedType);
+  }
+
   GroupState getState(int groupId) {
     return ScenarioCluster.getState(cluster.waitForLeader(groupId), groupId);
   }
