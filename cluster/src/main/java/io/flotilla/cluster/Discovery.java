@@ -14,10 +14,13 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.raft.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +73,8 @@ final class Discovery {
   /** When each node without a cluster last sent its status, by peer address. */
   private final Map<String, Long> contactNanos = new LinkedHashMap<>();
 
+  private final Set<Long> foreignClusterIds = new HashSet<>();
+
   private Phase phase = Phase.SEARCHING;
   private boolean clusterConfirmedBySeed;
 
@@ -94,7 +99,7 @@ final class Discovery {
 
   void start() {
     messenger.serveDiscovery(HELLO, (_, peer, responder) -> handleHello(peer, responder));
-    messenger.serveDiscovery(ANNOUNCE, (_, peer, _) -> handleTrustedStatus(peer));
+    messenger.serveDiscovery(ANNOUNCE, (_, peer, _) -> handleAnnouncement(peer));
     messenger.serveDiscovery(SURVEY, (_, _, responder) -> handleSurvey(responder));
     JoinCall.serve(messenger, this::findClusterState);
     Founding founding = identity.findFounding();
@@ -136,17 +141,40 @@ final class Discovery {
     }
   }
 
-  /**
-   * Handles the status of a node whose cluster this node may join: a seed, or one that names it.
-   */
+  /** Handles the status of a node whose cluster this node may join, such as a seed. */
   void handleTrustedStatus(PeerStatus peer) {
     handleStatus(peer);
-    long clusterId = identity.getClusterId();
-    if (phase == Phase.SEARCHING
-        && peer.joined()
-        && (clusterId == NO_CLUSTER || clusterId == peer.clusterId())) {
-      requestJoin(peer);
+    if (canJoinClusterOf(peer)) {
+      requestJoin(peer, _ -> true);
     }
+  }
+
+  /** An announcement can be meant for a former node with this ID and this network address. */
+  private void handleAnnouncement(PeerStatus peer) {
+    handleStatus(peer);
+    if (canJoinClusterOf(peer) && !foreignClusterIds.contains(peer.clusterId())) {
+      requestJoin(
+          peer, state -> identity.getClusterId() != NO_CLUSTER || checkListedAddress(state));
+    }
+  }
+
+  private boolean canJoinClusterOf(PeerStatus peer) {
+    long clusterId = identity.getClusterId();
+    return phase == Phase.SEARCHING
+        && peer.joined()
+        && (clusterId == NO_CLUSTER || clusterId == peer.clusterId());
+  }
+
+  private boolean checkListedAddress(JoinCall.ClusterState state) {
+    String listedAddress = findOtherListedAddress(state.topology().decode());
+    if (listedAddress != null) {
+      foreignClusterIds.add(state.founding().clusterId());
+      LOGGER.warn(
+          "Ignoring a cluster that --join does not name, and that has this node ID at another address: clusterId={} address={}",
+          Long.toHexString(state.founding().clusterId()),
+          listedAddress);
+    }
+    return listedAddress == null;
   }
 
   private void handleHello(PeerStatus peer, Consumer<PeerStatus> responder) {
@@ -282,7 +310,10 @@ final class Discovery {
     handleTrustedStatus(seed);
   }
 
-  /** Applies only at startup: a running member must not stop because a seed address is reused. */
+  /**
+   * Refuses a --join that was never right. The address of a present or former member can be reused,
+   * and so can any address while this node runs.
+   */
   private void checkSeedClusters(List<PeerStatus> seeds) {
     long clusterId = identity.getClusterId();
     if (clusterId == NO_CLUSTER
@@ -291,7 +322,7 @@ final class Discovery {
       return;
     }
     for (PeerStatus seed : seeds) {
-      if (seed.joined() && seed.clusterId() != clusterId) {
+      if (seed.joined() && seed.clusterId() != clusterId && !isAddressOfMember(seed.node())) {
         fail(
             "This node belongs to cluster %x, but the node at %s from --join belongs to cluster %x. Correct --join, or use empty data and state directories."
                 .formatted(clusterId, seed.node().peerAddress(), seed.clusterId()));
@@ -299,7 +330,17 @@ final class Discovery {
     }
   }
 
-  private void requestJoin(PeerStatus member) {
+  private boolean isAddressOfMember(NodeInfo seed) {
+    return topologies.getTopology().nodes().stream()
+        .filter(node -> node.nodeId() != context.getNodeId())
+        .map(NodeInfo::peerAddress)
+        .anyMatch(
+            address ->
+                address.equals(seed.peerAddress())
+                    || context.options().seedAddresses().contains(address));
+  }
+
+  private void requestJoin(PeerStatus member, Predicate<JoinCall.ClusterState> acceptable) {
     phase = Phase.JOINING;
     JoinCall.send(
         context,
@@ -308,7 +349,9 @@ final class Discovery {
           if (phase != Phase.JOINING) {
             return;
           }
-          if (state == null || state.founding().clusterId() != member.clusterId()) {
+          if (state == null
+              || state.founding().clusterId() != member.clusterId()
+              || !acceptable.test(state)) {
             phase = Phase.SEARCHING;
           } else {
             join(state.founding(), state.topology(), state.allowedAddresses(), () -> {});

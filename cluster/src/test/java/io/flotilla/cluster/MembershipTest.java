@@ -1,10 +1,12 @@
 package io.flotilla.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulated.SimulatedMachine;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,44 @@ class MembershipTest {
 
     assertThat(original.fatalError).contains("--node-id 4 is in use", "host5:9440");
     assertThat(moved.cluster.isJoined()).isTrue();
+  }
+
+  @Test
+  void newNodeIgnoresAnnouncementsForTheFormerUserOfItsNetworkAddress() throws IOException {
+    SimulatedMachine machine = test.foundCluster(3).getNode(3).machine;
+    machine.losePower();
+    machine.getDataDisk().erase();
+    machine.getStateDisk().erase();
+    String address = "other:9440";
+    var options =
+        new ClusterOptions(
+            3, address, "other", 9092, "other:9640", "other", "", List.of(address), test.tuning);
+    TestNode newNode = new TestNode(machine, options).start();
+
+    test.runForSeconds(30);
+
+    assertThat(newNode.cluster.findFounding()).isNull();
+    assertThat(newNode.fatalError).isNull();
+  }
+
+  @Test
+  void memberRestartsAfterItsSeedHasFoundedAnotherCluster() throws IOException {
+    TestNode seed = test.foundCluster(4).getNode(1);
+    seed.machine.losePower();
+    seed.machine.getDataDisk().erase();
+    seed.machine.getStateDisk().erase();
+    List<TestNode> members = test.nodes.subList(1, 4);
+    members.forEach(member -> member.machine.losePower());
+    test.runForSeconds(1);
+
+    seed.start().cluster.init("other", 1, 1, 1, SECONDS.toNanos(60), _ -> {});
+    test.waitUntil(seed.cluster::isJoined);
+
+    TestNode member = members.getLast().start();
+    test.runForSeconds(30);
+
+    assertThat(member.fatalError).isNull();
+    assertThat(member.cluster.getClusterId()).isNotZero().isNotEqualTo(seed.cluster.getClusterId());
   }
 
   @Test
