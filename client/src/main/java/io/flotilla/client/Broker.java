@@ -1,8 +1,10 @@
 package io.flotilla.client;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,13 +15,21 @@ final class Broker {
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final Pattern ADDRESS = Pattern.compile("\\[?([^\\[\\]\\s]+)]?:(\\d{1,5})");
 
+  private final HostLookup.Resolver resolver;
   private volatile InetSocketAddress address;
+  private volatile HostLookup lookup;
   private volatile long suspectedUntilNanos = System.nanoTime();
   private volatile long reconnectNanos = System.nanoTime();
   private volatile boolean refusedConnection;
 
   Broker(String host, int port) {
+    this(host, port, InetAddress::getAllByName);
+  }
+
+  Broker(String host, int port, HostLookup.Resolver resolver) {
+    this.resolver = resolver;
     address = InetSocketAddress.createUnresolved(host, port);
+    lookup = new HostLookup(host, resolver);
   }
 
   static List<Broker> parseBootstrapServers(String bootstrapServers) {
@@ -39,8 +49,26 @@ final class Broker {
     return address;
   }
 
-  void setAddress(String host, int port) {
+  synchronized void setAddress(String host, int port) {
+    if (!host.equals(address.getHostString())) {
+      lookup = new HostLookup(host, resolver);
+    }
     address = InetSocketAddress.createUnresolved(host, port);
+  }
+
+  CompletableFuture<InetAddress> resolveAddress() {
+    return lookup.resolveAddress();
+  }
+
+  /** Lets open connections notice that the host name has another address. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The lookup keeps its result.
+  void repeatLookup() {
+    lookup.resolveAddress();
+  }
+
+  boolean isAt(InetSocketAddress socketAddress) {
+    return socketAddress.getPort() == address.getPort()
+        && lookup.hasAddress(socketAddress.getAddress());
   }
 
   void recordFailure() {

@@ -32,12 +32,13 @@ final class ClusterOperations {
     this.connections = connections;
   }
 
-  CompletableFuture<List<Partition>> listPartitions(List<String> topics, boolean awaitCreation) {
+  CompletableFuture<List<Partition>> listPartitions(List<String> topics) {
     return runner.runOperation(
         () ->
             metadata
                 .refreshTopics(topics)
-                .thenApply(response -> collectPartitions(topics, response, awaitCreation)));
+                .thenApply(
+                    response -> collectPartitions(topics, response, /* awaitCreation= */ false)));
   }
 
   CompletableFuture<List<Partition>> createTopics(List<String> topics, int partitionCount) {
@@ -46,7 +47,26 @@ final class ClusterOperations {
         topics.stream().gather(Gatherers.windowFixed(MAX_TOPICS_PER_REQUEST)).toList()) {
       creation = creation.thenCompose(_ -> runCreation(chunk, partitionCount));
     }
-    return creation.thenCompose(_ -> listPartitions(topics, /* awaitCreation= */ true));
+    return creation.thenCompose(
+        _ ->
+            runner.runOperation(
+                () ->
+                    metadata
+                        .refreshTopics(topics)
+                        .thenCompose(
+                            response -> confirmCreation(topics, partitionCount, response))));
+  }
+
+  /** An outdated node can have listed a deleted topic, which was then not created. */
+  private CompletableFuture<List<Partition>> confirmCreation(
+      List<String> topics, int partitionCount, MetadataCache.Response response) {
+    List<String> unknownTopics =
+        topics.stream()
+            .filter(topic -> response.topicErrors().get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
+            .limit(MAX_TOPICS_PER_REQUEST)
+            .toList();
+    return createAbsentTopics(response.responder(), unknownTopics, partitionCount)
+        .thenApply(_ -> collectPartitions(topics, response, /* awaitCreation= */ true));
   }
 
   private CompletableFuture<CreateTopicsResponseData> runCreation(

@@ -11,6 +11,8 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -54,6 +56,8 @@ final class Connection extends ByteToMessageDecoder {
   /** Null until the connection is established; no request is written before that. */
   private @Nullable Channel channel;
 
+  private @Nullable InetSocketAddress remoteAddress;
+
   /** The first request of the connection, until it is answered. No other is written meanwhile. */
   private @Nullable Request clusterQuery;
 
@@ -86,6 +90,20 @@ final class Connection extends ByteToMessageDecoder {
 
   /** The result is handled in a later task, so that callers of {@link #send} are not re-entered. */
   void connect() {
+    broker.resolveAddress().whenCompleteAsync(this::handleLookupResult, eventLoop);
+  }
+
+  private void handleLookupResult(InetAddress address, @Nullable Throwable failure) {
+    if (failure != null) {
+      broker.recordConnectFailure(/* refused= */ true);
+      closeAfterFailure(String.valueOf(failure.getMessage()));
+    } else if (!closed) {
+      connectTo(new InetSocketAddress(address, broker.getAddress().getPort()));
+    }
+  }
+
+  private void connectTo(InetSocketAddress address) {
+    remoteAddress = address;
     ChannelFuture future =
         new Bootstrap()
             .group(eventLoop)
@@ -95,7 +113,7 @@ final class Connection extends ByteToMessageDecoder {
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
             .handler(this)
-            .connect(broker.getAddress());
+            .connect(address);
     future.addListener(_ -> eventLoop.execute(() -> handleConnectResult(future)));
   }
 
@@ -121,6 +139,10 @@ final class Connection extends ByteToMessageDecoder {
     pendingRequests.add(request);
     if (channel != null && clusterQuery == null) {
       writeRequest(channel, request);
+    }
+    if (remoteAddress != null && !broker.isAt(remoteAddress)) {
+      // Another node can have this address now, and would refuse every request.
+      eventLoop.execute(() -> close("%s has another address".formatted(broker)));
     }
     scheduleTimeoutCheck(Math.min(STALL_NANOS, timeoutNanos));
   }

@@ -118,7 +118,7 @@ final class FetchSession {
           .partitions()
           .add(
               createPosition(
-                  cursor.partition, Objects.requireNonNull(cursor.route), cursor.nextOffset));
+                  cursor.partition, Objects.requireNonNull(cursor.route), cursor.getFetchOffset()));
     }
     if (sessionEpoch != 0) {
       for (ReadCursor cursor : forgottenCursors) {
@@ -174,12 +174,12 @@ final class FetchSession {
   }
 
   private void handlePartitionData(ReadCursor cursor, FetchResponseData.PartitionData data) {
-    long fetchOffset = cursor.nextOffset;
+    long fetchOffset = cursor.getFetchOffset();
     if (!reader.handlePartitionData(cursor, data)) {
       cursors.remove(cursor);
       cursor.session = null;
       forgottenCursors.add(cursor);
-    } else if (cursor.nextOffset != fetchOffset) {
+    } else if (cursor.getFetchOffset() != fetchOffset) {
       cursor.deliveryNumber = ++deliveryCount;
       markChanged(cursor);
     }

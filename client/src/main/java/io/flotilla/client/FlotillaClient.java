@@ -73,7 +73,7 @@ public final class FlotillaClient implements AutoCloseable {
 
   /** Returns the partitions of {@code topics}, by topic and then by index. */
   public CompletableFuture<List<Partition>> listPartitions(List<String> topics) {
-    return operations.listPartitions(List.copyOf(topics), /* awaitCreation= */ false);
+    return operations.listPartitions(List.copyOf(topics));
   }
 
   /** Returns the number of nodes in the latest metadata. */

@@ -36,8 +36,13 @@ final class MetadataCache {
   /** After this delay another node is asked as well, because the first one may be frozen. */
   private static final long HEDGE_DELAY_MILLIS = 200;
 
-  /** Consecutive refreshes rotate over this many nodes, because one may have stale routes. */
+  /**
+   * Refreshes rotate over this many nodes, because one may have stale routes. All of them may, so
+   * one more is added after each such number of refreshes without a pause.
+   */
   private static final int ROTATION_NODE_COUNT = 3;
+
+  private static final long ROTATION_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Shared by all connections of the client, and null without TLS. */
   final @Nullable ChannelSecurity security;
@@ -56,6 +61,8 @@ final class MetadataCache {
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
+  private long consecutiveRefreshCount;
+  private long lastRefreshNanos = System.nanoTime();
   private int partitionCount;
 
   /** A topic as the latest response showed it. A deletion and a creation change its ID. */
@@ -128,6 +135,11 @@ final class MetadataCache {
       return;
     }
     refreshRunning = true;
+    long nowNanos = System.nanoTime();
+    consecutiveRefreshCount =
+        nowNanos - lastRefreshNanos < ROTATION_PAUSE_NANOS ? consecutiveRefreshCount + 1 : 0;
+    lastRefreshNanos = nowNanos;
+    listedBrokers.forEach(Broker::repeatLookup);
     CompletableFuture<Response> result = nextResponse;
     nextResponse = new CompletableFuture<>();
     result.whenComplete(
@@ -189,7 +201,7 @@ final class MetadataCache {
     List<Broker> candidates =
         listedBrokers.stream()
             .filter(broker -> !broker.isSuspected())
-            .limit(ROTATION_NODE_COUNT)
+            .limit(ROTATION_NODE_COUNT + consecutiveRefreshCount / ROTATION_NODE_COUNT)
             .toList();
     if (candidates.isEmpty()) {
       candidates = bootstrapBrokers.stream().filter(broker -> !broker.isSuspected()).toList();

@@ -25,7 +25,7 @@ final class PartitionQueue {
   private final Partition partition;
   private final ArrayDeque<PendingAppend> waitingAppends = new ArrayDeque<>(1);
 
-  /** Batches with sequence numbers, starting at the oldest one that has no result. */
+  /** Batches with sequence numbers, starting at the oldest one that is not acknowledged. */
   private final ArrayDeque<ProduceBatch> window = new ArrayDeque<>(1);
 
   private final Backoff backoff = new Backoff();
@@ -83,7 +83,7 @@ final class PartitionQueue {
       inFlightCount--;
       backoff.recordSuccess();
       batch.acknowledge(result.baseOffset());
-      while (!window.isEmpty() && window.getFirst().isFinished()) {
+      while (!window.isEmpty() && window.getFirst().isAcknowledged()) {
         window.removeFirst();
       }
       sendBatches();
@@ -143,9 +143,7 @@ final class PartitionQueue {
 
   private void recoverFromFailure(String reason) {
     if (producerExpired && window.stream().allMatch(ProduceBatch::isRefused)) {
-      window
-          .reversed()
-          .forEach(batch -> batch.getAppends().reversed().forEach(waitingAppends::addFirst));
+      dissolveRefusedBatches();
       startNextEpoch();
       resumeSending();
     } else if (failurePermanent) {
@@ -173,11 +171,24 @@ final class PartitionQueue {
 
   private void failExpiredAppends(String lastFailure) {
     long nowNanos = System.nanoTime();
-    if (!window.isEmpty() && nowNanos - window.getFirst().getDeadlineNanos() >= 0) {
-      failWindow("Timed out. " + lastFailure);
+    if (window.stream().anyMatch(batch -> batch.hasExpiredAppend(nowNanos))) {
+      dissolveRefusedBatches();
+      window.forEach(batch -> batch.failExpiredAppends(nowNanos, "Timed out. " + lastFailure));
+    }
+    if (!window.isEmpty() && window.stream().allMatch(ProduceBatch::isFinished)) {
+      startNextEpoch();
     }
     while (!waitingAppends.isEmpty() && nowNanos - waitingAppends.getFirst().deadlineNanos() >= 0) {
       waitingAppends.remove().complete(new AppendResult.Refused("Timed out. " + lastFailure));
+    }
+  }
+
+  /** Returns the appends of the refused batches at the end of the window to the waiting ones. */
+  private void dissolveRefusedBatches() {
+    while (!window.isEmpty() && window.getLast().isRefused()) {
+      ProduceBatch batch = window.removeLast();
+      batch.getAppends().reversed().forEach(waitingAppends::addFirst);
+      nextSequence = batch.getBaseSequence();
     }
   }
 
@@ -221,7 +232,7 @@ final class PartitionQueue {
   }
 
   private void sendBatch(Connection connection, ProduceBatch batch) {
-    if (!batch.isFinished()) {
+    if (!batch.isAcknowledged()) {
       inFlightCount++;
       batch.recordAttempt();
       connection.send(batch);

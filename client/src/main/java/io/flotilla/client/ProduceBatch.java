@@ -12,11 +12,13 @@ final class ProduceBatch implements Request {
   private final ProduceEncoder.Contents contents;
   private final int recordBytes;
   private boolean inFlight;
+  private boolean acknowledged;
 
   /** Never reset: the refusal of a later attempt says nothing about an earlier one. */
   private boolean possiblyStored;
 
-  private boolean finished;
+  /** The appends before this index have their result. */
+  private int completedCount;
 
   ProduceBatch(PartitionQueue queue, ProduceEncoder.Contents contents, int recordBytes) {
     this.queue = queue;
@@ -24,21 +26,38 @@ final class ProduceBatch implements Request {
     this.recordBytes = recordBytes;
   }
 
+  boolean isAcknowledged() {
+    return acknowledged;
+  }
+
+  /** Returns whether every append has its result. */
   boolean isFinished() {
-    return finished;
+    return completedCount == contents.appends().size();
   }
 
   /** Returns whether every attempt has ended with a definite refusal. */
   boolean isRefused() {
-    return !finished && !inFlight && !possiblyStored;
+    return !isFinished() && !inFlight && !possiblyStored;
   }
 
   List<PendingAppend> getAppends() {
     return contents.appends();
   }
 
-  long getDeadlineNanos() {
-    return contents.appends().getFirst().deadlineNanos();
+  int getBaseSequence() {
+    return contents.baseSequence();
+  }
+
+  boolean hasExpiredAppend(long nowNanos) {
+    return !isFinished() && nowNanos - contents.appends().get(completedCount).deadlineNanos() >= 0;
+  }
+
+  /** The batch is still sent for the sake of later appends, so the outcome stays unknown. */
+  void failExpiredAppends(long nowNanos, String reason) {
+    while (hasExpiredAppend(nowNanos)) {
+      possiblyStored = true;
+      completeNextAppend(new AppendResult.OutcomeUnknown(reason));
+    }
   }
 
   void recordAttempt() {
@@ -51,23 +70,24 @@ final class ProduceBatch implements Request {
   }
 
   void acknowledge(long baseOffset) {
-    if (!finished) {
-      finished = true;
-      for (int index = 0; index < contents.appends().size(); index++) {
-        contents.appends().get(index).complete(new AppendResult.Acknowledged(baseOffset + index));
-      }
+    acknowledged = true;
+    while (!isFinished()) {
+      completeNextAppend(new AppendResult.Acknowledged(baseOffset + completedCount));
     }
   }
 
   void fail(String reason) {
-    if (!finished) {
-      finished = true;
-      AppendResult result =
-          possiblyStored || inFlight
-              ? new AppendResult.OutcomeUnknown(reason)
-              : new AppendResult.Refused(reason);
-      contents.appends().forEach(append -> append.complete(result));
+    AppendResult result =
+        possiblyStored || inFlight
+            ? new AppendResult.OutcomeUnknown(reason)
+            : new AppendResult.Refused(reason);
+    while (!isFinished()) {
+      completeNextAppend(result);
     }
+  }
+
+  private void completeNextAppend(AppendResult result) {
+    contents.appends().get(completedCount++).complete(result);
   }
 
   @Override

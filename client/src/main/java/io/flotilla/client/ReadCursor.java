@@ -1,5 +1,8 @@
 package io.flotilla.client;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -8,6 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one partition. Owned by the reader's event loop. */
 final class ReadCursor {
+  private record BatchId(long lastOffset, int leaderEpoch, long checksum) {
+    BatchId(RecordBatch batch) {
+      this(batch.lastOffset(), batch.partitionLeaderEpoch(), batch.checksum());
+    }
+  }
+
+  /** What a new leader must show before the cursor continues, because a recovery reuses offsets. */
+  private enum Check {
+    NONE,
+    SAME_BATCH,
+    EXPIRED_BATCH
+  }
+
   final Partition partition;
 
   /** Fixed, because {@code nextOffset} has no meaning in a later topic of the same name. */
@@ -23,11 +39,16 @@ final class ReadCursor {
   /** The session that fetches the cursor, or null between sessions. */
   @Nullable FetchSession session;
 
-  /** Whether the session has yet to send {@code nextOffset}. */
+  /** Whether the session has yet to send the fetch offset. */
   boolean changed;
 
   /** Orders the cursors of a session by when they last received records. */
   long deliveryNumber;
+
+  /** The last delivered batch that has records. */
+  private @Nullable BatchId lastBatch;
+
+  private Check check = Check.NONE;
 
   ReadCursor(ReadRange range) {
     partition = range.partition();
@@ -38,6 +59,41 @@ final class ReadCursor {
 
   boolean isFinished() {
     return nextOffset >= endOffset;
+  }
+
+  void setRoute(Partition.@Nullable Route newRoute) {
+    if (lastBatch != null && !Objects.equals(route, newRoute)) {
+      check = Check.SAME_BATCH;
+    }
+    route = newRoute;
+  }
+
+  long getFetchOffset() {
+    return check == Check.SAME_BATCH ? requireNonNull(lastBatch).lastOffset() : nextOffset;
+  }
+
+  /** Returns whether the fetch offset was that of the last batch, which retention can delete. */
+  boolean skipExpiredBatch() {
+    if (check != Check.SAME_BATCH) {
+      return false;
+    }
+    check = Check.EXPIRED_BATCH;
+    return true;
+  }
+
+  /** Throws if the leader's log does not continue the records that were delivered. */
+  void checkContinuity(MemoryRecords records, long startOffset) {
+    RecordBatch firstBatch = check == Check.NONE ? null : records.firstBatch();
+    if (firstBatch == null) {
+      return;
+    }
+    BatchId expected = requireNonNull(lastBatch);
+    if (startOffset <= expected.lastOffset() && !expected.equals(new BatchId(firstBatch))) {
+      throw new ClientException(
+          "Cannot read %s at offset %d: a recovery has lost the record at offset %d, which was already read"
+              .formatted(partition, nextOffset, expected.lastOffset()));
+    }
+    check = Check.NONE;
   }
 
   /**
@@ -64,6 +120,9 @@ final class ReadCursor {
             sink.acceptRecord(partition, record);
           }
         }
+      }
+      if (batch.nextOffset() > nextOffset && !Objects.equals(batch.countOrNull(), 0)) {
+        lastBatch = new BatchId(batch);
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }

@@ -120,6 +120,10 @@ public final class Reader implements AutoCloseable {
   /** Returns whether the cursor stays in the session that received {@code data}. */
   boolean handlePartitionData(ReadCursor cursor, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE && cursor.skipExpiredBatch()) {
+      reassignCursor(cursor, "The last record of %s has expired".formatted(cursor.partition));
+      return false;
+    }
     if (error != Errors.NONE) {
       String subject = "Cannot read %s at offset %d".formatted(cursor.partition, cursor.nextOffset);
       if (error == Errors.UNKNOWN_TOPIC_ID) {
@@ -138,6 +142,7 @@ public final class Reader implements AutoCloseable {
     }
     cursor.backoff.recordSuccess();
     if (data.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
+      cursor.checkContinuity(records, data.logStartOffset());
       deliverRecords(cursor, records);
     }
     return !cursor.isFinished();
@@ -149,7 +154,7 @@ public final class Reader implements AutoCloseable {
     if (!isActive()) {
       return;
     }
-    if (cursor.partition.hasRouteChanged(cursor.route)) {
+    if (cursor.partition.getRoute() != null && cursor.partition.hasRouteChanged(cursor.route)) {
       eventLoop.execute(() -> assignCursor(cursor));
     } else {
       metadata.requestRefresh();
@@ -170,7 +175,14 @@ public final class Reader implements AutoCloseable {
 
   private void assignCursor(ReadCursor cursor) {
     Partition.Route route = cursor.partition.getRoute();
-    cursor.route = route;
+    if (route == null && !cursor.partition.getTopicId().equals(cursor.topicId)) {
+      // A later topic of the name can lack this partition. Only a Fetch confirms the deletion.
+      route =
+          Objects.requireNonNull(metadata.getPartitions(cursor.partition.getTopic()))
+              .getFirst()
+              .getRoute();
+    }
+    cursor.setRoute(route);
     if (route == null) {
       reassignCursor(cursor, "No leader for " + cursor.partition);
     } else {

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,5 +68,21 @@ final class FlotillaClientTest extends ClientFixture {
   void rejectsAMalformedAddress(String address) {
     assertThatThrownBy(() -> new FlotillaClient(ClientOptions.createDefault(address)))
         .hasMessage("Invalid bootstrap address '%s': expected HOST:PORT", address);
+  }
+
+  @Test
+  void createsATopicThatAnOutdatedNodeHasListed() {
+    openClient(options -> options.withOperationTimeout(Duration.ofSeconds(5)));
+    var queryCount = new AtomicInteger();
+    cluster.requestListener =
+        request -> {
+          if (request instanceof MetadataRequestData query
+              && !query.topics().isEmpty()
+              && queryCount.incrementAndGet() == 2) {
+            cluster.deletePartitionsFrom(0);
+          }
+        };
+
+    assertThat(client.createTopics(List.of(MockCluster.TOPIC), 4).join()).hasSize(4);
   }
 }

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -44,10 +47,14 @@ final class MockCluster implements AutoCloseable {
   final List<Integer> fetchRequestSizes = new CopyOnWriteArrayList<>();
   final AtomicInteger listOffsetsRequestCount = new AtomicInteger();
   volatile Supplier<ProduceFault> produceFaults = () -> ProduceFault.NONE;
+  volatile Consumer<ApiMessage> requestListener = _ -> {};
   volatile boolean fetchSessionsEnabled = true;
 
   /** Metadata then names the first leader with the first epoch, whatever has happened since. */
   volatile boolean metadataStale;
+
+  /** These nodes are cut off from their peers, so they know only the first leader. */
+  final Set<Integer> isolatedNodeIds = ConcurrentHashMap.newKeySet();
 
   private final List<MockPartition> partitions = new ArrayList<>();
   private long nextProducerId;
@@ -79,6 +86,19 @@ final class MockCluster implements AutoCloseable {
     sessionId++;
   }
 
+  /** Runs {@code changes} between two requests. */
+  synchronized void runAtomically(Runnable changes) {
+    changes.run();
+  }
+
+  synchronized void deletePartitionsFrom(int partitionIndex) {
+    partitions.subList(partitionIndex, partitions.size()).clear();
+  }
+
+  synchronized MockPartition getPartition(int partitionIndex) {
+    return partitions.get(partitionIndex);
+  }
+
   synchronized List<String> listValues(int partitionIndex) {
     return partitions.get(partitionIndex).listValues();
   }
@@ -90,8 +110,10 @@ final class MockCluster implements AutoCloseable {
   synchronized ApiMessage handleRequest(
       int nodeId, ApiMessage message, Map<Integer, Long> fetchSession)
       throws IOException, InterruptedException {
+    requestListener.accept(message);
     return switch (message) {
-      case MetadataRequestData request -> handleMetadata(request);
+      case MetadataRequestData request ->
+          handleMetadata(request, metadataStale || isolatedNodeIds.contains(nodeId));
       case InitProducerIdRequestData _ ->
           new InitProducerIdResponseData().setProducerId(nextProducerId++);
       case CreateTopicsRequestData request ->
@@ -111,7 +133,7 @@ final class MockCluster implements AutoCloseable {
     }
   }
 
-  private ApiMessage handleMetadata(MetadataRequestData request) {
+  private ApiMessage handleMetadata(MetadataRequestData request, boolean stale) {
     var response = new MetadataResponseData().setClusterId(clusterId);
     for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
       response
@@ -136,8 +158,8 @@ final class MockCluster implements AutoCloseable {
             .add(
                 new MetadataResponseData.MetadataResponsePartition()
                     .setPartitionIndex(topic.partitions().size())
-                    .setLeaderId(metadataStale ? 0 : partition.leaderId)
-                    .setLeaderEpoch(metadataStale ? 1 : partition.leaderEpoch));
+                    .setLeaderId(stale ? 0 : partition.leaderId)
+                    .setLeaderEpoch(stale ? 1 : partition.leaderEpoch));
       }
     }
     return response;
@@ -165,7 +187,9 @@ final class MockCluster implements AutoCloseable {
       throws IOException {
     MockPartition partition = partitions.get(data.index());
     var result = new ProduceResponseData.PartitionProduceResponse();
-    if (partition.leaderId != nodeId) {
+    if (isolatedNodeIds.contains(nodeId)) {
+      result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    } else if (partition.leaderId != nodeId) {
       result
           .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
           .currentLeader()
@@ -244,13 +268,14 @@ final class MockCluster implements AutoCloseable {
           var data =
               new FetchResponseData.PartitionData()
                   .setPartitionIndex(index)
+                  .setLogStartOffset(partition.startOffset)
                   .setRecords(MemoryRecords.EMPTY);
           if (partition.leaderId != nodeId) {
             data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
                 .currentLeader()
                 .setLeaderId(partition.leaderId)
                 .setLeaderEpoch(partition.leaderEpoch);
-          } else if (offset > partition.endOffset) {
+          } else if (offset > partition.endOffset || offset < partition.startOffset) {
             data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
           } else {
             data.setRecords(partition.readBatch(offset));

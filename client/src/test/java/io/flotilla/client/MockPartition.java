@@ -4,10 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** A partition of a {@link MockCluster}, with the sequence checks of a real server. */
 final class MockPartition {
@@ -15,6 +17,7 @@ final class MockPartition {
   final List<MemoryRecords> encodedBatches = new ArrayList<>();
   int leaderId;
   int leaderEpoch = 1;
+  long startOffset;
   long endOffset;
 
   ProduceResponseData.PartitionProduceResponse appendBatch(MemoryRecords records) {
@@ -40,9 +43,22 @@ final class MockPartition {
     result.setBaseOffset(endOffset);
     endOffset += batch.countOrNull();
     batch.setLastOffset(endOffset - 1);
+    batch.setPartitionLeaderEpoch(leaderEpoch);
     batches.add(batch);
     encodedBatches.add(records);
     return result;
+  }
+
+  void appendValue(String value) {
+    var record = new SimpleRecord(value.getBytes(StandardCharsets.UTF_8));
+    appendBatch(
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 1000 + endOffset, (short) 0, 0, record));
+  }
+
+  void dropLastBatch() {
+    endOffset = batches.removeLast().baseOffset();
+    encodedBatches.removeLast();
   }
 
   /** Returns only the batch that holds {@code offset}, so that readers need many requests. */

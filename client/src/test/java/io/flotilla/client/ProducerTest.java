@@ -188,6 +188,44 @@ final class ProducerTest extends ClientFixture {
     assertThat(cluster.listValues(0)).containsExactly("stored");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSE", "STORE_AND_TIME_OUT"})
+  void expiryOfOneAppendDoesNotFailALaterOne(MockCluster.ProduceFault fault)
+      throws InterruptedException {
+    openClient(options -> options.withOperationTimeout(Duration.ofSeconds(4)));
+    cluster.produceFaults = () -> fault;
+    var first = appendValue(0, "first");
+    Thread.sleep(3_000);
+    var second = appendValue(0, "second");
+
+    assertThat(first.join()).isNotInstanceOf(AppendResult.Acknowledged.class);
+    cluster.produceFaults = () -> MockCluster.ProduceFault.NONE;
+
+    assertThat(second.join()).isInstanceOf(AppendResult.Acknowledged.class);
+    assertThat(cluster.listValues(0))
+        .isEqualTo(
+            first.join() instanceof AppendResult.Refused
+                ? List.of("second")
+                : List.of("first", "second"));
+  }
+
+  @Test
+  void findsTheLeaderWhenMostNodesAreCutOffFromIt() throws IOException {
+    while (cluster.nodes.size() < 8) {
+      cluster.nodes.add(new MockNode(cluster.nodes.size(), cluster));
+    }
+    // Each client has its own order of the nodes.
+    for (int offset = 0; offset < 5; offset++) {
+      cluster.isolatedNodeIds.clear();
+      cluster.moveLeaders(0);
+      openClient(options -> options.withOperationTimeout(Duration.ofSeconds(10)));
+      cluster.isolatedNodeIds.addAll(List.of(0, 1, 2, 3, 4, 5, 6));
+      cluster.moveLeaders(7);
+
+      assertAppendedAt(offset, "value");
+    }
+  }
+
   @Test
   void reportsUnknownIfTheLeaderNeverAnswers() {
     openClient(options -> options.withOperationTimeout(Duration.ofMillis(500)));

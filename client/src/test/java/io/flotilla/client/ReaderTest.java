@@ -61,6 +61,68 @@ final class ReaderTest extends ClientFixture {
     assertThat(sizes.subList(1, sizes.size())).contains(1).isSubsetOf(0, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void failsIfARecoveryHasReplacedDeliveredRecords(int newRecordCount) throws InterruptedException {
+    Reader reader = startTailReader();
+    for (int offset = 0; offset < 3; offset++) {
+      assertAppendedAt(offset, "lost");
+      received.take();
+    }
+
+    cluster.runAtomically(
+        () -> {
+          MockPartition partition = cluster.getPartition(0);
+          partition.dropLastBatch();
+          partition.dropLastBatch();
+          cluster.moveLeaders(1);
+          for (int index = 0; index < 2 * newRecordCount; index++) {
+            partition.appendValue("new");
+          }
+        });
+
+    assertThat(reader.getCompletion())
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableThat()
+        .withMessageContaining("payments:0 at offset 3");
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void continuesAtANewLeaderAfterItsLastRecordHasExpired() throws InterruptedException {
+    startTailReader();
+    assertAppendedAt(0, "expired");
+    received.take();
+
+    cluster.runAtomically(
+        () -> {
+          cluster.getPartition(0).startOffset = 1;
+          cluster.moveLeaders(1);
+        });
+    assertAppendedAt(1, "kept");
+
+    assertThat(received.take()).isEqualTo("payments:0@1=kept");
+  }
+
+  @Test
+  void failsIfTheRecreatedTopicLacksItsPartition() {
+    var range = new ReadRange(partitions.getLast(), 0, ReadRange.UNBOUNDED);
+    cluster.nodes.getFirst().frozen = true;
+    Reader reader = startReader(List.of(range));
+
+    cluster.runAtomically(
+        () -> {
+          cluster.recreateTopic();
+          cluster.deletePartitionsFrom(1);
+          cluster.moveLeaders(1);
+        });
+
+    assertThat(reader.getCompletion())
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableThat()
+        .withMessageContaining("the topic was deleted");
+  }
+
   @Test
   void failsInsteadOfContinuingInARecreatedTopic() throws InterruptedException {
     Reader reader = startReader(List.of(new ReadRange(partitions.getFirst(), 0, 2)));
