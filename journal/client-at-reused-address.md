@@ -16,7 +16,7 @@ node, and the error names both IDs.
 - The query is not in the queue of pending requests. There it would hide the oldest append, whose partition lets a connection
   leave a silent node after 300 ms.
 
-A restored copy has the ID of its original, so this check does not tell those two apart. Stock clients are not covered: the
+[A restored copy](client-at-restored-copy.md) needs its own ID for this check. Stock clients are not covered: the
 stock Java client followed the other cluster in one of two runs, and no answer of the first cluster reaches it then.
 
 **Cost.** One round trip and one list of the nodes per new connection. A client does not follow a cluster that is deleted and

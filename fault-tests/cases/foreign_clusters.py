@@ -4,6 +4,7 @@ import time
 
 from harness import network
 from harness.bench import NO_READERS, Bench
+from harness.host_names import NameService
 from harness.promise import check_equal, check_promise
 from harness.support import wait_until
 
@@ -11,14 +12,17 @@ FOREIGN_ID = 9
 INIT_COMMAND = "init --groups 1 --expected-nodes 1 --replication-factor 1"
 
 
-def start_foreign_node(cluster, former_node, **flags):
+def start_foreign_node(cluster, former_node, names=None, **flags):
     """Starts a node that joins only itself. Except in a control run, it takes over an address."""
     cluster.kill_nodes([former_node.node_id])
     node = cluster.get_node(FOREIGN_ID)
     if not cluster.is_control:
         node.set_host(former_node.host)
         former_node.set_host(network.get_host(100))
-    node.flags |= {"join": node.get_address("peer")} | flags
+    node.flags |= flags
+    node.flags["join"] = cluster.list_addresses("peer", [FOREIGN_ID])[0]
+    if names:
+        names.add_name(node)
     cluster.start_nodes([FOREIGN_ID])
 
 
@@ -51,10 +55,12 @@ def test_client_at_reused_address(cluster):
 
 
 def test_new_node_at_reused_address(cluster):
-    """A new node of another cluster has the ID and the address of a dead node."""
+    """A new node of another cluster has a dead node's ID and IP address, and its own name."""
+    names = NameService(cluster, 3)
     cluster.initialize(3, 1)
     cluster.create_topic("auth")
-    start_foreign_node(cluster, cluster.nodes[3], **{"node-id": 3})
+    flags = {"node-id": 3, "advertised-host": "other-cluster.test"}
+    start_foreign_node(cluster, cluster.nodes[3], names, **flags)
     time.sleep(10)
     cluster.try_command(INIT_COMMAND, node_ids=[FOREIGN_ID])
     topics = cluster.run_command("topic list", node_ids=[FOREIGN_ID])

@@ -36,6 +36,11 @@ class NameService:
         with self._hosts_path.open("r+") as hosts_file:
             hosts_file.write(text.ljust(HOSTS_FILE_BYTES - 1, "#") + "\n")
 
+    def add_name(self, node):
+        """Leaves the published addresses of the other names as they are."""
+        with self._hosts_path.open("a") as hosts_file:
+            print(node.host, node.flags["advertised-host"], file=hosts_file)
+
     def rotate_addresses(self):
         """Gives three nodes each other's addresses, or in a control run unused ones."""
         for node_id, node in self._cluster.nodes.items():

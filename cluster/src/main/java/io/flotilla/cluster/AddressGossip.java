@@ -2,6 +2,7 @@ package io.flotilla.cluster;
 
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.schema.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
  * an address is allowed only after its own node has joined. See {@link AddressStore}.
  */
 final class AddressGossip {
-  private record Gossip(PeerStatus sender, List<String> allowedAddresses) {}
+  private record Gossip(PeerStatus sender, List<String> allowedAddresses, @Since(3) long copyId) {}
 
   private static final Endpoint<Gossip, Gossip> EXCHANGE =
       Endpoint.create("exchange-addresses", Lane.CONTROL, Gossip.class, Gossip.class);
@@ -80,12 +81,12 @@ final class AddressGossip {
     if (gossip.sender.clusterId() != context.messenger().getClusterId()) {
       return false;
     }
-    addresses.addAllowedAddresses(gossip.allowedAddresses);
+    addresses.addAllowedAddresses(gossip.allowedAddresses, gossip.copyId);
     statusListener.accept(gossip.sender);
     return true;
   }
 
   private Gossip createGossip() {
-    return new Gossip(localStatus.get(), addresses.listAllowedAddresses());
+    return new Gossip(localStatus.get(), addresses.listAllowedAddresses(), addresses.getCopyId());
   }
 }

@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.schema.Since;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class AddressStore {
 
   private record LocalAddress(String peerAddress) {}
 
-  private record Isolation(List<String> allowedAddresses) {}
+  private record Isolation(List<String> allowedAddresses, @Since(3) long copyId) {}
 
   private static final Codec<LocalAddress> ADDRESS_CODEC = Codec.create(LocalAddress.class);
   private static final Codec<Isolation> ISOLATION_CODEC = Codec.create(Isolation.class);
@@ -42,6 +43,7 @@ final class AddressStore {
   /** Empty unless the node is isolated, and then it includes {@code localAddress}. */
   private final Set<String> allowedAddresses = new LinkedHashSet<>();
 
+  private long copyId;
   private @Nullable String previousAddress;
   private Runnable changeListener = () -> {};
 
@@ -91,9 +93,19 @@ final class AddressStore {
     return List.copyOf(allowedAddresses);
   }
 
-  /** Adds members of the isolated cluster of this node. */
-  void addAllowedAddresses(Collection<String> addresses) {
-    if (allowedAddresses.addAll(addresses)) {
+  /**
+   * Returns what lets clients tell an isolated cluster from its original. It is 0 in other
+   * clusters, and in one that was isolated before format version 3.
+   */
+  long getCopyId() {
+    return copyId;
+  }
+
+  /** Adds members of the isolated cluster of this node, which agree on their highest copy ID. */
+  void addAllowedAddresses(Collection<String> addresses, long peerCopyId) {
+    boolean added = allowedAddresses.addAll(addresses);
+    if (added || peerCopyId > copyId) {
+      copyId = Math.max(copyId, peerCopyId);
       saveFiles();
     }
   }
@@ -103,9 +115,10 @@ final class AddressStore {
    *
    * @param clusterAddresses the allowed addresses of the cluster, or empty if it is not isolated
    */
-  void recordJoin(List<String> clusterAddresses) {
+  void recordJoin(List<String> clusterAddresses, long clusterCopyId) {
     if (previousAddress != null || isIsolated() || !clusterAddresses.isEmpty()) {
       previousAddress = null;
+      copyId = clusterCopyId;
       allowedAddresses.clear();
       if (allowedAddresses.addAll(clusterAddresses)) {
         allowedAddresses.add(localAddress);
@@ -116,7 +129,7 @@ final class AddressStore {
 
   /** The address comes last, because it makes the isolation file or its absence valid. */
   private void saveFiles() {
-    var isolation = new Isolation(listAllowedAddresses());
+    var isolation = new Isolation(listAllowedAddresses(), copyId);
     executor.submit(
         () -> {
           if (isolation.allowedAddresses.isEmpty()) {
@@ -160,7 +173,9 @@ final class AddressStore {
       allowedAddresses.add(localAddress);
     }
     if (result instanceof AtomicFile.Present present) {
-      allowedAddresses.addAll(ISOLATION_CODEC.decode(present.contents()).allowedAddresses);
+      Isolation isolation = ISOLATION_CODEC.decode(present.contents());
+      allowedAddresses.addAll(isolation.allowedAddresses);
+      copyId = isolation.copyId;
     }
   }
 }

@@ -231,6 +231,7 @@ public final class Cluster {
                 .filter(node -> !addresses.isUsable(node.peerAddress()))
                 .mapToInt(NodeInfo::nodeId)));
     boolean member = topology.version() >= 0 && addresses.findPreviousAddress() == null;
-    routes.setTopology(member ? identity.getClusterId() : NO_CLUSTER, topology);
+    routes.setTopology(
+        member ? identity.getClusterId() ^ addresses.getCopyId() : NO_CLUSTER, topology);
   }
 }

@@ -1,6 +1,7 @@
 package io.flotilla.cluster;
 
 import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.isEqual;
 
@@ -19,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +140,7 @@ final class Discovery {
           founding,
           EncodedTopology.encode(Topologies.createInitial(founding)),
           List.of(),
+          /* copyId= */ 0,
           () -> announceTo(founding.nodes()));
     }
   }
@@ -203,7 +207,10 @@ final class Discovery {
     return founding == null
         ? null
         : new JoinCall.ClusterState(
-            founding, topologies.getEncoded(), addresses.listAllowedAddresses());
+            founding,
+            topologies.getEncoded(),
+            addresses.listAllowedAddresses(),
+            addresses.getCopyId());
   }
 
   private boolean isExcludedMember(PeerStatus peer) {
@@ -274,7 +281,18 @@ final class Discovery {
         requireNonNull(identity.findFounding()),
         topologies.getEncoded(),
         List.of(context.options().peerAddress()),
+        messenger.getFormatVersion() < 3 ? 0 : deriveCopyId(),
         () -> {});
+  }
+
+  /** Nodes with the same --join agree from the start, without waiting for their gossip. */
+  private long deriveCopyId() {
+    var addressSet = new TreeSet<>(context.options().seedAddresses());
+    if (addressSet.isEmpty()) {
+      addressSet.add(context.options().peerAddress());
+    }
+    return UUID.nameUUIDFromBytes(addressSet.toString().getBytes(UTF_8)).getMostSignificantBits()
+        >>> 1;
   }
 
   private void probeSeeds() {
@@ -354,7 +372,12 @@ final class Discovery {
               || !acceptable.test(state)) {
             phase = Phase.SEARCHING;
           } else {
-            join(state.founding(), state.topology(), state.allowedAddresses(), () -> {});
+            join(
+                state.founding(),
+                state.topology(),
+                state.allowedAddresses(),
+                state.copyId(),
+                () -> {});
           }
         });
   }
@@ -363,6 +386,7 @@ final class Discovery {
       Founding founding,
       EncodedTopology encoded,
       List<String> allowedAddresses,
+      long copyId,
       Runnable onJoined) {
     Topology topology = encoded.decode();
     Runnable onDurable =
@@ -378,7 +402,7 @@ final class Discovery {
         topology,
         mayProbe ? DUPLICATE_PROBE_COUNT : 0,
         () -> {
-          addresses.recordJoin(allowedAddresses);
+          addresses.recordJoin(allowedAddresses, copyId);
           identity.saveFounding(founding, onDurable);
         });
   }

@@ -5,6 +5,7 @@ import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Endpoint.Empty;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.schema.Since;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinCall {
   /** {@code allowedAddresses} is empty unless the cluster is isolated. */
-  record ClusterState(Founding founding, EncodedTopology topology, List<String> allowedAddresses) {}
+  record ClusterState(
+      Founding founding,
+      EncodedTopology topology,
+      List<String> allowedAddresses,
+      @Since(3) long copyId) {}
 
   private record OpenClusterState(Founding founding, EncodedTopology topology) {}
 
@@ -61,7 +66,7 @@ final class JoinCall {
 
   private void handleOpenState(@Nullable OpenClusterState state) {
     completeCall(
-        state == null ? null : new ClusterState(state.founding, state.topology, List.of()));
+        state == null ? null : new ClusterState(state.founding, state.topology, List.of(), 0));
   }
 
   private void completeCall(@Nullable ClusterState state) {

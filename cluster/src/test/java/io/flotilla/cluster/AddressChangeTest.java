@@ -60,6 +60,28 @@ class AddressChangeTest {
   }
 
   @Test
+  void eachCopyGivesClientsItsOwnClusterId() throws IOException {
+    test.foundCluster(3);
+    List<TestNode> copies = restoreCluster(1);
+    test.runForSeconds(10);
+    List<TestNode> secondCopies = restoreCluster(4);
+    copies.add(test.addNode(4, 4).start());
+    test.runForSeconds(10);
+    long copyId = copies.getFirst().cluster.getView().getClusterId();
+    copies.forEach(copy -> copy.machine.losePower());
+    for (TestNode copy : copies) {
+      copy.start();
+    }
+    test.runForSeconds(10);
+
+    assertThat(copies).allMatch(copy -> copy.cluster.getView().getClusterId() == copyId);
+    assertThat(List.of(test.getNode(1), copies.getFirst(), secondCopies.getFirst()))
+        .extracting(node -> node.cluster.getView().getClusterId())
+        .doesNotContain(0L)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void restoredNodeWaitsForItsSeeds() throws IOException {
     test.foundCluster(3).getNode(1).machine.losePower();
     countFramesToExistingNodes();
