@@ -37,6 +37,7 @@ public final class Controller {
   private final List<Runnable> reconcilers;
   private final StatusReporter statusReporter;
   private final ProblemReporter problemReporter;
+  private final RecoveryRequests recoveryRequests;
   private final RequestFences fences;
   private final OperationRequests operationRequests;
   private Scheduler.@Nullable Timer passTimer;
@@ -80,6 +81,7 @@ public final class Controller {
     var operationReporter = new OperationReporter(context, starter, membership);
     problemReporter =
         new ProblemReporter(context, statusReporter, operationReporter, environment.messenger());
+    recoveryRequests = new RecoveryRequests(context, environment.messenger());
     fences = new RequestFences(scheduler, log.getTerm(), recentChanges);
     operationRequests = new OperationRequests(context, starter, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
@@ -230,9 +232,7 @@ public final class Controller {
         case AdminRequest.AlterTopic alter -> alterTopic(alter, requestContext.steps(), callback);
         case AdminRequest.MaintenanceRequest maintenance ->
             new MaintenanceRequests(
-                    requestContext,
-                    new RecoveryRequests(requestContext, environment.messenger()),
-                    problemReporter)
+                    requestContext, recoveryRequests.withContext(requestContext), problemReporter)
                 .handleRequest(maintenance, callback);
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, requestContext.steps(), callback);

@@ -37,12 +37,18 @@ final class RecoveryRequests {
   /** When a group was first seen without a successor of its leader of {@code lastLeaderTerm}. */
   private record Outage(long lastLeaderTerm, long startNanos) {}
 
-  private final Map<Integer, Outage> outagesByGroup = new TreeMap<>();
+  private final Map<Integer, Outage> outagesByGroup;
   private final ControllerContext context;
   private final Messenger messenger;
   private final RecoveryTable recovery;
 
   RecoveryRequests(ControllerContext context, Messenger messenger) {
+    this(context, messenger, new TreeMap<>());
+  }
+
+  private RecoveryRequests(
+      ControllerContext context, Messenger messenger, Map<Integer, Outage> outagesByGroup) {
+    this.outagesByGroup = outagesByGroup;
     this.context = context;
     this.messenger = messenger;
     this.recovery = context.state().getRecovery();
@@ -62,6 +68,11 @@ final class RecoveryRequests {
             callback.handleResponse(e.toFailure());
           }
         });
+  }
+
+  /** Returns an instance for one request, which shares the observed outages. */
+  RecoveryRequests withContext(ControllerContext requestContext) {
+    return new RecoveryRequests(requestContext, messenger, outagesByGroup);
   }
 
   AdminResponse describeRecovery() {
