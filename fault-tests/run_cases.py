@@ -88,10 +88,10 @@ def run_case(name, is_failure_expected, output_directory, arguments):
         (HELD, False): ("passed", "held"),
         (HELD, True): ("passed", "HELD, BUT IS LISTED AS AN EXPECTED FAILURE"),
         (BROKEN, False): ("failed", "BROKEN"),
-        (BROKEN, True): ("known", "broken, as expected"),
+        (BROKEN, True): ("known", "BROKEN, AS EXPECTED"),
     }.get((result.returncode, is_failure_expected), ("failed", "SETUP FAILED"))
     detail = (directory / "cause").read_text()[:400]
-    print(f"{name} ({time.monotonic() - start_time:.0f} s): {text} {detail}\n", end="", flush=True)
+    print(f"{name} ({time.monotonic() - start_time:.0f} s): {text}. {detail}\n", end="", flush=True)
     if outcome != "failed" and not arguments.directory:
         shutil.rmtree(directory)
     return outcome

@@ -38,6 +38,9 @@ def test_swapped_addresses_in_client(cluster):
     names.rotate_addresses()
     names.publish_names()
     cluster.add_nodes([1, 2, 3])
+    # By chance, the first leader can have the cached address of the former one.
+    time.sleep(2)
+    cluster.run_command(f"node maintenance start {cluster.get_leader().node_id} --wait")
     time.sleep(2)
     record_count = cluster.count_records("bench")
     is_appending = poll_until(lambda: cluster.count_records("bench") > record_count + 50, 120, 1)

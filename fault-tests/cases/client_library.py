@@ -1,6 +1,5 @@
 """The client library finds a serving node, notices a deletion, and keeps its timeouts."""
 
-import signal
 import time
 
 from harness.drivers import start_client_library
@@ -24,21 +23,19 @@ def test_metadata_of_cut_off_nodes(cluster):
 
 
 def test_reader_of_deleted_topic(cluster):
-    """Readers of auth:3 are paused while the topic is replaced by one with a single partition."""
+    """Five topics with a reader of partition 3 are replaced by ones with a single partition."""
     cluster.initialize(3, 1)
-    cluster.create_topic("auth", 4)
-    cluster.run_command("append auth:3", input_text="first\n")
-    readers = [cluster.start_command("read auth:3 --follow") for _ in range(3)]
-    for reader in readers:
-        reader.stdout.readline()
-        reader.send_signal(signal.SIGSTOP)
-    cluster.run_command("topic delete auth --yes")
-    cluster.create_topic("auth", 4 if cluster.is_control else 1)
-    time.sleep(1)
-    for reader in readers:
-        reader.send_signal(signal.SIGCONT)
+    readers = []
+    for topic in ("a", "b", "c", "d", "e"):
+        cluster.create_topic(topic, 4)
+        cluster.run_command(f"append {topic}:3", input_text="first\n")
+        readers.append(cluster.start_command(f"read {topic}:3 --follow"))
+        readers[-1].stdout.readline()
+        time.sleep(1)
+        cluster.require_admin("/v1/topics/delete", {"name": topic})
+        cluster.create_topic(topic, 4 if cluster.is_control else 1)
     poll_until(lambda: all(reader.poll() is not None for reader in readers), 45)
-    check_equal([reader.poll() for reader in readers], [1] * 3)
+    check_equal([reader.poll() for reader in readers], [1] * 5)
 
 
 def test_operation_timeout(cluster):

@@ -5,7 +5,7 @@ import time
 from harness import network, wire
 from harness.drivers import start_java
 from harness.librdkafka import create_producer
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, log_event
 
 # With this condition the node still receives requests, because bare TCP acknowledgments arrive.
@@ -31,11 +31,14 @@ class JavaProducer:
         self._driver.write_line("0 " + "x" * 1_500_000)
 
     def check_partition(self, partition):
+        start_time = time.monotonic()
         log_event(f"results: {self._driver.read_remaining_lines(200)}")
+        close_seconds = round(time.monotonic() - start_time)
         check_equal(
             self._cluster.run_command(f"read auth:{partition}").split(),
             [value for index, value in self._sent_values if index == partition],
         )
+        check_promise(close_seconds < 90, "no append waits for its timeout", f"{close_seconds=}")
 
 
 def drop_responses(node, condition=""):

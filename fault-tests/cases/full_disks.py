@@ -51,6 +51,11 @@ def test_full_majority(cluster):
     limit_mb = RESERVE_MB - 10 if cluster.is_control else RESERVE_MB // 2
     wait_until("both disks are full", lambda: max(list_available_mb()) < limit_mb, 180)
     live.stop_load(60)
+    # A new leader must commit an entry before it serves.
+    leader_id = cluster.get_group(shared_group_id)["leader"]
+    if leader_id:
+        cluster.stop_nodes([leader_id])
+        cluster.start_nodes([leader_id])
     time.sleep(20)
     check_equal(archive.find_violations(), [])
     cluster.run_command("topic alter archive --retention-bytes 1M --yes")
