@@ -20,10 +20,12 @@ and the group gets offset 0 for that topic's partitions that have none. A consum
 **Cost.** One failed commit, a rebalance and repeated records after a recreation; also if the coordinator had not heard of a new topic when
 it was first assigned. The limit is in the group's header from format version 3. Before that, a new coordinator takes its own view.
 
-**Still open.** A commit without a membership has nothing that dates it. A cooperative member can also carry its position through an unrelated
+**Still open.** A commit without a membership has nothing that dates it: an operator's reset of the new topic's offsets is the same request,
+and the versions that these clients send have no topic ID. Remembering each connection's topics would catch some, but no error makes a consumer
+with `assign()` drop its position, so its next commit would be just as wrong. A cooperative member can also carry its position through an unrelated
 rebalance that ends between the recreation and its next fetch or commit.
 
 **Tests.** In `ConsumerGroupTest`: `positionInDeletedTopicIsRefusedAndGroupStartsAtBeginningOfSuccessor`, whose commit succeeded before the
 fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recreated topic now also grows.
 
-**Case on real processes:** `false_results.commit_for_recreated_topic`.
+**Case on real processes:** `false_results.commit_for_recreated_topic`. `commit_without_membership_for_recreated_topic` is expected to fail.

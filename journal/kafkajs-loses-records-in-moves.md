@@ -12,11 +12,16 @@ divided differently in each attempt, so any error can lose them.
 it for up to 5 s while the refusal is definite. kafkajs does not name itself and applications change its client ID, so this applies to
 Produce 5 to 7 on connections without ApiVersions 3. The receiver drops a repeated frame, since these batches have no sequences.
 
-**Cost.** Such a client pays one more round trip between nodes until it refreshes its metadata, within 5 minutes by default. While a
+A disconnection is an error too, and a restart or a retirement ends with one. So a stopping node closes its listener, half-closes these
+connections, and executes their requests until the client closes. Whatever kafkajs sent before it saw the end is then stored, and its
+next call fails before it sends anything. This came from reading the client. The window is short: four restarts with forwarding alone
+lost nothing, and only the unit test shows it.
+
+**Cost.** A stop takes up to 1 s longer. Such a client pays one more round trip between nodes until it refreshes its metadata, within 5 minutes by default. While a
 partition has no leader, the later responses of its connection wait up to 5 s instead of 250 ms. There is a new peer endpoint, which is
 used from format version 3.
 
-**Still open: a node that dies or stops during the call.** The client's error is then a closed connection, and the only request
+**Still open: a node that dies during the call.** The client's error is then a closed connection, and the only request
 before its retry is Metadata. No answer to that is safe:
 
 | Answer | Why not (read in the client's source, not built) |
@@ -28,4 +33,5 @@ before its retry is Metadata. No answer to that is safe:
 **Tests.** `ForwardingScenarioTest` (`NOT_LEADER` without the forwarding), `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
 and `compatibility/run clients`, whose driver now sends all partitions in one call and repeats nothing until the kill.
 
-**Case on real processes:** `false_results.kafkajs_send_in_move`.
+**Cases on real processes:** `false_results.kafkajs_send_in_move` and `kafkajs_send_in_restart` (in `ProduceTest`:
+`stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection`). `kafkajs_send_in_kill` is expected to fail.

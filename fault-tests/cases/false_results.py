@@ -1,9 +1,13 @@
 """A stock client is never told that something is stored, or complete, unless it is."""
 
 import collections
+import contextlib
+import signal
 import socket
 import subprocess
 import time
+
+from confluent_kafka import KafkaException, TopicPartition
 
 from harness import wire
 from harness.drivers import (
@@ -14,6 +18,7 @@ from harness.drivers import (
     start_kafkajs,
     start_python,
 )
+from harness.librdkafka import create_consumer
 from harness.promise import check_equal
 from harness.support import check_condition, wait_until
 
@@ -97,27 +102,78 @@ def test_commit_for_recreated_topic(cluster):
     check_equal(record_counts, dict.fromkeys(record_counts, 150))
 
 
-def test_kafkajs_send_in_move(cluster):
+def test_commit_without_membership_for_recreated_topic(cluster):
+    """A consumer with assign() commits its position after the topic has been created again."""
+
+    def commit_position():
+        with contextlib.suppress(KafkaException):
+            consumer.commit(offsets=[TopicPartition("auth", 0, 100)], asynchronous=False)
+
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, wire.create_values("old", 100))
+    consumer = create_consumer(cluster, "settlement", {"enable.auto.commit": False})
+    consumer.assign([TopicPartition("auth", 0, 0)])
+    check_condition(len(consumer.consume(100, 60)) == 100, "The old records were not consumed")
+    if cluster.is_control:
+        commit_position()
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, wire.create_values("new", 150))
+    if not cluster.is_control:
+        commit_position()
+    check_equal(max(consumer.committed([TopicPartition("auth", 0)], 60)[0].offset, 0), 0)
+
+
+def check_kafkajs_sends(cluster, disrupt, interval_millis):
     """One producer sends to 8 partitions per call, and another to one."""
-    cluster.initialize(6, 2)
     cluster.create_topic("auth", 8)
     paths = [cluster.directory / mode for mode in ("multiple", "single")]
+    arguments = ("kafkajs_batch_producer.js", cluster.get_bootstrap())
     producers = [
-        start_kafkajs(
-            "kafkajs_batch_producer.js", cluster.get_bootstrap(), path.name, stdout=path.open("w")
-        )
+        start_kafkajs(*arguments, path.name, interval_millis, stdout=path.open("w"))
         for path in paths
     ]
     wait_until("both have sent", lambda: all(path.read_text() for path in paths), 30)
-    partition = cluster.find_partition("auth", 1)
-    for group_id in () if cluster.is_control else (2, 1) * 3:
-        cluster.run_command(f"move auth:{partition} --to-group {group_id} --wait")
-        time.sleep(1)
+    if not cluster.is_control:
+        disrupt()
     for producer in producers:
         producer.communicate("", 60)
     stored = {value for index in range(8) for value in wire.read_values(cluster, index).values()}
     acknowledged = {value for path in paths for value in path.read_bytes().split()}
     check_equal(f"missing={sorted(acknowledged - stored)}", "missing=[]")
+
+
+def test_kafkajs_send_in_move(cluster):
+    def move_partition():
+        partition = cluster.find_partition("auth", 1)
+        for group_id in (2, 1) * 3:
+            cluster.run_command(f"move auth:{partition} --to-group {group_id} --wait")
+            time.sleep(1)
+
+    cluster.initialize(6, 2)
+    check_kafkajs_sends(cluster, move_partition, 20)
+
+
+def restart_leaders(cluster, signal_number):
+    """With three nodes and three groups, each new leader already leads other partitions."""
+    for _ in range(4):
+        cluster.wait_for_distinct_leaders()
+        node_id = cluster.get_leader().node_id
+        cluster.stop_nodes([node_id], signal_number)
+        time.sleep(3)
+        cluster.start_node(node_id)
+        time.sleep(3)
+
+
+def test_kafkajs_send_in_restart(cluster):
+    cluster.initialize(3, 3)
+    check_kafkajs_sends(cluster, lambda: restart_leaders(cluster, signal.SIGTERM), 0)
+
+
+def test_kafkajs_send_in_kill(cluster):
+    cluster.initialize(3, 3)
+    check_kafkajs_sends(cluster, lambda: restart_leaders(cluster, signal.SIGKILL), 0)
 
 
 def test_sarama_commits(cluster):

@@ -52,10 +52,9 @@ def test_producers_after_recreation(cluster):
 
 
 def test_documented_sarama_settings(cluster):
-    """A control run also sets Version."""
+    """Sarama with the Version that docs/clients.md lists."""
     program = build_go_program(cluster, "sarama_listed_settings.go")
     cluster.initialize(1, 1)
     cluster.create_topic("auth")
-    version = ["2.1.0"] if cluster.is_control else []
-    result = Driver(program, cluster.get_bootstrap(), "auth", *version).read_line()
+    result = Driver(program, cluster.get_bootstrap(), "auth", "2.1.0").read_line()
     check_promise(result.endswith("error=<nil>"), "error=<nil>", result)

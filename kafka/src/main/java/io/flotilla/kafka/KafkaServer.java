@@ -34,15 +34,21 @@ public final class KafkaServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
+  private static final long DRAIN_TIMEOUT_MILLIS = 1000;
 
   private final EventLoopGroup eventLoops;
   private final ExecutorService validationExecutor;
+  private final ConnectionAcceptor acceptor;
   private final Channel listener;
 
   private KafkaServer(
-      EventLoopGroup eventLoops, ExecutorService validationExecutor, Channel listener) {
+      EventLoopGroup eventLoops,
+      ExecutorService validationExecutor,
+      ConnectionAcceptor acceptor,
+      Channel listener) {
     this.eventLoops = eventLoops;
     this.validationExecutor = validationExecutor;
+    this.acceptor = acceptor;
     this.listener = listener;
   }
 
@@ -90,7 +96,7 @@ public final class KafkaServer implements AutoCloseable {
     }
     ChannelFuture binding =
         createBootstrap(eventLoops, acceptor).bind(listenAddress).awaitUninterruptibly();
-    var server = new KafkaServer(eventLoops, validationExecutor, binding.channel());
+    var server = new KafkaServer(eventLoops, validationExecutor, acceptor, binding.channel());
     if (!binding.isSuccess()) {
       server.close();
       throw new IOException(
@@ -126,6 +132,10 @@ public final class KafkaServer implements AutoCloseable {
   /** Closes all connections and stops the threads. Call it before the node thread stops. */
   @Override
   public void close() {
+    if (listener.isActive()) {
+      listener.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
+      acceptor.drainConnections(DRAIN_TIMEOUT_MILLIS);
+    }
     eventLoops
         .shutdownGracefully(/* quietPeriod= */ 0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();

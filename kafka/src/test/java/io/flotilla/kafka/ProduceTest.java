@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -146,6 +147,20 @@ class ProduceTest {
 
     assertThat(client.receiveAppendResult().baseOffset()).isZero();
     assertThat(cluster.forwardableAppendCount).hasValue(expectedCount);
+  }
+
+  @Test
+  void stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection() throws IOException {
+    RawClient client = servers.connectClient();
+    client.call(createProduce("auth", 0, createBatch(10)), 7, ProduceResponseData.class);
+    CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> servers.stopServer(1));
+    assertThat(client.readUntilClosed()).isZero();
+
+    client.sendRequest(createProduce("auth", 0, createBatch(10)), 7);
+    client.shutDownOutput();
+
+    stop.join();
+    assertThat(cluster.getEndOffset(topic.partitionIds()[0])).isEqualTo(2);
   }
 
   @Test

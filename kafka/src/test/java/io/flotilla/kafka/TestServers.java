@@ -57,6 +57,10 @@ final class TestServers implements AutoCloseable {
         options);
   }
 
+  void stopServer(int nodeId) {
+    servers.get(nodeId - 1).close();
+  }
+
   int getPort(int nodeId) {
     return servers.get(nodeId - 1).getLocalAddress().getPort();
   }

@@ -2,6 +2,7 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.kafka.network.ConnectionGroup;
 import io.flotilla.kafka.network.PipelinedResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -56,6 +57,10 @@ final class ProduceOperation extends PipelinedResponse {
     this.validator = validator;
     forwarding =
         version >= MIN_KAFKAJS_VERSION && version <= MAX_KAFKAJS_VERSION && !client.softwareNamed;
+    if (forwarding) {
+      // The same holds for a disconnection, so a stopping node must store what has been sent.
+      ConnectionGroup.requireDrain(client.connection);
+    }
   }
 
   /** Submits the appends that have no error. Called on the node thread. */

@@ -4,7 +4,10 @@ import io.flotilla.security.AuditLog;
 import io.flotilla.security.NodeTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -31,6 +34,15 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
   public void addGroup(
       ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {
     targetsByEventLoop.put(group.eventLoop, new Target(group, processorFactory));
+  }
+
+  /** Blocks for up to {@code timeoutMillis}. See {@link ConnectionGroup#drainConnections}. */
+  public void drainConnections(long timeoutMillis) {
+    ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+    for (Target target : targetsByEventLoop.values()) {
+      target.group().drainConnections(channels).awaitUninterruptibly(timeoutMillis);
+    }
+    channels.newCloseFuture().awaitUninterruptibly(timeoutMillis);
   }
 
   @Override

@@ -1,6 +1,10 @@
 package io.flotilla.kafka.network;
 
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +28,7 @@ public final class ConnectionGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
   private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final AttributeKey<Boolean> DRAIN_REQUIRED = AttributeKey.valueOf("drainRequired");
 
   final EventExecutor eventLoop;
   final ConnectionLimits limits;
@@ -60,6 +65,28 @@ public final class ConnectionGroup {
             STALL_CHECK_INTERVAL_MILLIS,
             STALL_CHECK_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Makes {@link #drainConnections} include {@code connection}. */
+  public static void requireDrain(Connection connection) {
+    connection.getChannel().attr(DRAIN_REQUIRED).set(true);
+  }
+
+  /**
+   * Ends the output of the connections that require it, and adds them to {@code drainedChannels}.
+   * Each still executes its requests, and closes when the client has closed it too.
+   */
+  public Future<?> drainConnections(ChannelGroup drainedChannels) {
+    return eventLoop.submit(
+        () -> {
+          for (Connection connection : List.copyOf(connections)) {
+            if (connection.getChannel() instanceof DuplexChannel channel
+                && channel.hasAttr(DRAIN_REQUIRED)) {
+              drainedChannels.add(channel);
+              var _ = channel.shutdownOutput();
+            }
+          }
+        });
   }
 
   void addConnection(Connection connection) {
