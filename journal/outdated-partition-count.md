@@ -30,4 +30,4 @@ also keeps a count that was correct when it asked: kafkajs for `metadataMaxAge`,
 **Tests.** `ControlApiTest.nodeWithoutRecentContactAsksTheCatalogForThePartitionCount` (200 partitions for 201 before the fix),
 `ControlApiTest.nodeThatIsCutOffGivesItsPartitionCountOnlyToAdminTools` and `ViewRecencyScenarioTest`.
 
-**Case on real processes:** `false_results.partition_count_after_restart`.
+**Cases on real processes:** `false_results.partition_count_after_restart` and `partition_count_of_cut_off_node`.

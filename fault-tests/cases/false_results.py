@@ -50,6 +50,27 @@ def test_partition_count_after_restart(cluster):
         check_equal(expected - set(wire.read_values(cluster, index).values()), set())
 
 
+def test_partition_count_of_cut_off_node(cluster):
+    """Node 4 misses `topic extend`. kafkajs knows only that node, and each Java producer all."""
+    cluster.initialize(4, 1)
+    cluster.create_topic("auth")
+    if not cluster.is_control:
+        cluster.cut_links([4])
+    time.sleep(3)
+    cluster.run_command("topic extend auth --partitions 2")
+    kafkajs = start_kafkajs("kafkajs_send.js", cluster.nodes[4].get_address("kafka"), "auth", 1)
+    producers = [start_java("LineProducer.java", cluster.get_bootstrap(), "auth") for _ in range(6)]
+    for index, driver in enumerate([*producers, kafkajs]):
+        driver.read_line()
+        driver.write_line(f"1 {index}")
+    expected = {str(index).encode() for index in range(len(producers))}
+    if kafkajs.read_line().startswith("success"):
+        expected.add(b"kafkajs")
+    for producer in producers:
+        producer.read_remaining_lines(90)
+    check_equal(expected - set(wire.read_values(cluster, 1).values()), set())
+
+
 def test_list_groups_in_move(cluster):
     cluster.initialize(6, 2)
     cluster.create_topic("auth")
