@@ -11,6 +11,8 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -105,8 +107,12 @@ public final class Planner {
     List<Plan.PartitionMove> moves =
         SpecChecks.resolvePartitions(state, move).stream()
             .map(this::createItem)
-            .filter(item -> item.groupId() != groupId)
-            .map(item -> new Plan.PartitionMove(item.partitionId(), groupId, item.sizeBytes()))
+            .filter(item -> item.groupId() != groupId || !isKnownAsSettled(item.partitionId()))
+            .map(
+                item ->
+                    item.groupId() == groupId
+                        ? createRemainingCopy(item.partitionId())
+                        : new Plan.PartitionMove(item.partitionId(), groupId, item.sizeBytes()))
             .toList();
     return Plan.EMPTY.withPartitionMoves(moves);
   }
@@ -201,8 +207,32 @@ public final class Planner {
   }
 
   private List<Plan.PartitionMove> balancePartitions(List<Integer> groupIds) {
-    return PartitionBalancer.planMoves(
-        state.getPartitions().streamPartitionIds().mapToObj(this::createItem).toList(), groupIds);
+    List<PartitionBalancer.Item> items =
+        state.getPartitions().streamPartitionIds().mapToObj(this::createItem).toList();
+    List<Plan.PartitionMove> moves = new ArrayList<>(PartitionBalancer.planMoves(items, groupIds));
+    IntSet movedIds = new IntOpenHashSet();
+    moves.forEach(move -> movedIds.add(move.partitionId()));
+    for (PartitionBalancer.Item item : items) {
+      GroupResponse.PartitionStatus status = measurements.findPartition(item.partitionId());
+      if (status != null && !status.settled() && !movedIds.contains(item.partitionId())) {
+        moves.add(createRemainingCopy(item.partitionId()));
+      }
+    }
+    return List.copyOf(moves);
+  }
+
+  private boolean isKnownAsSettled(int partitionId) {
+    GroupResponse.PartitionStatus status = measurements.findPartition(partitionId);
+    return status != null && status.settled();
+  }
+
+  /** Returns a move to the present owner, which only waits for the history of an earlier move. */
+  private Plan.PartitionMove createRemainingCopy(int partitionId) {
+    GroupResponse.PartitionStatus status = measurements.findPartition(partitionId);
+    return new Plan.PartitionMove(
+        partitionId,
+        state.getPartitions().getOwner(partitionId),
+        status == null ? 0 : status.uncopiedBytes());
   }
 
   private PartitionBalancer.Item createItem(int partitionId) {
