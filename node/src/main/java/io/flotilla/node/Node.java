@@ -47,6 +47,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic core of a node. Confined to the node thread, except for its cluster view. */
@@ -242,16 +243,32 @@ public final class Node {
 
   /** {@code reported} can come from a lost member, so only the local state defines the content. */
   private void repairSegment(SegmentExtent reported) {
+    int partitionId = reported.id().partitionId();
+    // A repair cannot overwrite an extent that is still being downloaded, so a shorter one wins.
+    long storedBytes = context.getStore().getLength(reported.id());
     host.listReplicas().stream()
         .flatMap(replica -> replica.getGroup().streamSegments())
         .filter(segment -> segment.id().equals(reported.id()))
-        .max(Comparator.comparingLong(SegmentExtent::sizeBytes))
-        .ifPresent(segment -> context.getTransfer().repair(segment, this::listRepairSources));
+        .max(
+            Comparator.comparing((SegmentExtent segment) -> segment.sizeBytes() <= storedBytes)
+                .thenComparingLong(SegmentExtent::sizeBytes))
+        .ifPresent(
+            segment -> {
+              host.recordDamage(segment.id());
+              context.getTransfer().repair(segment, () -> listRepairSources(partitionId));
+            });
   }
 
-  private List<Integer> listRepairSources() {
-    return host.listReplicas().stream()
-        .flatMap(replica -> replica.listPeerNodes().stream())
+  private List<Integer> listRepairSources(int partitionId) {
+    List<Replica> replicas = host.listReplicas();
+    return Stream.concat(
+            replicas.stream()
+                .flatMap(
+                    replica ->
+                        replica.getGroup() instanceof DataGroup group
+                            ? group.listHolderNodes(partitionId).stream()
+                            : Stream.empty()),
+            replicas.stream().flatMap(replica -> replica.listPeerNodes().stream()))
         .distinct()
         .toList();
   }

@@ -81,6 +81,10 @@ public final class DataGroup implements HostedGroup, GroupListener {
     return producerLimiter;
   }
 
+  HistoryCopier getCopier() {
+    return copier;
+  }
+
   SealCourier getCourier() {
     return courier;
   }
@@ -97,6 +101,17 @@ public final class DataGroup implements HostedGroup, GroupListener {
   public Route getRoute(int partitionId) {
     OwnedPartition partition = requireNonNull(state.findPartition(partitionId));
     return createRoute(partition, replica.getAppliedTerm(), context.getNodeId());
+  }
+
+  /** Returns the nodes of the groups that hold remote history of {@code partitionId}. */
+  public List<Integer> listHolderNodes(int partitionId) {
+    OwnedPartition partition = state.findPartition(partitionId);
+    if (partition == null) {
+      return List.of();
+    }
+    return partition.getRemoteHistory().stream()
+        .flatMap(range -> context.listSourceNodes(range.holderGroupId()).stream())
+        .toList();
   }
 
   @Override

@@ -28,17 +28,15 @@ import java.util.function.Supplier;
 
 /** Serves the requests that the controller and other groups send to a node's data groups. */
 public final class DataRequestHandler {
-  private final NodeContext context;
   private final PartitionRouter.ReplicaLookup replicas;
 
-  private DataRequestHandler(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
-    this.context = context;
+  private DataRequestHandler(PartitionRouter.ReplicaLookup replicas) {
     this.replicas = replicas;
   }
 
   /** Serves the endpoints between data groups. */
   public static void serveEndpoints(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
-    DataRequestHandler handler = new DataRequestHandler(context, replicas);
+    DataRequestHandler handler = new DataRequestHandler(replicas);
     ProducerLimiter.serveEndpoint(context, replicas);
     Messenger messenger = context.getMessenger();
     messenger.serve(
@@ -312,15 +310,7 @@ public final class DataRequestHandler {
     Map<PartitionEpoch, Long> uncopiedBytes = new LinkedHashMap<>();
     for (OwnedPartition partition : group.getState().getPartitions()) {
       if (!partition.getRemoteHistory().isEmpty()) {
-        long unverifiedBytes =
-            partition.getRemoteHistory().stream()
-                .flatMap(range -> range.segments().stream())
-                .mapToLong(replica::getUnverifiedBytes)
-                .sum();
-        uncopiedBytes.put(
-            partition.getOwnership(),
-            Math.max(
-                unverifiedBytes, HistoryCopier.getUncopiedBytes(partition, context.getStore())));
+        uncopiedBytes.put(partition.getOwnership(), group.getCopier().getUncopiedBytes(partition));
       }
     }
     var progress =

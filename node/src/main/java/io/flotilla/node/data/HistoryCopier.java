@@ -5,10 +5,12 @@ import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Downloads the closed segments that a replica's state refers to and the node lacks: remote history
@@ -45,6 +48,9 @@ final class HistoryCopier {
   /** A cache until the next maintenance, because downloads ask before every request. */
   private final Map<Integer, List<Integer>> sourcesByHolder = new TreeMap<>();
 
+  /** The store's verification sequence before the first download of each remote history. */
+  private final Map<PartitionEpoch, Long> startSequences = new HashMap<>();
+
   private long nextCopyId;
 
   private boolean stateChanged;
@@ -56,25 +62,34 @@ final class HistoryCopier {
   }
 
   /**
-   * Returns how many bytes of the remote history of {@code partition} are not stored here, and at
-   * least 1 until all are durable. Adoption requires 0. Syncs are too rare for the durable length
-   * to show progress.
+   * Returns how many bytes of the remote history of {@code partition} are not stored here or not
+   * verified, and at least 1 until all are durable. Adoption requires 0. Syncs are too rare for the
+   * durable length to show progress.
    */
-  static long getUncopiedBytes(OwnedPartition partition, SegmentStore store) {
+  long getUncopiedBytes(OwnedPartition partition) {
+    SegmentStore store = context.getStore();
+    long startSequence = getStartSequence(partition);
     long uncopiedBytes = 0;
     boolean durable = true;
     for (HistoryRange range : partition.getRemoteHistory()) {
       for (SegmentInfo segment : range.segments()) {
         uncopiedBytes += Math.max(0, segment.sizeBytes() - store.getLength(segment.id()));
+        uncopiedBytes += replica.requestVerification(segment, startSequence);
         durable &= store.getDurableLength(segment.id()) >= segment.sizeBytes();
       }
     }
-    return durable ? 0 : Math.max(1, uncopiedBytes);
+    return durable ? uncopiedBytes : Math.max(1, uncopiedBytes);
   }
 
   /** Starts and cancels downloads to match {@code state}. */
   void reconcileDownloads(GroupState state) {
     stateChanged = false;
+    startSequences
+        .keySet()
+        .removeIf(ownership -> !hasRemoteHistory(state.findPartition(ownership)));
+    state.getPartitions().stream()
+        .filter(HistoryCopier::hasRemoteHistory)
+        .forEach(this::getStartSequence);
     suspended = context.isDiskFull();
     if (suspended) {
       cancelDownloads();
@@ -122,6 +137,15 @@ final class HistoryCopier {
   void cancelDownloads() {
     copiesById.values().forEach(copy -> copy.download.cancel());
     copiesById.clear();
+  }
+
+  private static boolean hasRemoteHistory(@Nullable OwnedPartition partition) {
+    return partition != null && !partition.getRemoteHistory().isEmpty();
+  }
+
+  private long getStartSequence(OwnedPartition partition) {
+    return startSequences.computeIfAbsent(
+        partition.getOwnership(), _ -> context.getStore().advanceVerificationSequence());
   }
 
   /** {@code segmentVisitor} gets every closed segment that {@code state} refers to. */

@@ -95,7 +95,7 @@ public final class MembershipHandler {
     long missingBytes = host.getRemainingCopyBytes(replica.getGroupId());
     List<SegmentId> unsyncedIds = new ArrayList<>();
     for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
-      missingBytes += replica.getMissingBytes(segment);
+      missingBytes += replica.requestLearnerVerification(segment);
       // The bytes of an open segment are synced or can be replayed from the WAL.
       if (segment instanceof SegmentInfo
           && store.getDurableLength(segment.id()) < segment.sizeBytes()) {

@@ -44,6 +44,10 @@ public final class Replica implements ReplicatedLog {
   private final Member member;
   private final RaftReplica raft;
   private final CommitRecorder commits;
+
+  /** A learner must verify the copies that are older than this sequence of the store. */
+  private final long startSequence;
+
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private @Nullable HostedGroup group;
   private EntryId appliedEntry;
@@ -80,6 +84,7 @@ public final class Replica implements ReplicatedLog {
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
     commits = new CommitRecorder(context, host.getLog(), manifest);
+    startSequence = context.getStore().advanceVerificationSequence();
   }
 
   public int getGroupId() {
@@ -204,6 +209,17 @@ public final class Replica implements ReplicatedLog {
     return host.getVerifier().getUnverifiedBytes(segment);
   }
 
+  /** See {@link CopyVerifier#requestVerification}. */
+  public long requestVerification(SegmentExtent segment, long copyStartSequence) {
+    return host.getCopyVerifier().requestVerification(segment, copyStartSequence);
+  }
+
+  /** Like {@link #getMissingBytes}, and also counts the bytes that precede this replica's start. */
+  long requestLearnerVerification(SegmentExtent segment) {
+    return Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()))
+        + requestVerification(segment, startSequence);
+  }
+
   /** Returns the bytes of the stored segments that are missing, unverified or under repair. */
   public long getIncompleteBytes() {
     // Listing the segments copies the index of each open one, which would delay appends.
@@ -222,7 +238,7 @@ public final class Replica implements ReplicatedLog {
   }
 
   /** Returns the bytes of {@code segment} that the store lacks or that are not verified. */
-  long getMissingBytes(SegmentExtent segment) {
+  private long getMissingBytes(SegmentExtent segment) {
     return Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()))
         + getUnverifiedBytes(segment);
   }

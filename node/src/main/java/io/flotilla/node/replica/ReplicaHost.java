@@ -44,6 +44,7 @@ public final class ReplicaHost {
   private final RaftNetwork network;
   private final Checkpointer checkpointer;
   private final ReuseVerifier verifier;
+  private final CopyVerifier copyVerifier;
   private final DivergedReplicas divergedReplicas;
   private final RemovalCheck removalCheck;
   private final DiskVerifier diskVerifier;
@@ -62,6 +63,7 @@ public final class ReplicaHost {
     network = new RaftNetwork(context, this::deliverEnvelope);
     checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.registry);
     verifier = new ReuseVerifier(context, this);
+    copyVerifier = new CopyVerifier(context, verifier);
     divergedReplicas = new DivergedReplicas(context, this);
     removalCheck = new RemovalCheck(context, this);
     diskVerifier = new DiskVerifier(context, this, storage);
@@ -206,6 +208,15 @@ public final class ReplicaHost {
 
   ReuseVerifier getVerifier() {
     return verifier;
+  }
+
+  CopyVerifier getCopyVerifier() {
+    return copyVerifier;
+  }
+
+  /** Reports the segment {@code id} as incomplete, also after a restart, until it is verified. */
+  public void recordDamage(SegmentId id) {
+    verifier.addDamagedSegment(id);
   }
 
   boolean isCatchingUp(int groupId) {

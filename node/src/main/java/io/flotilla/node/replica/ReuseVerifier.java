@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Verifies the segments of discarded replicas, and those with missing bytes, before a replica
+ * Verifies the segments of discarded replicas, and those with known damage, before a replica
  * vouches for them. They come from a disk that has failed once, and a download checks only the
  * bytes that it adds. A damaged one is repaired from a peer like any other, and passes in a later
  * round.
@@ -48,6 +48,16 @@ final class ReuseVerifier {
     // After a recovery, buffers can hold lost appends at offsets that are assigned again.
     pendingEvictionCount++;
     context.getStore().evictFromMemory(segmentIds, () -> pendingEvictionCount--);
+    if (!running) {
+      scheduleRound();
+    }
+  }
+
+  /** Keeps {@code id} unverified, also across restarts, until it has passed a scan. */
+  void addDamagedSegment(SegmentId id) {
+    context.getStore().addPendingRepair(id);
+    unverifiedLengths.put(id, context.getStore().getLength(id));
+    verifiedPrefixes.removeIf(prefix -> prefix.id().equals(id));
     if (!running) {
       scheduleRound();
     }
@@ -113,11 +123,17 @@ final class ReuseVerifier {
       scheduleRound();
       return;
     }
+    long sequence = context.getStore().advanceVerificationSequence();
     SegmentScan.scanSegment(
         context,
         segment,
         SegmentScan.HALF_DUTY_CYCLE,
-        intact -> {
+        passed -> {
+          // Another read can have found damage behind the scan.
+          boolean intact = passed && !context.getTransfer().isRepairing(segment.id());
+          if (intact) {
+            context.getStore().recordVerification(segment.id(), sequence, segment.sizeBytes());
+          }
           if (intact && coversUnverifiedBytes(segment)) {
             forgetSegment(segment.id());
           } else if (intact && unverifiedLengths.containsKey(segment.id())) {

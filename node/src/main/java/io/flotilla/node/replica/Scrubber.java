@@ -37,7 +37,8 @@ final class Scrubber {
 
   private List<SegmentExtent> listSegments() {
     return host.listReplicas().stream()
-        .flatMap(replica -> replica.getGroup().listStoredSegments().stream())
+        .flatMap(SegmentReferences::streamSegments)
+        .distinct()
         .toList();
   }
 

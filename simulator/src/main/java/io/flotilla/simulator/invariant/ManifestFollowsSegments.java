@@ -15,7 +15,8 @@ import java.util.List;
 final class ManifestFollowsSegments implements Invariant {
   @Override
   public void inspectReplica(SimulatedNode node, Replica replica) {
-    List<SegmentId> ids = requireNonNull(node.findNode()).getSegmentStore().listPendingRepairs();
+    List<SegmentId> ids =
+        requireNonNull(node.findNode()).getSegmentStore().listSegmentsIncompleteAtStart();
     if (!ids.isEmpty() && !node.hasDamagedDisk()) {
       throw new PromiseViolation(
           "Intact disk lacks the segments of a manifest",

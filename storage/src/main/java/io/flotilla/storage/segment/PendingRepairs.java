@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * The segments whose files lack bytes below their lengths. The set is durable, because an append
- * gives such a file its full size again. If the set is lost, only reads and the scrubber find the
- * missing bytes. Owned by the node thread.
+ * The segments whose files have missing or corrupt bytes below their lengths. The set is durable,
+ * because a start cannot see such damage. If the set is lost, only reads and the scrubber find it.
+ * Owned by the node thread.
  */
 final class PendingRepairs {
   private record Contents(List<SegmentId> segmentIds) {}
@@ -27,6 +27,8 @@ final class PendingRepairs {
   private final AtomicFile file;
   private final IoExecutor executor;
   private final LongSupplier clusterId;
+  private boolean writing;
+  private boolean changedDuringWrite;
 
   /** Blocks. {@code executor} also runs the repairs, so each is durable before its removal. */
   PendingRepairs(Disk disk, IoExecutor executor, LongSupplier clusterId) throws IOException {
@@ -48,15 +50,41 @@ final class PendingRepairs {
     file.write(clusterId.getAsLong(), CODEC.encode(new Contents(listSegments())));
   }
 
+  void addSegment(SegmentId id) {
+    if (segmentIds.add(id)) {
+      startWrite();
+    }
+  }
+
   /** The file stays until the set is empty, so a restart can add a removed segment again. */
   void removeSegment(SegmentId id) {
     if (segmentIds.remove(id) && segmentIds.isEmpty()) {
-      executor.submit(
-          () -> {
-            file.delete();
-            return id;
-          },
-          _ -> {});
+      startWrite();
     }
+  }
+
+  private void startWrite() {
+    changedDuringWrite = writing;
+    if (writing) {
+      return;
+    }
+    writing = true;
+    var contents = new Contents(listSegments());
+    long currentClusterId = clusterId.getAsLong();
+    executor.submit(
+        () -> {
+          if (contents.segmentIds.isEmpty()) {
+            file.delete();
+          } else {
+            file.write(currentClusterId, CODEC.encode(contents));
+          }
+          return contents;
+        },
+        _ -> {
+          writing = false;
+          if (changedDuringWrite) {
+            startWrite();
+          }
+        });
   }
 }

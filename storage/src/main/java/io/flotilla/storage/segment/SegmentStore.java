@@ -31,6 +31,7 @@ public final class SegmentStore {
   private static final int READ_THREAD_COUNT = 4;
 
   private final Map<SegmentId, StoredSegment> segments = new LinkedHashMap<>();
+  private final List<SegmentId> idsIncompleteAtStart = new ArrayList<>();
   private final int pageBytes;
   private final LongSupplier clusterId;
   private final SegmentFiles files;
@@ -47,6 +48,7 @@ public final class SegmentStore {
   private final SegmentReader reader;
   private long nextFileId;
   private long totalBytes;
+  private long verificationSequence;
 
   private SegmentStore(
       NodeRuntime runtime, SegmentStoreOptions options, LongSupplier clusterId, Inventory inventory)
@@ -117,9 +119,45 @@ public final class SegmentStore {
     inventory.deleteUnlistedFiles();
   }
 
-  /** Returns the segments that a start has found incomplete, in this or an earlier process. */
+  /** Returns the segments with known damage, including those of earlier processes. */
   public List<SegmentId> listPendingRepairs() {
     return pendingRepairs.listSegments();
+  }
+
+  /** Returns the segments that the start of this process has found incomplete, for inspection. */
+  public List<SegmentId> listSegmentsIncompleteAtStart() {
+    return List.copyOf(idsIncompleteAtStart);
+  }
+
+  /** Records that the segment {@code id} is damaged. The record is written in the background. */
+  public void addPendingRepair(SegmentId id) {
+    pendingRepairs.addSegment(id);
+  }
+
+  /** Returns a number that is above those of all existing copies and earlier verifications. */
+  public long advanceVerificationSequence() {
+    return ++verificationSequence;
+  }
+
+  /**
+   * Records that a scan which began at {@code sequence} covers {@code lengthBytes} of a segment.
+   */
+  public void recordVerification(SegmentId id, long sequence, long lengthBytes) {
+    StoredSegment segment = segments.get(id);
+    if (segment != null && sequence > segment.verifiedSequence) {
+      segment.verifiedSequence = sequence;
+      segment.verifiedLength = lengthBytes;
+    }
+  }
+
+  /**
+   * Returns whether the stored bytes of {@code extent} were all written or verified after {@link
+   * #advanceVerificationSequence} returned {@code sequence}.
+   */
+  public boolean isVerifiedSince(SegmentExtent extent, long sequence) {
+    StoredSegment segment = segments.get(extent.id());
+    return segment == null
+        || (segment.verifiedSequence >= sequence && segment.verifiedLength >= extent.sizeBytes());
   }
 
   /** Records that the segment {@code id} has passed a verification or is deleted. */
@@ -354,7 +392,13 @@ public final class SegmentStore {
   }
 
   StoredSegment getOrCreate(SegmentId id) {
-    return segments.computeIfAbsent(id, _ -> new StoredSegment(id, nextFileId++, 0, pageBytes));
+    StoredSegment segment = segments.get(id);
+    if (segment == null) {
+      segment = new StoredSegment(id, nextFileId++, 0, pageBytes);
+      segment.verifiedSequence = verificationSequence;
+      segments.put(id, segment);
+    }
+    return segment;
   }
 
   void writeStored(
@@ -392,6 +436,7 @@ public final class SegmentStore {
   void addPendingRepairs(List<SegmentId> ids) throws IOException {
     if (!ids.isEmpty()) {
       pendingRepairs.addSegments(ids);
+      idsIncompleteAtStart.addAll(ids);
     }
   }
 

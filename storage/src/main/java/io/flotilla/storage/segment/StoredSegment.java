@@ -35,6 +35,12 @@ final class StoredSegment {
   /** When the unsubmitted bytes are written at the latest. */
   long writeDeadlineNanos;
 
+  /** The store's verification sequence at the creation of this copy, or its last verification. */
+  long verifiedSequence;
+
+  /** The bytes that were written or verified at or after {@link #verifiedSequence}. */
+  long verifiedLength = Long.MAX_VALUE;
+
   boolean deleted;
 
   StoredSegment(SegmentId id, long fileId, long durableLength, int pageBytes) {
