@@ -8,6 +8,7 @@ import io.flotilla.kafka.api.ApiHandlers;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
+import io.flotilla.kafka.network.SharedBudgets;
 import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -77,7 +78,7 @@ public final class KafkaServer implements AutoCloseable {
             options.eventLoopCount(),
             new DefaultThreadFactory("kafka-network"),
             EpollIoHandler.newFactory());
-    // The queue is bounded by the connection count: a connection has at most one task in it.
+    // The queue is bounded by the budgets of pending appends and of lookups by timestamp.
     ExecutorService validationExecutor =
         Executors.newFixedThreadPool(
             options.validationThreadCount(),
@@ -88,10 +89,15 @@ public final class KafkaServer implements AutoCloseable {
     var handlers =
         new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
     var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
+    var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     for (EventExecutor eventLoop : eventLoops) {
       acceptor.addGroup(
           new ConnectionGroup(
-              eventLoop, nodeThread, options.connectionLimits(), options.eventLoopCount()),
+              eventLoop,
+              nodeThread,
+              options.connectionLimits(),
+              sharedBudgets,
+              options.eventLoopCount()),
           handlers.createProcessorFactory());
     }
     ChannelFuture binding =

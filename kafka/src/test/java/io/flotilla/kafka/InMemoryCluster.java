@@ -107,6 +107,7 @@ final class InMemoryCluster implements TopicService {
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
   volatile boolean holdAppends;
+  volatile boolean holdTimestampLookups;
   volatile boolean catalogAvailable = true;
   volatile boolean catalogSilent;
   volatile boolean ownersAnswerFirst;
@@ -207,6 +208,7 @@ final class InMemoryCluster implements TopicService {
     runOnNodeThread(
         () -> {
           holdAppends = false;
+          holdTimestampLookups = false;
           heldAppends.forEach(Runnable::run);
           heldAppends.clear();
         });
@@ -394,6 +396,11 @@ final class InMemoryCluster implements TopicService {
           long timestamp,
           TimestampParser parser,
           Consumer<FoundBatch> callback) {
+        if (holdTimestampLookups) {
+          heldAppends.add(
+              () -> findBatch(partitionId, expectedLeaderEpoch, timestamp, parser, callback));
+          return;
+        }
         LogError error = checkRead(nodeId, partitionId, expectedLeaderEpoch);
         callback.accept(
             new FoundBatch(

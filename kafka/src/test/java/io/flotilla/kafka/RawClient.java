@@ -116,6 +116,10 @@ final class RawClient implements AutoCloseable {
     return receiveAppendResult();
   }
 
+  boolean hasInput() throws IOException {
+    return input.available() > 0;
+  }
+
   void shutDownOutput() throws IOException {
     socket.shutdownOutput();
   }

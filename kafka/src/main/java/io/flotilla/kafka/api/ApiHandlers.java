@@ -17,6 +17,7 @@ public final class ApiHandlers {
   private final TopicResolver topicResolver;
   private final Executor validationExecutor;
   private final Semaphore sessionPartitionPermits;
+  private final Semaphore waitingPartitionPermits;
 
   public ApiHandlers(
       Backend backend,
@@ -27,6 +28,7 @@ public final class ApiHandlers {
     this.limits = limits;
     this.topicResolver = new TopicResolver(backend, timer);
     this.validationExecutor = validationExecutor;
+    this.waitingPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());
     this.sessionPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());
   }
 
@@ -36,8 +38,10 @@ public final class ApiHandlers {
     for (Api api : Api.values()) {
       handlers.put(api, createHandler(api));
     }
+    var authorizationCache = new AuthorizationCache();
     return connection ->
-        Authenticator.attachIfSecure(new Client(connection, handlers, limits), backend);
+        Authenticator.attachIfSecure(
+            new Client(connection, handlers, limits, authorizationCache), backend);
   }
 
   private ApiHandler createHandler(Api api) {
@@ -46,7 +50,9 @@ public final class ApiHandlers {
       case PRODUCE ->
           new ProduceHandler(
               backend, topicResolver, new ProduceValidator(validationExecutor, limits));
-      case FETCH -> new FetchHandler(backend, topicResolver, sessionPartitionPermits);
+      case FETCH ->
+          new FetchHandler(
+              backend, topicResolver, sessionPartitionPermits, waitingPartitionPermits);
       case LIST_OFFSETS ->
           new ListOffsetsHandler(
               new OffsetLookup(backend, topicResolver),

@@ -118,11 +118,12 @@ final class Authenticator {
       return;
     }
     appliedPolicy = policy;
+    client.authorizationCache.setPolicy(policy);
     User user = findUser(policy);
     if (user == null) {
       authorizer = null;
     } else if (authorizer == null || !authorizer.user.equals(user)) {
-      authorizer = new UserAuthorizer(user, channel);
+      authorizer = new UserAuthorizer(user, channel, client.authorizationCache);
       client.authorizer = authorizer;
       // An incremental fetch does not name its topics again, so they would escape the new ACL.
       client.fetchState.closeSession();

@@ -31,6 +31,12 @@ public record Backend(
     return new OffsetService(requireConsumerGroups(), topicService, clusterViews);
   }
 
+  long countPartitions() {
+    return getView().getTopics().values().stream()
+        .mapToLong(topic -> topic.partitionIds().length)
+        .sum();
+  }
+
   ClusterView getView() {
     return clusterViews.get();
   }

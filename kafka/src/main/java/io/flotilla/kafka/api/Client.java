@@ -25,6 +25,8 @@ final class Client implements RequestProcessor {
   final RefusalTracker refusals = new RefusalTracker();
   final AcknowledgmentOrder acknowledgments = new AcknowledgmentOrder();
   final FetchState fetchState;
+  final RequestMemory memory;
+  final AuthorizationCache authorizationCache;
   final int maxElementCount;
   Authorizer authorizer = Authorizer.ALLOW_ALL;
 
@@ -40,13 +42,25 @@ final class Client implements RequestProcessor {
   private final Map<Api, ApiHandler> handlers;
   private final int maxControlRequestBytes;
 
-  Client(Connection connection, Map<Api, ApiHandler> handlers, ApiLimits limits) {
+  Client(
+      Connection connection,
+      Map<Api, ApiHandler> handlers,
+      ApiLimits limits,
+      AuthorizationCache authorizationCache) {
+    this.authorizationCache = authorizationCache;
+    memory = new RequestMemory(connection);
     this.connection = connection;
     this.handlers = handlers;
     maxElementCount = limits.getMaxElementCount();
     maxControlRequestBytes = limits.maxControlRequestBytes();
     sequenceGaps = new SequenceGapTracker(limits.sequenceGapTimeout().toNanos());
     fetchState = new FetchState(connection.getResponseBudget(), limits.maxFetchBytes());
+  }
+
+  @Override
+  public boolean reserveMemory(Api api, int requestBytes) {
+    // A larger request closes the connection before it is parsed.
+    return requestBytes <= maxControlRequestBytes && memory.reserveParsedRequest(api, requestBytes);
   }
 
   @Override
@@ -87,5 +101,6 @@ final class Client implements RequestProcessor {
   public void close() {
     fetchState.closeSession();
     fetchState.finishPoll(0);
+    memory.close();
   }
 }

@@ -17,6 +17,9 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 final class DescribeLogDirsHandler implements ApiHandler {
   private static final String DIRECTORY_NAME = "data-directory";
 
+  /** The heap for the size of one partition, and its part of the response. */
+  private static final int PARTITION_BYTES = 128;
+
   private final Backend backend;
 
   DescribeLogDirsHandler(Backend backend) {
@@ -26,6 +29,11 @@ final class DescribeLogDirsHandler implements ApiHandler {
   @Override
   public void handleRequest(Request request) {
     DescribeLogDirsRequestData body = request.parseBody(DescribeLogDirsRequestData::new);
+    request.reserveCopiedState(
+        backend.countPartitions() * PARTITION_BYTES, () -> sendUsage(request, body));
+  }
+
+  private void sendUsage(Request request, DescribeLogDirsRequestData body) {
     request.<LogService.DiskUsage>callNode(
         callback -> callback.accept(backend.logService().getDiskUsage()),
         usage -> {

@@ -30,12 +30,21 @@ final class FetchHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_WAIT_MILLIS = 30_000;
 
+  /** The longest pause of a connection whose poll found no records and could not wait. */
+  private static final int MAX_PAUSE_MILLIS = 250;
+
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final Semaphore sessionPartitionPermits;
+  private final Semaphore waitingPartitionPermits;
   private final FetchResultGate resultGate = new FetchResultGate();
 
-  FetchHandler(Backend backend, TopicResolver topicResolver, Semaphore sessionPartitionPermits) {
+  FetchHandler(
+      Backend backend,
+      TopicResolver topicResolver,
+      Semaphore sessionPartitionPermits,
+      Semaphore waitingPartitionPermits) {
+    this.waitingPartitionPermits = waitingPartitionPermits;
     this.backend = backend;
     this.topicResolver = topicResolver;
     this.sessionPartitionPermits = sessionPartitionPermits;
@@ -56,7 +65,11 @@ final class FetchHandler implements ApiHandler {
 
   private void handleFullFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
     var session =
-        new FetchSession(request.getConnection(), backend.logService(), sessionPartitionPermits);
+        new FetchSession(
+            request.getConnection(),
+            backend.logService(),
+            sessionPartitionPermits,
+            waitingPartitionPermits);
     request.client().fetchState.replaceSession(session);
     var response = new FetchResponseBuilder(request.version());
     setPositions(request, fetch, lookup, session, response);
@@ -171,14 +184,25 @@ final class FetchHandler implements ApiHandler {
           () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
       return;
     }
-    int maxWaitMillis = response.isEmpty() ? Math.clamp(fetch.maxWaitMs(), 0, MAX_WAIT_MILLIS) : 0;
+    int requestedWaitMillis =
+        response.isEmpty() ? Math.clamp(fetch.maxWaitMs(), 0, MAX_WAIT_MILLIS) : 0;
+    int maxWaitMillis =
+        requestedWaitMillis > 0 && session.tryPermitWait() ? requestedWaitMillis : 0;
+    int pauseMillis = Math.min(requestedWaitMillis - maxWaitMillis, MAX_PAUSE_MILLIS);
     int maxBytes = request.client().fetchState.startPoll(fetch.maxBytes(), maxWaitMillis);
     int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
 
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
     Connection connection = request.getConnection();
     Consumer<List<LogReader.PartitionData>> sender =
-        results -> request.runIfOpen(() -> sendResults(request, session, response, results));
+        results ->
+            request.runIfOpen(
+                () -> {
+                  sendResults(request, session, response, results);
+                  if (pauseMillis > 0 && response.getBatchBytes() == 0) {
+                    pauseConnection(connection, pauseMillis);
+                  }
+                });
     connection.submitToNodeThread(
         () ->
             session.pollReader(
@@ -186,6 +210,19 @@ final class FetchHandler implements ApiHandler {
                 maxBytes,
                 maxWaitNanos,
                 results -> resultGate.passResults(connection, results, sender)));
+    if (maxWaitMillis > 0) {
+      request.client().memory.releaseAfterSubmittedTasks();
+    }
+  }
+
+  /** Keeps a client from repeating an empty poll at once, and holds no memory meanwhile. */
+  private static void pauseConnection(Connection connection, int pauseMillis) {
+    connection.suspendProcessing();
+    var _ =
+        connection
+            .getChannel()
+            .eventLoop()
+            .schedule(connection::resumeProcessing, pauseMillis, TimeUnit.MILLISECONDS);
   }
 
   private void sendResults(

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession {
   static final int NO_SESSION_ID = 0;
 
+  /** A poll of at most this many partitions waits without permits. */
+  private static final int UNBUDGETED_PARTITION_COUNT = 64;
+
   /** A partition as the client names it. */
   record Partition(Topic topic, int index) {}
 
@@ -34,15 +37,17 @@ final class FetchSession {
   private final Connection connection;
   private final LogService logService;
   private final Semaphore partitionPermits;
+  private final Semaphore waitPermits;
   private final Int2ObjectMap<Partition> partitionsById = new Int2ObjectOpenHashMap<>();
 
   // The event loop records changes here, and the node thread applies them at the next poll.
-  private final List<Position> changedPositions = new ArrayList<>();
+  private final ArrayList<Position> changedPositions = new ArrayList<>();
   private final IntList removedPartitionIds = new IntArrayList();
 
   private int sessionId = NO_SESSION_ID;
   private int expectedEpoch = 1;
   private int permitCount;
+  private int waitPermitCount;
 
   /** The topics of the latest view that had all topics of the session. */
   private Map<String, Topic> checkedTopics = Map.of();
@@ -50,7 +55,12 @@ final class FetchSession {
   /** Confined to the node thread. */
   private @Nullable LogReader reader;
 
-  FetchSession(Connection connection, LogService logService, Semaphore partitionPermits) {
+  FetchSession(
+      Connection connection,
+      LogService logService,
+      Semaphore partitionPermits,
+      Semaphore waitPermits) {
+    this.waitPermits = waitPermits;
     this.connection = connection;
     this.logService = logService;
     this.partitionPermits = partitionPermits;
@@ -82,6 +92,15 @@ final class FetchSession {
       sessionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
     }
     return true;
+  }
+
+  /** Returns whether a poll may wait. Called once for a session that is not retained. */
+  boolean tryPermitWait() {
+    if (sessionId != NO_SESSION_ID || partitionsById.size() <= UNBUDGETED_PARTITION_COUNT) {
+      return true;
+    }
+    waitPermitCount = waitPermits.tryAcquire(partitionsById.size()) ? partitionsById.size() : 0;
+    return waitPermitCount > 0;
   }
 
   void setPosition(Topic topic, int partitionId, FetchRequestData.FetchPartition position) {
@@ -143,13 +162,19 @@ final class FetchSession {
           position.expectedLeaderEpoch());
     }
     removedPartitionIds.clear();
+    boolean large = changedPositions.size() > UNBUDGETED_PARTITION_COUNT;
     changedPositions.clear();
+    if (large) {
+      changedPositions.trimToSize();
+    }
     reader.poll(minBytes, maxBytes, maxWaitNanos, callback);
   }
 
   void close() {
     partitionPermits.release(permitCount);
     permitCount = 0;
+    waitPermits.release(waitPermitCount);
+    waitPermitCount = 0;
     connection.submitToNodeThread(
         () -> {
           if (reader != null) {

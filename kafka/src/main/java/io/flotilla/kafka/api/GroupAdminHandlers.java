@@ -32,10 +32,20 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
   /** Earlier versions of DescribeGroups report an absent group as a dead one. */
   private static final int FIRST_VERSION_REPORTING_ABSENCE = 6;
 
+  /** The heap for the copies of 1,000 members, which share their metadata with the group. */
+  private static final int DESCRIPTION_BYTES = 256 << 10;
+
+  /** The heap for a list of 40,000 groups. */
+  private static final int LISTING_BYTES = 4 << 20;
+
   void listGroups(Request request) {
     ListGroupsRequestData body = request.parseBody(ListGroupsRequestData::new);
     Set<String> states = convertToLowerCase(body.statesFilter());
     Set<String> types = convertToLowerCase(body.typesFilter());
+    request.reserveCopiedState(LISTING_BYTES, () -> sendListing(request, states, types));
+  }
+
+  private void sendListing(Request request, Set<String> states, Set<String> types) {
     request.<GroupResult<List<GroupSummary>>>callNode(
         dispatcher.backend().requireConsumerGroups()::listGroups,
         result -> {
@@ -57,28 +67,25 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
 
   void describeGroups(Request request) {
     DescribeGroupsRequestData body = request.parseBody(DescribeGroupsRequestData::new);
-    dispatcher.<GroupDescription>callGroups(
-        request,
-        Permission.DESCRIBE,
-        body.groups(),
-        ConsumerGroupService::describeGroup,
-        results -> {
-          var response = new DescribeGroupsResponseData();
-          results.forEach(
-              (groupId, result) ->
-                  response
-                      .groups()
-                      .add(createDescribedGroup(request.version(), result).setGroupId(groupId)));
-          if (body.includeAuthorizedOperations()) {
-            response
-                .groups()
-                .forEach(
-                    group ->
-                        group.setAuthorizedOperations(
-                            AuthorizedOperations.getGroupOperations(request, group.groupId())));
-          }
-          request.sendResponse(response);
-        });
+    new GroupQuery<GroupDescription, DescribedGroup>(
+            dispatcher,
+            request,
+            ConsumerGroupService::describeGroup,
+            (groupId, result) ->
+                createDescribedGroup(request.version(), result).setGroupId(groupId),
+            groups -> {
+              var response = new DescribeGroupsResponseData().setGroups(groups);
+              if (body.includeAuthorizedOperations()) {
+                response
+                    .groups()
+                    .forEach(
+                        group ->
+                            group.setAuthorizedOperations(
+                                AuthorizedOperations.getGroupOperations(request, group.groupId())));
+              }
+              request.sendResponse(response);
+            })
+        .readGroups(body.groups(), DESCRIPTION_BYTES);
   }
 
   void deleteGroups(Request request) {

@@ -60,6 +60,8 @@ record GroupMemberHandlers(GroupDispatcher dispatcher) {
         (service, groupId, callback) -> service.joinGroup(groupId, join, callback),
         result ->
             request.sendResponse(createJoinResponse(request.version(), body.memberId(), result)));
+    // The rebalance waits for the requests of other members, and the group's limit applies now.
+    request.client().memory.releaseAfterSubmittedTasks();
   }
 
   void syncGroup(Request request) {
@@ -84,6 +86,7 @@ record GroupMemberHandlers(GroupDispatcher dispatcher) {
           }
           request.sendResponse(response);
         });
+    request.client().memory.releaseAfterSubmittedTasks();
   }
 
   void renewSession(Request request) {

@@ -46,6 +46,10 @@ final class MetadataEncoding {
     this.prefix = encodePrefix(localNodeId);
   }
 
+  static long estimateBytes(Topic topic) {
+    return topic.name().length() + (topic.partitionIds().length + 1L) * TYPICAL_PARTITION_BYTES;
+  }
+
   byte[] getTopic(Topic topic) {
     return topicsByName.computeIfAbsent(
         topic.name(),

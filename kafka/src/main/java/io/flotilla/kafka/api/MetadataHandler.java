@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -43,7 +45,15 @@ final class MetadataHandler implements ApiHandler {
     if (topics == null || (request.version() == 0 && topics.isEmpty())) {
       // Omitting a topic also claims that it does not exist, so a listing tries a refresh first.
       topicResolver.resolveTopics(
-          request, _ -> false, lookup -> sendAllTopics(request, body, lookup));
+          request,
+          _ -> false,
+          lookup ->
+              reserveResponse(
+                  request,
+                  lookup,
+                  lookup.view().getTopics().values().stream()
+                      .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
+                  current -> sendAllTopics(request, body, current)));
     } else {
       boolean recent = topics.isEmpty() || backend.getView().isRecent();
       topicResolver.resolveTopics(
@@ -52,8 +62,25 @@ final class MetadataHandler implements ApiHandler {
               recent
                   && topics.stream()
                       .allMatch(topic -> findTopic(lookup, topic) != null || hasInvalidName(topic)),
-          lookup -> sendRequestedTopics(request, body, lookup, recent));
+          lookup ->
+              reserveResponse(
+                  request,
+                  lookup,
+                  topics.stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
+                  current -> sendRequestedTopics(request, body, current, recent)));
     }
+  }
+
+  /** Waits before the topics are encoded, and holds no view meanwhile. */
+  private void reserveResponse(
+      Request request, TopicLookup lookup, Stream<Topic> topics, Consumer<TopicLookup> step) {
+    boolean confirmed = lookup.confirmed();
+    request
+        .client()
+        .memory
+        .reserveResponse(
+            topics.mapToLong(MetadataEncoding::estimateBytes).sum(),
+            () -> step.accept(new TopicLookup(backend.getView(), confirmed)));
   }
 
   private void sendAllTopics(Request request, MetadataRequestData body, TopicLookup lookup) {

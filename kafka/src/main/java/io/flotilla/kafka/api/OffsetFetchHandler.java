@@ -7,7 +7,6 @@ import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.consumer.OffsetService;
 import io.flotilla.common.consumer.PartitionName;
 import io.flotilla.common.security.Permission;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +29,10 @@ import org.apache.kafka.common.protocol.Errors;
 record OffsetFetchHandler(GroupDispatcher dispatcher) implements ApiHandler {
   private static final int FIRST_VERSION_WITH_GROUP_ERROR = 2;
   private static final int FIRST_BATCHED_VERSION = 8;
+
+  /** The heap for all copies of one offset between the coordinator and the response. */
+  private static final int OFFSET_BYTES = 400;
+
   private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
 
   /** The distinct partitions that a request names for one group, unless it asks for all. */
@@ -91,24 +94,23 @@ record OffsetFetchHandler(GroupDispatcher dispatcher) implements ApiHandler {
 
   private void fetchOffsets(Request request, Map<String, Selection> selections) {
     OffsetService service = dispatcher.backend().createOffsetService();
-    dispatcher.<Map<PartitionName, CommittedOffset>>callGroups(
-        request,
-        Permission.DESCRIBE,
-        selections.keySet(),
-        (_, groupId, callback) ->
-            requireNonNull(selections.get(groupId)).fetchOffsets(service, groupId, callback),
-        results -> {
-          List<OffsetFetchResponseGroup> groups = new ArrayList<>();
-          results.forEach(
-              (groupId, result) ->
-                  groups.add(
-                      createGroup(request, requireNonNull(selections.get(groupId)), result)
-                          .setGroupId(groupId)));
-          request.sendResponse(
-              request.version() < FIRST_BATCHED_VERSION
-                  ? createUnbatchedResponse(groups.getFirst())
-                  : new OffsetFetchResponseData().setGroups(groups));
-        });
+    boolean fetchesAll = selections.values().stream().anyMatch(Selection::all);
+    new GroupQuery<Map<PartitionName, CommittedOffset>, OffsetFetchResponseGroup>(
+            dispatcher,
+            request,
+            (_, groupId, callback) ->
+                requireNonNull(selections.get(groupId)).fetchOffsets(service, groupId, callback),
+            (groupId, result) ->
+                createGroup(request, requireNonNull(selections.get(groupId)), result)
+                    .setGroupId(groupId),
+            groups ->
+                request.sendResponse(
+                    request.version() < FIRST_BATCHED_VERSION
+                        ? createUnbatchedResponse(groups.getFirst())
+                        : new OffsetFetchResponseData().setGroups(groups)))
+        .readGroups(
+            selections.keySet(),
+            fetchesAll ? dispatcher.backend().countPartitions() * OFFSET_BYTES : 0);
   }
 
   private static OffsetFetchResponseGroup createGroup(

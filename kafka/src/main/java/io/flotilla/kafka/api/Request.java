@@ -82,8 +82,23 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
     Connection connection = getConnection();
     Consumer<T> resultConsumer =
         result ->
-            connection.submitFromNodeThread(() -> runIfOpen(() -> continuation.accept(result)));
+            connection.submitFromNodeThread(
+                () -> {
+                  client.memory.recordCallEnd();
+                  runIfOpen(() -> continuation.accept(result));
+                });
+    client.memory.recordCallStart();
     connection.submitToNodeThread(() -> call.accept(resultConsumer));
+  }
+
+  /** Runs {@code step} once the request may copy {@code sizeBytes} of the node's state. */
+  void reserveCopiedState(long sizeBytes, Runnable step) {
+    if (sizeBytes == 0) {
+      step.run();
+    } else {
+      client.memory.reserveBytes(
+          getConnection().getSharedBudgets().copiedState(), sizeBytes, _ -> step.run());
+    }
   }
 
   /** Runs a later step of this request on the event loop, unless the connection has closed. */
@@ -110,8 +125,18 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
         });
   }
 
-  /** Sends the response and resumes the connection. Not for Produce, which is pipelined. */
+  /**
+   * Sends the response and resumes the connection. A large response first waits for its budget. Not
+   * for Produce, which is pipelined.
+   */
   void sendResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
+    // A Fetch has waited for the budget of its event loop before it read.
+    client.memory.reserveResponse(
+        api == Api.FETCH ? 0 : expectedBodyBytes,
+        () -> writeResponse(expectedBodyBytes, bodyWriter));
+  }
+
+  private void writeResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
     Connection connection = getConnection();
     ByteBuf output = connection.allocateBuffer(MAX_RESPONSE_HEADER_BYTES + expectedBodyBytes);
     try {
@@ -119,7 +144,7 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
           WireWriter.startFrame(output, correlationId, api.hasFlexibleResponseHeader(version));
       bodyWriter.accept(output);
       WireWriter.finishFrame(output, framePosition);
-      connection.sendResponse(output.retain());
+      connection.sendResponse(output.retain(), client.memory.finishRequest());
     } finally {
       output.release();
     }

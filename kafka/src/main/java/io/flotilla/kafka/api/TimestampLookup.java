@@ -13,14 +13,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the timestamp queries of a ListOffsets request. Each reads a batch of up to 1 MiB, so
- * they run a few at a time, and the batches are decompressed outside the event loop.
+ * each reserves that much first, and the batches are decompressed outside the event loop.
  */
 final class TimestampLookup {
   private static final int MAX_CONCURRENT_QUERIES = 8;
+
+  /** A scan holds the batches that it has read, and a copy of one of them. */
+  private static final int QUERY_BYTES = 2 << 20;
+
   private static final ThreadLocal<BatchValidator> VALIDATORS =
       ThreadLocal.withInitial(BatchValidator::new);
 
@@ -31,6 +36,9 @@ final class TimestampLookup {
 
   /** {@code timestamp} is at least 0, or {@link LogService#MAX_TIMESTAMP}. */
   record Query(int partitionId, int currentLeaderEpoch, long timestamp, ResultConsumer consumer) {}
+
+  private record Outcome(
+      LogError error, CompletableFuture<Optional<TimestampSearch.Match>> search) {}
 
   private final Backend backend;
   private final Executor searchExecutor;
@@ -65,8 +73,24 @@ final class TimestampLookup {
       return;
     }
     Query query = remaining.next();
+    RequestMemory memory = request.client().memory;
+    memory.reserveBytes(
+        request.getConnection().getSharedBudgets().timestampBatches(),
+        QUERY_BYTES,
+        reservation ->
+            runQuery(
+                request,
+                query,
+                () -> {
+                  memory.releaseReservation(reservation);
+                  onAnswer.run();
+                  startNextQuery(request, remaining, onAnswer);
+                }));
+  }
+
+  private void runQuery(Request request, Query query, Runnable onAnswer) {
     int leaderEpoch = Math.max(LogService.ANY_LEADER_EPOCH, query.currentLeaderEpoch());
-    request.<LogService.FoundBatch>callNode(
+    request.<Outcome>callNode(
         callback ->
             backend
                 .logService()
@@ -75,25 +99,22 @@ final class TimestampLookup {
                     leaderEpoch,
                     query.timestamp(),
                     TimestampLookup::computeMaxTimestamp,
-                    callback),
-        found -> {
-          var search =
-              CompletableFuture.supplyAsync(
-                  () -> searchBatch(found.batch(), query.timestamp()), searchExecutor);
+                    found -> startSearch(found, query.timestamp(), callback)),
+        outcome -> {
           // A failed search throws in join(), which closes the connection and is logged.
-          Runnable finishQuery =
-              () -> {
-                query.consumer().acceptResult(found.error(), search.join().orElse(null));
-                onAnswer.run();
-                startNextQuery(request, remaining, onAnswer);
-              };
-          var _ =
-              search.whenComplete(
-                  (_, _) ->
-                      request
-                          .getConnection()
-                          .submitFromOtherThread(() -> request.runIfOpen(finishQuery)));
+          query.consumer().acceptResult(outcome.error(), outcome.search().join().orElse(null));
+          onAnswer.run();
         });
+  }
+
+  /** Called on the node thread, which also runs {@code callback}. */
+  private void startSearch(
+      LogService.FoundBatch found, long timestamp, Consumer<Outcome> callback) {
+    CompletableFuture<Optional<TimestampSearch.Match>> search =
+        CompletableFuture.completedFuture(found.batch())
+            .thenApplyAsync(batch -> searchBatch(batch, timestamp), searchExecutor);
+    var outcome = new Outcome(found.error(), search);
+    var _ = search.whenCompleteAsync((_, _) -> callback.accept(outcome), backend.nodeThread());
   }
 
   private static Optional<TimestampSearch.Match> searchBatch(byte[] batch, long timestamp) {

@@ -6,25 +6,18 @@ import io.flotilla.common.security.User;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.security.AuditLog;
 import io.netty.channel.Channel;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Decides for one connection and one version of its user, and audits the decisions. */
 final class UserAuthorizer implements Authorizer {
-  // Clients choose the names, so the caches are bounded.
-  private static final int MAX_CACHED_NAME_COUNT = 8192;
-  private static final int MAX_CACHED_NAME_LENGTH = 255;
-
   final User user;
 
   private final Channel channel;
-  private final Set<String> writableTopics = new HashSet<>();
-  private final Set<String> readableTopics = new HashSet<>();
+  private final AuthorizationCache cache;
   private Api api = Api.API_VERSIONS;
   private boolean denialRecorded;
 
-  UserAuthorizer(User user, Channel channel) {
+  UserAuthorizer(User user, Channel channel, AuthorizationCache cache) {
+    this.cache = cache;
     this.user = user;
     this.channel = channel;
   }
@@ -37,8 +30,10 @@ final class UserAuthorizer implements Authorizer {
 
   @Override
   public boolean isAllowed(Permission permission, ResourceType resourceType, String resourceName) {
-    Set<String> cache = findCache(permission, resourceType);
-    if (cache != null && cache.contains(resourceName)) {
+    boolean cacheable =
+        resourceType == ResourceType.TOPIC
+            && (permission == Permission.WRITE || permission == Permission.READ);
+    if (cacheable && cache.containsName(user, permission, resourceName)) {
       return true;
     }
     if (!user.isAllowed(permission, resourceType, resourceName)) {
@@ -58,10 +53,8 @@ final class UserAuthorizer implements Authorizer {
           channel,
           user.name(),
           formatAccess(permission, resourceType, resourceName));
-    } else if (cache != null
-        && cache.size() < MAX_CACHED_NAME_COUNT
-        && resourceName.length() <= MAX_CACHED_NAME_LENGTH) {
-      cache.add(resourceName);
+    } else if (cacheable) {
+      cache.addName(user, permission, resourceName);
     }
     return true;
   }
@@ -70,17 +63,6 @@ final class UserAuthorizer implements Authorizer {
   public boolean hasPermission(
       Permission permission, ResourceType resourceType, String resourceName) {
     return user.isAllowed(permission, resourceType, resourceName);
-  }
-
-  private @Nullable Set<String> findCache(Permission permission, ResourceType resourceType) {
-    if (resourceType != ResourceType.TOPIC) {
-      return null;
-    }
-    return switch (permission) {
-      case WRITE -> writableTopics;
-      case READ -> readableTopics;
-      case DESCRIBE, MANAGE -> null;
-    };
   }
 
   private String formatAccess(Permission permission, ResourceType resourceType, String name) {

@@ -1,6 +1,7 @@
 package io.flotilla.kafka.network;
 
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The same for the request that is being processed. */
   private long requestArrivalNanos;
 
+  /** Whether the frame at the front has been admitted, and has asked for a reservation. */
+  private boolean memoryRequested;
+
   private boolean serviceScheduled;
   private boolean inputShutDown;
   private boolean closing;
@@ -51,7 +56,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.group = group;
     input =
         new FrameBuffer(
-            channel.alloc(), group.incompleteRequestBudget, group.limits.maxRequestBytes());
+            channel.alloc(),
+            group.incompleteRequestBudget,
+            group.controlFrameBudget,
+            group.limits.maxRequestBytes());
     responses = new ResponseQueue(channel, group.responseBudget, this::scheduleService);
     processor = processorFactory.apply(this);
   }
@@ -79,11 +87,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends {@code frame} after all earlier responses, and takes ownership of it. */
   public void sendResponse(ByteBuf frame) {
+    sendResponse(frame, /* reservation= */ null);
+  }
+
+  /** Also takes {@code reservation}, which stands for the frame until it is written. */
+  public void sendResponse(ByteBuf frame, SharedBudget.@Nullable Reservation reservation) {
     if (closed) {
       frame.release();
+      if (reservation != null) {
+        reservation.release();
+      }
       return;
     }
-    responses.addEncoded(frame);
+    responses.addEncoded(frame, reservation);
     scheduleService();
   }
 
@@ -93,6 +109,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public ByteBuf allocateBuffer(int initialCapacity) {
     return channel.alloc().ioBuffer(initialCapacity);
+  }
+
+  public SharedBudgets getSharedBudgets() {
+    return group.sharedBudgets;
   }
 
   public MemoryBudget getResponseBudget() {
@@ -260,7 +280,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void processRequests() {
-    while (!closed && input.hasCompleteFrame() && tryAdmitRequest()) {
+    while (!closed && input.hasCompleteFrame() && tryAdmitFrame()) {
       requestArrivalNanos = inputArrivalNanos;
       processor.processRequest(input.readFrame());
     }
@@ -268,6 +288,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (!closed && !inputShutDown) {
       channel.config().setAutoRead(input.isEmpty() || tryAdmitInput());
     }
+  }
+
+  /** A granted request starts at once, because other connections can be waiting for its bytes. */
+  private boolean tryAdmitFrame() {
+    if (memoryRequested) {
+      memoryRequested = suspensionCount > 0;
+    } else if (tryAdmitRequest()) {
+      Api api = input.findApi();
+      memoryRequested = api != null && processor.reserveMemory(api, input.getFrameLength());
+    } else {
+      return false;
+    }
+    return !memoryRequested;
   }
 
   /** After returning false, the end of the blocking condition services the connection again. */
@@ -290,7 +323,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     if (!input.tryReserveIncompleteFrame()) {
-      group.incompleteRequestBudget.addWaiter(serviceTask);
+      input.getBudget().addWaiter(serviceTask);
       return false;
     }
     return true;
@@ -301,10 +334,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    * can exhaust either budget.
    */
   void closeIfStalledSince(long cutoffNanos) {
-    boolean holdsRequestBudget = input.isReserved() && group.incompleteRequestBudget.isExhausted();
+    boolean holdsRequestBudget = input.isReserved() && input.getBudget().isExhausted();
     boolean stalledSending = holdsRequestBudget && input.isIncompleteSince(cutoffNanos);
     boolean stalledReading =
-        (holdsRequestBudget || group.responseBudget.isExhausted())
+        (holdsRequestBudget
+                || group.responseBudget.isExhausted()
+                || (responses.hasReservation()
+                    && group.sharedBudgets.largeResponses().hasWaiters()))
             && responses.isBlockedSince(cutoffNanos);
     if (stalledSending || stalledReading) {
       closeWithReason(

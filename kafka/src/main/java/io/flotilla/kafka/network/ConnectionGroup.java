@@ -33,6 +33,11 @@ public final class ConnectionGroup {
   final EventExecutor eventLoop;
   final ConnectionLimits limits;
   final MemoryBudget incompleteRequestBudget;
+
+  /** For requests other than Produce, which keep their frames while they wait for a budget. */
+  final MemoryBudget controlFrameBudget;
+
+  final SharedBudgets sharedBudgets;
   final MemoryBudget appendBudget;
   final MemoryBudget responseBudget;
   final Executor nodeThread;
@@ -48,11 +53,17 @@ public final class ConnectionGroup {
 
   /** The group gets one of {@code groupCount} equal shares of each budget. */
   public ConnectionGroup(
-      EventExecutor eventLoop, Executor nodeThread, ConnectionLimits limits, int groupCount) {
+      EventExecutor eventLoop,
+      Executor nodeThread,
+      ConnectionLimits limits,
+      SharedBudgets sharedBudgets,
+      int groupCount) {
     this.eventLoop = eventLoop;
     this.limits = limits;
     long shareBytes = limits.budgetBytes() / groupCount;
     incompleteRequestBudget = new MemoryBudget(eventLoop, shareBytes);
+    controlFrameBudget = new MemoryBudget(eventLoop, shareBytes / 2);
+    this.sharedBudgets = sharedBudgets;
     appendBudget = new MemoryBudget(eventLoop, shareBytes);
     responseBudget = new MemoryBudget(eventLoop, shareBytes);
     this.nodeThread = nodeThread;
@@ -115,7 +126,10 @@ public final class ConnectionGroup {
   }
 
   private void closeStalledConnections() {
-    if (incompleteRequestBudget.isExhausted() || responseBudget.isExhausted()) {
+    if (incompleteRequestBudget.isExhausted()
+        || controlFrameBudget.isExhausted()
+        || responseBudget.isExhausted()
+        || sharedBudgets.largeResponses().hasWaiters()) {
       long cutoffNanos = System.nanoTime() - limits.stallTimeout().toNanos();
       for (Connection connection : List.copyOf(connections)) {
         connection.closeIfStalledSince(cutoffNanos);

@@ -1,9 +1,11 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /** Splits received bytes into request frames. Frames that arrive in one read are not copied. */
 final class FrameBuffer {
@@ -17,15 +19,26 @@ final class FrameBuffer {
   private static final int MAX_READ_BYTES = 64 * 1024;
 
   private final ByteBufAllocator allocator;
-  private final MemoryBudget budget;
+  private final MemoryBudget produceBudget;
+  private final MemoryBudget controlBudget;
   private final int maxRequestBytes;
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+
+  /** The budget of the latest frame that needed a reservation. */
+  private MemoryBudget budget;
+
   private int reservedBytes;
   private long reservationNanos;
 
-  FrameBuffer(ByteBufAllocator allocator, MemoryBudget budget, int maxRequestBytes) {
+  FrameBuffer(
+      ByteBufAllocator allocator,
+      MemoryBudget produceBudget,
+      MemoryBudget controlBudget,
+      int maxRequestBytes) {
     this.allocator = allocator;
-    this.budget = budget;
+    this.produceBudget = produceBudget;
+    this.controlBudget = controlBudget;
+    budget = produceBudget;
     this.maxRequestBytes = maxRequestBytes;
   }
 
@@ -59,7 +72,18 @@ final class FrameBuffer {
         && bytes.readableBytes() - Integer.BYTES >= getFrameLength();
   }
 
-  private int getFrameLength() {
+  /** Returns the API of the frame at the front, or null if it is unknown or has not arrived. */
+  @Nullable Api findApi() {
+    return bytes.readableBytes() < Integer.BYTES + Short.BYTES
+        ? null
+        : Api.findByKey(bytes.getShort(bytes.readerIndex() + Integer.BYTES));
+  }
+
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
+  int getFrameLength() {
     int length = bytes.getInt(bytes.readerIndex());
     InvalidRequestException.checkRange("requestBytes", length, maxRequestBytes);
     return length;
@@ -76,6 +100,7 @@ final class FrameBuffer {
     if (isReserved() || bytes.readableBytes() < UNBUDGETED_BYTES) {
       return true;
     }
+    budget = findApi() == Api.PRODUCE ? produceBudget : controlBudget;
     if (budget.isExhausted()) {
       return false;
     }

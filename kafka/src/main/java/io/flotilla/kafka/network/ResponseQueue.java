@@ -5,13 +5,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the responses of a connection in request order, and counts the unwritten bytes. */
 final class ResponseQueue {
   /** A position in the response order. */
   sealed interface Entry permits EncodedResponse, PipelinedResponse {}
 
-  private record EncodedResponse(ByteBuf frame) implements Entry {}
+  private record EncodedResponse(ByteBuf frame, SharedBudget.@Nullable Reservation reservation)
+      implements Entry {}
 
   private final Channel channel;
   private final MemoryBudget budget;
@@ -20,6 +22,10 @@ final class ResponseQueue {
   final DeadlineTimer deadlines;
   private long pipelinedRequestBytes;
   private long unwrittenBytes;
+
+  /** The part of {@code unwrittenBytes} that reservations cover instead of {@code budget}. */
+  private long reservedBytes;
+
   private int blockedWriteCount;
   private long lastProgressNanos;
   private boolean flushed;
@@ -41,9 +47,19 @@ final class ResponseQueue {
     entries.add(response);
   }
 
-  void addEncoded(ByteBuf frame) {
-    chargeBytes(frame.readableBytes());
-    entries.add(new EncodedResponse(frame));
+  void addEncoded(ByteBuf frame, SharedBudget.@Nullable Reservation reservation) {
+    if (reservation == null) {
+      chargeBytes(frame.readableBytes());
+    } else {
+      reservation.setSize(frame.readableBytes());
+      reservedBytes += frame.readableBytes();
+      unwrittenBytes += frame.readableBytes();
+    }
+    entries.add(new EncodedResponse(frame, reservation));
+  }
+
+  boolean hasReservation() {
+    return reservedBytes > 0;
   }
 
   int getEntryCount() {
@@ -77,9 +93,16 @@ final class ResponseQueue {
     ChannelFuture lastWrite = null;
     long flushedBytes = 0;
     while (isFirstEntryComplete()) {
+      SharedBudget.Reservation reservation =
+          entries.peek() instanceof EncodedResponse response ? response.reservation() : null;
       ByteBuf frames = removeFrames();
-      flushedBytes += frames.readableBytes();
+      int frameBytes = frames.readableBytes();
       lastWrite = channel.write(frames);
+      if (reservation == null) {
+        flushedBytes += frameBytes;
+      } else {
+        var _ = lastWrite.addListener(_ -> releaseReservation(reservation, frameBytes));
+      }
     }
     if (lastWrite == null) {
       return;
@@ -104,7 +127,7 @@ final class ResponseQueue {
 
   /** Removes one encoded response, or a run of pipelined ones, which then share a buffer. */
   private ByteBuf removeFrames() {
-    if (entries.peek() instanceof EncodedResponse(ByteBuf frame)) {
+    if (entries.peek() instanceof EncodedResponse(ByteBuf frame, _)) {
       entries.remove();
       return frame;
     }
@@ -140,12 +163,22 @@ final class ResponseQueue {
   void release() {
     deadlines.cancelTimer();
     for (Entry entry : entries) {
-      if (entry instanceof EncodedResponse(ByteBuf frame)) {
-        releaseBytes(frame.readableBytes());
+      if (entry instanceof EncodedResponse(ByteBuf frame, var reservation)) {
+        if (reservation == null) {
+          releaseBytes(frame.readableBytes());
+        } else {
+          releaseReservation(reservation, frame.readableBytes());
+        }
         frame.release();
       }
     }
     entries.clear();
+  }
+
+  private void releaseReservation(SharedBudget.Reservation reservation, int frameBytes) {
+    reservedBytes -= frameBytes;
+    unwrittenBytes -= frameBytes;
+    reservation.release();
   }
 
   private void chargeBytes(long bytes) {

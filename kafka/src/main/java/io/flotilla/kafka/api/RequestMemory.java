@@ -1,0 +1,161 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.network.SharedBudget;
+import io.flotilla.kafka.network.SharedBudget.Reservation;
+import io.flotilla.kafka.network.SharedBudgets;
+import io.flotilla.kafka.protocol.Api;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservations of the request for which a connection is suspended. They end with its response
+ * or, if the connection closes, when the node thread has finished the request's calls. Confined to
+ * the event loop.
+ */
+final class RequestMemory {
+  /** A response of at most this size needs no reservation. */
+  static final int UNBUDGETED_RESPONSE_BYTES = 16 * 1024;
+
+  /** Heartbeats, and the requests of a client with few partitions, never wait. */
+  private static final int UNBUDGETED_HEAP_BYTES = 32 * 1024;
+
+  /** The heap for one byte of a request: an element of 16 bytes becomes objects of up to 512. */
+  private static final int EXPANSION_FACTOR = 32;
+
+  /** The same for the requests whose elements have 4 bytes. */
+  private static final int DENSE_EXPANSION_FACTOR = 128;
+
+  private final Connection connection;
+  private final List<Reservation> reservations = new ArrayList<>();
+  private @Nullable Reservation responseReservation;
+  private int pendingCallCount;
+  private boolean closed;
+
+  RequestMemory(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns whether the request needs a reservation. The connection is suspended until then. */
+  boolean reserveParsedRequest(Api api, int requestBytes) {
+    long heapBytes = (long) requestBytes * getExpansionFactor(api);
+    if (heapBytes <= UNBUDGETED_HEAP_BYTES) {
+      return false;
+    }
+    connection.suspendProcessing();
+    reserveBytes(selectRequestBudget(api), heapBytes, _ -> connection.resumeProcessing());
+    return true;
+  }
+
+  private static int getExpansionFactor(Api api) {
+    return switch (api) {
+      case PRODUCE -> 0;
+      case OFFSET_FETCH,
+          OFFSET_DELETE,
+          DESCRIBE_GROUPS,
+          DELETE_GROUPS,
+          DESCRIBE_CONFIGS,
+          DESCRIBE_LOG_DIRS,
+          FIND_COORDINATOR ->
+          DENSE_EXPANSION_FACTOR;
+      default -> EXPANSION_FACTOR;
+    };
+  }
+
+  private SharedBudget selectRequestBudget(Api api) {
+    SharedBudgets budgets = connection.getSharedBudgets();
+    return switch (api) {
+      case FETCH -> budgets.fetchRequests();
+      case CREATE_TOPICS,
+          DELETE_TOPICS,
+          CREATE_PARTITIONS,
+          ALTER_CONFIGS,
+          INCREMENTAL_ALTER_CONFIGS,
+          DESCRIBE_CONFIGS ->
+          budgets.catalogRequests();
+      default -> budgets.otherRequests();
+    };
+  }
+
+  /** Runs {@code step} on the event loop after the grant, unless the connection has closed. */
+  void reserveBytes(SharedBudget budget, long sizeBytes, Consumer<Reservation> step) {
+    reservations.add(
+        budget.reserveBytes(
+            sizeBytes,
+            reservation ->
+                connection.submitFromOtherThread(
+                    () -> {
+                      if (connection.isOpen()) {
+                        step.accept(reservation);
+                      }
+                    })));
+  }
+
+  /** Ends one reservation before the request does. */
+  void releaseReservation(Reservation reservation) {
+    reservations.remove(reservation);
+    reservation.release();
+  }
+
+  /** Runs {@code step} once a response of about {@code sizeBytes} may be encoded. */
+  void reserveResponse(long sizeBytes, Runnable step) {
+    if (sizeBytes <= UNBUDGETED_RESPONSE_BYTES || responseReservation != null) {
+      step.run();
+      return;
+    }
+    reserveBytes(
+        connection.getSharedBudgets().largeResponses(),
+        sizeBytes,
+        reservation -> {
+          responseReservation = reservation;
+          step.run();
+        });
+  }
+
+  /** Ends the request, and returns the reservation of its response, which the caller must end. */
+  @Nullable Reservation finishRequest() {
+    Reservation response = responseReservation;
+    responseReservation = null;
+    reservations.remove(response);
+    releaseReservations();
+    return response;
+  }
+
+  /**
+   * Ends the current reservations once the node thread has run the tasks submitted so far. For a
+   * request that then waits for other clients, and whose state has another limit meanwhile.
+   */
+  void releaseAfterSubmittedTasks() {
+    if (!reservations.isEmpty()) {
+      List<Reservation> current = List.copyOf(reservations);
+      connection.submitToNodeThread(() -> current.forEach(Reservation::release));
+    }
+  }
+
+  void recordCallStart() {
+    pendingCallCount++;
+  }
+
+  void recordCallEnd() {
+    pendingCallCount--;
+    releaseIfAbandoned();
+  }
+
+  void close() {
+    closed = true;
+    releaseIfAbandoned();
+  }
+
+  private void releaseIfAbandoned() {
+    if (closed && pendingCallCount == 0) {
+      releaseReservations();
+    }
+  }
+
+  private void releaseReservations() {
+    reservations.forEach(Reservation::release);
+    reservations.clear();
+  }
+}
