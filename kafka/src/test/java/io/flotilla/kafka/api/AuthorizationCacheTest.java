@@ -37,6 +37,6 @@ class AuthorizationCacheTest {
   }
 
   private static User createUser() {
-    return new User("tenant", Role.values()[0], List.of(), List.of());
+    return new User("tenant", Role.NONE, List.of(), List.of());
   }
 }

@@ -1,0 +1,15 @@
+# Lookups by timestamp exhausted the heap
+
+**Found by** a model-made test of the guards. 100 librdkafka consumers called `offsets_for_times` for 16 partitions
+with one batch of 500 kB each. The leader exited with `OutOfMemoryError` (256 MiB), and so did its successor.
+
+**Cause.** A request ran eight queries at a time, and nothing limited the requests. The batches waited for the search
+threads in an unbounded queue.
+
+**Fix.** A query reserves 2 MiB of a node-wide `SharedBudget` before it reads, and keeps them until its search has ended,
+also if the connection closes. `MemoryBudget` was not used, because each event loop has its own, and each can be
+exceeded by one request.
+
+**Cost.** One query runs per 64 MiB of heap. Lookups that wait for a stalled disk or peer delay the node's other lookups.
+
+**Tests.** `RequestMemoryTest.timestampLookupsOfAllConnectionsShareOneBudget`; the case `memory_limits.timestamp_lookups`.
