@@ -38,19 +38,21 @@ public final class AuditLog {
   private AuditLog() {}
 
   public static void recordAdminCall(Port port, Channel channel, String principal, String call) {
-    writeLine("admin_call", port, channel, principal, call);
+    // The admin API has bounded the call, and any part of it can be what matters.
+    writeLine(
+        "admin_call", port, channel, principal, port == Port.ADMIN ? call : shortenValue(call));
   }
 
   public static void recordFailedAuthentication(
       Port port, Channel channel, String principal, String reason) {
     if (!(port == Port.PEER && isRepeatedPeerRefusal(principal + reason)) && tryAdmitRefusal()) {
-      writeLine("authentication_failed", port, channel, principal, reason);
+      writeLine("authentication_failed", port, channel, principal, shortenValue(reason));
     }
   }
 
   public static void recordDenial(Port port, Channel channel, String principal, String access) {
     if (tryAdmitRefusal()) {
-      writeLine("access_denied", port, channel, principal, access);
+      writeLine("access_denied", port, channel, principal, shortenValue(access));
     }
   }
 
@@ -91,17 +93,19 @@ public final class AuditLog {
         event,
         port.name().toLowerCase(Locale.ROOT),
         channel.remoteAddress(),
-        quoteValue(principal),
+        quoteValue(shortenValue(principal)),
         quoteValue(detail));
+  }
+
+  private static String shortenValue(String value) {
+    return value.length() > MAX_VALUE_LENGTH ? value.substring(0, MAX_VALUE_LENGTH) + "..." : value;
   }
 
   /** Clients choose these values, so they must not be able to end a field or a line. */
   static String quoteValue(String value) {
-    String shortened =
-        value.length() > MAX_VALUE_LENGTH ? value.substring(0, MAX_VALUE_LENGTH) + "..." : value;
     return '"'
         + ESCAPED_CHARACTERS
-            .matcher(shortened)
+            .matcher(value)
             .replaceAll(match -> "\"\\".contains(match.group()) ? "\\\\$0" : "?")
         + '"';
   }

@@ -222,6 +222,7 @@ public final class AdminConnection {
 
   private static AdminResponse decodeReply(
       AdminHttp.Reply reply, Class<? extends AdminResponse> responseType) throws IOException {
+    // A node of release 0.2 sends no failure in this case.
     if (reply.statusCode() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
       return new Failure(FailureKind.INVALID_REQUEST, "the request is too large; split it");
     }

@@ -119,8 +119,13 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
       return "User '%s' has the role %s, but %s %s requires %s"
           .formatted(user.name(), user.role(), request.method(), path, requiredRole);
     }
-    // A browser adds its stored credentials to a request that any web page can cause.
-    return requiredRole == Role.OPERATOR && request.headers().contains(HttpHeaderNames.ORIGIN)
+    return findOriginDenial(request, path);
+  }
+
+  /** Any web page can make a browser send a request, to which that adds its stored credentials. */
+  static @Nullable String findOriginDenial(HttpRequest request, String path) {
+    return !request.method().equals(HttpMethod.GET)
+            && request.headers().contains(HttpHeaderNames.ORIGIN)
         ? "%s %s is not accepted from a web page".formatted(request.method(), path)
         : null;
   }

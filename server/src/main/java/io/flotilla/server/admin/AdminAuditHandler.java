@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,14 @@ final class AdminAuditHandler extends ChannelDuplexHandler {
     if (endpoint == null
         && message instanceof FullHttpRequest request
         && !request.method().equals(HttpMethod.GET)) {
-      endpoint = request.method() + " " + request.uri();
-      recordCall(context, endpoint + " " + formatBody(ByteBufUtil.getBytes(request.content())));
+      endpoint = request.method() + " " + new QueryStringDecoder(request.uri()).rawPath();
+      recordCall(
+          context,
+          endpoint
+              + " "
+              + (request.decoderResult().isSuccess()
+                  ? formatBody(ByteBufUtil.getBytes(request.content()))
+                  : "(not read)"));
     }
     context.fireChannelRead(message);
   }

@@ -8,9 +8,10 @@ import io.flotilla.kafka.network.ChannelSender;
 import io.flotilla.kafka.network.StallDetector;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,9 +20,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AttributeKey;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger logger = LoggerFactory.getLogger(AdminHandler.class);
 
+  private static final AttributeKey<Boolean> UNREAD_INPUT =
+      AttributeKey.valueOf("admin-unread-input");
+  private static final int LINGER_SECONDS = 5;
   private static final ChannelSender.PendingResponse HTTP_RESPONSE =
       new ChannelSender.PendingResponse((byte) 'H', () -> true, /* needsProbe= */ true);
 
@@ -54,6 +61,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     requestReceived = true;
     if (request.decoderResult().isFailure()) {
       String message = "malformed HTTP request: " + request.decoderResult().cause().getMessage();
+      context.channel().attr(UNREAD_INPUT).set(true);
       sendResponse(context, new Failure(FailureKind.INVALID_REQUEST, message));
       return;
     }
@@ -65,12 +73,33 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     switch (path) {
       case AdminCall.LIVENESS_PATH -> sendHealth(context, "live", true);
       case AdminCall.READINESS_PATH -> sendHealth(context, "ready", backend.isReady());
-      default ->
+      default -> {
+        Failure refusal = findRefusal(request, uri);
+        if (refusal == null) {
           executeCall(
               context,
               new AdminCall(
                   request.method().name(), path, ByteBufUtil.getBytes(request.content())));
+        } else {
+          sendResponse(context, refusal);
+        }
+      }
     }
+  }
+
+  private static @Nullable Failure findRefusal(FullHttpRequest request, QueryStringDecoder uri) {
+    // A port without TLS has no AdminAccessHandler.
+    String denial = AdminAccessHandler.findOriginDenial(request, uri.rawPath());
+    if (denial != null) {
+      return new Failure(FailureKind.FORBIDDEN, denial);
+    }
+    // An ignored "?dry_run=true" would start the operation.
+    return uri.rawQuery().isEmpty()
+        ? null
+        : new Failure(
+            FailureKind.INVALID_REQUEST,
+            "%s %s takes no query; parameters belong in the JSON body: query='%s'"
+                .formatted(request.method(), uri.rawPath(), uri.rawQuery()));
   }
 
   @Override
@@ -187,6 +216,20 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    context.writeAndFlush(response).addListener(_ -> closeChannel(context.channel()));
+  }
+
+  /** Closing with unread input would reset the connection and discard the response. */
+  private static void closeChannel(Channel channel) {
+    if (channel.hasAttr(UNREAD_INPUT) && channel instanceof DuplexChannel socket) {
+      var _ = socket.shutdownOutput();
+      Runnable closeTask =
+          () -> {
+            var _ = socket.close();
+          };
+      var _ = channel.eventLoop().schedule(closeTask, LINGER_SECONDS, TimeUnit.SECONDS);
+    } else {
+      var _ = channel.close();
+    }
   }
 }

@@ -25,6 +25,8 @@ final class AdminRequestParser {
   private static final Pattern CONTROL_OPERATION =
       Pattern.compile("POST /v1/operations/([^/]+)/([^/]+)");
 
+  private record NoParameters() {}
+
   private final JsonMapper mapper = AdminJson.createRequestMapper();
 
   /**
@@ -129,11 +131,11 @@ final class AdminRequestParser {
                   call,
                   AdminRequest.SubmitOperation.class,
                   Map.of("request_id", UUID.randomUUID().toString(), "dry_run", false)));
-      default -> parsePathParameters(endpoint);
+      default -> parsePathParameters(endpoint, call);
     };
   }
 
-  private static Optional<AdminRequest> parsePathParameters(String endpoint) {
+  private Optional<AdminRequest> parsePathParameters(String endpoint, AdminCall call) {
     Matcher matcher = DESCRIBE_TOPIC.matcher(endpoint);
     if (matcher.matches()) {
       return Optional.of(
@@ -145,6 +147,9 @@ final class AdminRequestParser {
     if (matcher.usePattern(CONTROL_OPERATION).matches()) {
       for (AdminRequest.Action action : AdminRequest.Action.values()) {
         if (AdminCall.formatAction(action).equals(matcher.group(2))) {
+          if (call.body().length > 0) {
+            var _ = parseBody(call, NoParameters.class, Map.of());
+          }
           return Optional.of(
               new AdminRequest.ControlOperation(parseOperationId(matcher.group(1)), action));
         }
@@ -162,8 +167,7 @@ final class AdminRequestParser {
     }
   }
 
-  private AdminRequest parseBody(
-      AdminCall call, Class<? extends AdminRequest> type, Map<String, Object> defaults) {
+  private <T> T parseBody(AdminCall call, Class<T> type, Map<String, Object> defaults) {
     try {
       String sizeError = AdminBodyLimits.findError(call.body());
       if (sizeError != null) {

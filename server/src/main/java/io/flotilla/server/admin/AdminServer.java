@@ -16,7 +16,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -142,7 +141,7 @@ public final class AdminServer implements AutoCloseable {
         pipeline.addLast(new AdminAccessHandler(backend::findAccessPolicy));
       }
       pipeline.addLast(
-          new HttpObjectAggregator(MAX_BODY_BYTES),
+          new AdminBodyAggregator(),
           new AdminAuditHandler(),
           new AdminHandler(backend, parser, stalls));
     }

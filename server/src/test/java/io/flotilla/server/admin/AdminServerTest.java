@@ -143,6 +143,13 @@ class AdminServerTest {
           POST | /v1/operations | {"spec": {"type": "rebalance"}, "dryrun": true} | 400 | dryrun
           POST | /v1/operations | {"spec": {"type": "split"}} | 400 | split
           POST | /v1/operations | {"spec": null} | 400 | spec
+          POST | /v1/operations?dry_run=true | {"spec": {"type": "rebalance"}} | 400 | dry_run=true
+          POST | /v1/operations/1/cancel | {"dry_run": true} | 400 | dry_run
+          POST | /v1/topics/delete | {"name": "auth", "topic_id": ""} | 400 | topic_id
+          POST | /v1/topics/delete | {"name": "auth", "topic_id": " "} | 400 | topic_id
+          POST | /v1/recovery | {"group": 1, "accept_data_loss": true, "plan_id": ""} | 400 | plan_id
+          POST | /v1/settings | {"key": "dead_node_delay", "value": ""} | 400 | value
+          POST | /v1/users | {"change": {"type": "set_role", "user": "u", "role": 2}} | 400 | role
           GET | /v1/operations/first | '' | 400 | first
           POST | /v1/operations/1/undo | '' | 404 | undo
           DELETE | /v1/topics | '' | 404 | DELETE /v1/topics
@@ -198,7 +205,33 @@ class AdminServerTest {
             sendText(
                 "POST /v1/topics HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
                     .formatted(AdminServer.MAX_BODY_BYTES + 1)))
-        .startsWith("HTTP/1.1 413");
+        .startsWith("HTTP/1.1 400")
+        .contains("\"kind\":\"invalid_request\"", "at most " + AdminServer.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void answersClientThatSendsOrAnnouncesOversizedBody() throws IOException {
+    int bodyBytes = 4 * AdminServer.MAX_BODY_BYTES;
+    assertThat(sendRequest("POST", "/v1/topics", " ".repeat(bodyBytes))).startsWith("HTTP/1.1 400");
+    assertThat(
+            sendText(
+                "POST /v1/topics HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(bodyBytes)))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void refusesChangeFromWebPageWithoutTls() throws IOException {
+    assertThat(
+            sendText(
+                "POST /v1/operations/1/cancel HTTP/1.1\r\nOrigin: http://example.test\r\n\r\n"))
+        .startsWith("HTTP/1.1 403");
+    assertThat(backend.requests).isEmpty();
+  }
+
+  @Test
+  void acceptsEmptyObjectAsBodyWithoutParameters() throws IOException {
+    assertThat(sendRequest("POST", "/v1/operations/1/pause", "{}")).startsWith("HTTP/1.1 200");
   }
 
   @Test
