@@ -5,6 +5,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.ProblemCollector;
+import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.cluster.Cluster;
@@ -54,8 +55,9 @@ public final class AdminClient implements TopicService {
   private final UpgradeClient upgrades;
   private final TopicNameResolver topicNames;
   private final RequestSender sender;
+  private final long maxHeapBytes;
 
-  AdminClient(Cluster cluster, Messenger messenger, Scheduler scheduler) {
+  AdminClient(Cluster cluster, Messenger messenger, Scheduler scheduler, long maxHeapBytes) {
     this.cluster = cluster;
     this.messenger = messenger;
     this.scheduler = scheduler;
@@ -63,6 +65,7 @@ public final class AdminClient implements TopicService {
     this.topics = new TopicClient(cluster, scheduler);
     this.topicNames = new TopicNameResolver(cluster, scheduler, topics, messenger.getLocalNodeId());
     this.sender = RequestSender.LOCAL;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   private AdminClient(AdminClient parent, RequestSender sender) {
@@ -73,6 +76,7 @@ public final class AdminClient implements TopicService {
     this.topics = parent.topics;
     this.topicNames = parent.topicNames;
     this.sender = sender;
+    this.maxHeapBytes = parent.maxHeapBytes;
   }
 
   @Override
@@ -325,6 +329,10 @@ public final class AdminClient implements TopicService {
   private void initCluster(AdminRequest.Init request, Consumer<AdminResponse> callback) {
     try {
       SpecChecks.checkGroupCount(request.groups());
+      HeapLimits.checkFounding(
+          (long) request.groups() * request.replicationFactor(),
+          request.expectedNodes(),
+          maxHeapBytes);
     } catch (RefusalException e) {
       callback.accept(e.toFailure());
       return;

@@ -43,7 +43,12 @@ public final class CatalogHost {
   private CatalogHost(Cluster cluster, ControllerEnvironment environment) {
     this.cluster = cluster;
     this.environment = environment;
-    this.adminClient = new AdminClient(cluster, environment.messenger(), environment.scheduler());
+    this.adminClient =
+        new AdminClient(
+            cluster,
+            environment.messenger(),
+            environment.scheduler(),
+            environment.tuning().maxHeapBytes());
   }
 
   /** Creates the host and registers its endpoints with {@code messenger}. */

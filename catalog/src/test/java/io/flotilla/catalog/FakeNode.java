@@ -33,6 +33,7 @@ import java.util.TreeMap;
 final class FakeNode implements Cluster.Listener {
   final int nodeId;
   final SortedMap<Integer, Member> replicas = new TreeMap<>();
+  long maxHeapBytes = 1 << 30;
   long freeDiskBytes = 1L << 40;
   Cluster membership;
   CatalogHost catalogHost;
@@ -79,7 +80,10 @@ final class FakeNode implements Cluster.Listener {
     }
     catalogHost =
         CatalogHost.create(
-            membership, messenger, process.getScheduler(), CatalogTuning.createDefault());
+            membership,
+            messenger,
+            process.getScheduler(),
+            CatalogTuning.createDefault(maxHeapBytes));
     catalogReplica = null;
     messenger.serve(
         ControlEndpoints.GROUP,
@@ -205,7 +209,8 @@ final class FakeNode implements Cluster.Listener {
               reported,
               /* divergedReplicas= */ List.of(),
               /* producerLimitReached= */ false,
-              TopologySummary.create(membership.getTopology()));
+              TopologySummary.create(membership.getTopology()),
+              maxHeapBytes);
       membership
           .getGroupClient()
           .call(

@@ -94,14 +94,17 @@ class TopicTest {
   }
 
   @Test
-  void topicThatIsRecreatedWithTheSameRequestIdHasAnotherId() {
+  void retryOfCreationDoesNotRecreateDeletedTopic() {
     var creation = new AdminRequest.CreateTopics("fixed", List.of("u"), 1);
     cluster.execute(creation, AdminResponse.TopicList.class);
     UUID firstId = fetchTopicId("u");
     cluster.execute(new AdminRequest.DeleteTopic("u", firstId), AdminResponse.TopicDeleted.class);
 
-    cluster.execute(creation, AdminResponse.TopicList.class);
+    assertThat(cluster.execute(creation, AdminResponse.Failure.class).message())
+        .contains("deleted since", "request_id");
 
+    cluster.execute(
+        new AdminRequest.CreateTopics("other", List.of("u"), 1), AdminResponse.TopicList.class);
     assertThat(fetchTopicId("u")).isNotEqualTo(firstId);
   }
 

@@ -111,7 +111,10 @@ final class NodeReporter {
                 : List.of(),
             context.getMessenger().getFormatVersion() >= 2
                 && context.getProducerBudget().isExhausted(),
-            context.getMessenger().getFormatVersion() >= 2 ? summarizeTopology() : null);
+            context.getMessenger().getFormatVersion() >= 2 ? summarizeTopology() : null,
+            context.getMessenger().getFormatVersion() >= 3
+                ? context.getTuning().catalog().maxHeapBytes()
+                : 0);
     context
         .getGroupClient()
         .call(

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param deadTimeoutNanos down or full time after which any node's replicas are replaced
  * @param leaderBalanceIntervalNanos between rounds of leadership transfers
  * @param waveIntervalNanos between the waves of moves to a new group
+ * @param maxHeapBytes of the local node
  */
 public record CatalogTuning(
     long reconcileIntervalNanos,
@@ -25,9 +26,10 @@ public record CatalogTuning(
     long blockingTimeoutNanos,
     long deadTimeoutNanos,
     long leaderBalanceIntervalNanos,
-    long waveIntervalNanos) {
+    long waveIntervalNanos,
+    long maxHeapBytes) {
 
-  public static CatalogTuning createDefault() {
+  public static CatalogTuning createDefault(long maxHeapBytes) {
     return new CatalogTuning(
         Duration.ofMillis(100).toNanos(),
         Duration.ofMillis(1500).toNanos(),
@@ -36,12 +38,13 @@ public record CatalogTuning(
         Duration.ofSeconds(20).toNanos(),
         Duration.ofMillis(ClusterSetting.DEAD_NODE_DELAY.getDefaultValue()).toNanos(),
         Duration.ofSeconds(2).toNanos(),
-        Duration.ofMillis(800).toNanos());
+        Duration.ofMillis(800).toNanos(),
+        maxHeapBytes);
   }
 
   /** Returns values that make repairs frequent in a simulation of a few minutes. */
   public static CatalogTuning createSmall(RandomGenerator random) {
-    CatalogTuning defaults = createDefault();
+    CatalogTuning defaults = createDefault(/* maxHeapBytes= */ 1 << 30);
     return new CatalogTuning(
         defaults.reconcileIntervalNanos,
         defaults.callTimeoutNanos,
@@ -50,6 +53,7 @@ public record CatalogTuning(
         Duration.ofSeconds(random.nextInt(3, 21)).toNanos(),
         Duration.ofSeconds(random.nextInt(30, 120)).toNanos(),
         Duration.ofMillis(random.nextInt(1000, 4000)).toNanos(),
-        Duration.ofMillis(random.nextInt(1, 200)).toNanos());
+        Duration.ofMillis(random.nextInt(1, 200)).toNanos(),
+        defaults.maxHeapBytes);
   }
 }

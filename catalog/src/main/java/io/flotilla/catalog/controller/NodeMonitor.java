@@ -160,6 +160,10 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().syncLatencyNanos() : 0;
   }
 
+  long getMaxHeapBytes(int nodeId) {
+    return hasReported(nodeId) ? contacts.get(nodeId).report().maxHeapBytes() : 0;
+  }
+
   @Nullable Release findRelease(int nodeId) {
     return isUp(nodeId) ? contacts.get(nodeId).report().release() : null;
   }

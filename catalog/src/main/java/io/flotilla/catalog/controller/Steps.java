@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
@@ -25,6 +26,7 @@ final class Steps {
   private static final class TermState {
     final Set<Object> busyKeys = new HashSet<>();
     boolean stopped;
+    long proposedPartitionCount;
   }
 
   private final ControllerEnvironment environment;
@@ -121,6 +123,29 @@ final class Steps {
     } else {
       log.propose(CatalogCommand.CODEC.encode(command), callback);
     }
+  }
+
+  /**
+   * As {@link #commitCommand}, for a command that adds partitions. It fails while it would exceed
+   * {@code limit} together with the unapplied ones.
+   */
+  void commitPartitions(
+      CatalogCommand command,
+      long addedCount,
+      HeapLimits.PartitionLimit limit,
+      Consumer<Boolean> callback) {
+    long proposedCount = termState.proposedPartitionCount;
+    if (addedCount > 0 && proposedCount > 0 && proposedCount + addedCount > limit.maxAddedCount()) {
+      callback.accept(false);
+      return;
+    }
+    termState.proposedPartitionCount += addedCount;
+    commitCommand(
+        command,
+        applied -> {
+          termState.proposedPartitionCount -= addedCount;
+          callback.accept(applied);
+        });
   }
 
   void callLeader(GroupRequest request) {

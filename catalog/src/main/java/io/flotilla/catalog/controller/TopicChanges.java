@@ -2,6 +2,7 @@ package io.flotilla.catalog.controller;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.TopicTable;
@@ -10,7 +11,10 @@ import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicChange.Outcome;
 import io.flotilla.common.log.TopicChange.Result;
 import io.flotilla.common.messaging.Messenger;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The request to change topics, and its handling on the catalog's leader. */
 public final class TopicChanges {
@@ -30,39 +34,57 @@ public final class TopicChanges {
     CatalogState state = context.state();
     String blocker = context.lostEntries().findIdBlocker();
     String extensionError = requireNonNullElse(blocker, TopicCreation.NO_OPEN_GROUP);
-    List<TopicChange> pending =
-        request.changes().stream()
-            .filter(change -> needsCommand(state.getTopics(), change))
-            .filter(change -> blocker == null || !(change.action() instanceof TopicChange.Extend))
-            .toList();
-    if (request.validateOnly() || pending.isEmpty()) {
-      callback.handleResponse(evaluateChanges(state, request, extensionError));
-    } else {
-      context
-          .steps()
-          .commitCommand(
-              new CatalogCommand.ChangeTopics(pending),
-              applied ->
-                  callback.handleResponse(
-                      applied ? evaluateChanges(state, request, extensionError) : null));
+    HeapLimits.PartitionLimit limit = HeapLimits.computePartitionLimit(state, context);
+    List<TopicChange> pending = new ArrayList<>();
+    Map<TopicChange, String> heapErrors = new HashMap<>();
+    long addedCount = 0;
+    for (TopicChange change : request.changes()) {
+      Topic topic = state.getTopics().findTopic(change);
+      if (topic == null || state.getTopics().findActionError(topic, change.action()) != null) {
+        continue;
+      }
+      if (!(change.action() instanceof TopicChange.Extend(int count))) {
+        pending.add(change);
+        continue;
+      }
+      int newCount = count - topic.partitionIds().length;
+      String heapError = limit.findError(addedCount + newCount);
+      if (heapError != null) {
+        heapErrors.put(change, heapError);
+      } else if (blocker == null) {
+        pending.add(change);
+        addedCount += newCount;
+      }
     }
-  }
-
-  private static boolean needsCommand(TopicTable topics, TopicChange change) {
-    Topic topic = topics.findTopic(change);
-    return topic != null && topics.findActionError(topic, change.action()) == null;
+    if (request.validateOnly() || pending.isEmpty()) {
+      callback.handleResponse(evaluateChanges(state, request, heapErrors, extensionError));
+    } else {
+      Steps steps = context.steps();
+      steps.commitPartitions(
+          new CatalogCommand.ChangeTopics(pending, steps.getMessenger().getFormatVersion() >= 3),
+          addedCount,
+          limit,
+          applied ->
+              callback.handleResponse(
+                  applied ? evaluateChanges(state, request, heapErrors, extensionError) : null));
+    }
   }
 
   /** {@code extensionError} is the message for a valid extension that is not applied. */
   private static Response evaluateChanges(
-      CatalogState state, Request request, String extensionError) {
+      CatalogState state,
+      Request request,
+      Map<TopicChange, String> heapErrors,
+      String extensionError) {
     return new Response(
         state.getTopicsVersion(),
         request.changes().stream()
             .map(
                 change ->
-                    evaluateChange(
-                        state.getTopics(), change, request.validateOnly(), extensionError))
+                    heapErrors.containsKey(change)
+                        ? new Result(Outcome.INVALID_VALUE, heapErrors.get(change))
+                        : evaluateChange(
+                            state.getTopics(), change, request.validateOnly(), extensionError))
             .toList());
   }
 

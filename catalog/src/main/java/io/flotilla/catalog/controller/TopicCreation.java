@@ -1,8 +1,10 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.TopicRules;
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
@@ -27,30 +29,46 @@ public final class TopicCreation {
       ControllerContext context, Request request, Messenger.Callback<Response> callback) {
     CatalogState state = context.state();
     List<CatalogCommand.TopicDefinition> topics = request.command().topics();
-    Response expected = evaluateTopics(state, topics, /* unavailableReason= */ null);
-    long validCount =
-        expected.results().stream()
-            .filter(r -> r.outcome() == TopicService.Outcome.CREATED)
-            .count();
+    HeapLimits.PartitionLimit limit = HeapLimits.computePartitionLimit(state, context);
+    Response expected = evaluateTopics(state, topics, limit, /* unavailableReason= */ null);
+    List<CatalogCommand.TopicDefinition> validTopics = new ArrayList<>();
+    long addedCount = 0;
+    for (int i = 0; i < topics.size(); i++) {
+      TopicService.CreationResult result = expected.results().get(i);
+      if (result.outcome() == TopicService.Outcome.CREATED) {
+        validTopics.add(topics.get(i));
+        addedCount += result.topic() == null ? topics.get(i).partitionCount() : 0;
+      }
+    }
     String blocker = context.lostEntries().findIdBlocker();
     if (request.validateOnly()
-        || validCount == 0
-        || (request.command().atomic() && validCount < topics.size())) {
+        || validTopics.isEmpty()
+        || (request.command().atomic() && validTopics.size() < topics.size())) {
       callback.handleResponse(expected);
     } else if (blocker != null) {
       // Without a response, the requester repeats the request while the first reports arrive.
       callback.handleResponse(
           context.hasNodeStates() && !context.lostEntries().hasPendingComparison()
-              ? evaluateTopics(state, topics, blocker)
+              ? evaluateTopics(state, topics, limit, blocker)
               : null);
     } else {
       context
           .steps()
-          .commitCommand(
-              makeIdsUnique(request.command(), state.getTopicsVersion()),
+          .commitPartitions(
+              makeIdsUnique(
+                  new CatalogCommand.CreateTopics(validTopics, request.command().atomic()),
+                  state.getTopicsVersion()),
+              addedCount,
+              limit,
               applied ->
                   callback.handleResponse(
-                      applied ? evaluateTopics(state, topics, NO_OPEN_GROUP) : null));
+                      applied
+                          ? evaluateTopics(
+                              state,
+                              topics,
+                              HeapLimits.computePartitionLimit(state, context),
+                              NO_OPEN_GROUP)
+                          : null));
     }
   }
 
@@ -78,6 +96,7 @@ public final class TopicCreation {
   private static Response evaluateTopics(
       CatalogState state,
       List<CatalogCommand.TopicDefinition> topics,
+      HeapLimits.PartitionLimit limit,
       @Nullable String unavailableReason) {
     List<TopicService.CreationResult> results = new ArrayList<>();
     int existingCount = state.getPartitions().getPartitionCount();
@@ -86,6 +105,14 @@ public final class TopicCreation {
       Topic topic = state.findTopic(name);
       String nameError = TopicRules.findNameError(definition);
       String countError = TopicRules.findCountError(definition.partitionCount(), existingCount);
+      // Consumer groups need their topic, and it is small.
+      if (countError == null && !name.equals(OffsetsTopic.NAME)) {
+        countError =
+            limit.findError(
+                existingCount
+                    - state.getPartitions().getPartitionCount()
+                    + definition.partitionCount());
+      }
       if (topic != null
           && topic.topicId().getMostSignificantBits()
               == definition.topicId().getMostSignificantBits()) {
@@ -102,6 +129,13 @@ public final class TopicCreation {
                 name,
                 TopicService.Outcome.ALREADY_EXISTS,
                 "Topic '%s' is still being deleted; its name is free when every group that owns a partition of it has a leader"
+                    .formatted(name)));
+      } else if (state.isCreationDeleted(definition)) {
+        results.add(
+            createResult(
+                name,
+                TopicService.Outcome.ALREADY_EXISTS,
+                "This request has created topic '%s' before, and it was deleted since; to create it again, use a new request_id"
                     .formatted(name)));
       } else if (nameError != null) {
         results.add(createResult(name, TopicService.Outcome.INVALID_NAME, nameError));

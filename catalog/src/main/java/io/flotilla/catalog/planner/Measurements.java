@@ -9,6 +9,10 @@ public interface Measurements {
 
   long getFreeDiskBytes(int nodeId);
 
+  default long getMaxHeapBytes(int nodeId) {
+    return 0;
+  }
+
   /** Returns the size of one replica of the group. */
   long getStoredBytes(int groupId);
 

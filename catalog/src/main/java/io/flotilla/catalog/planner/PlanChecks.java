@@ -12,7 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Refuses a plan that needs a group without a quorum or that would overfill a disk. */
+/** Refuses a plan that needs a group without a quorum or that would overfill a disk or a heap. */
 final class PlanChecks {
   /** The part of a node's free space that copies may use. The rest is left for new appends. */
   private static final double USABLE_FREE_FRACTION = 0.9;
@@ -30,6 +30,7 @@ final class PlanChecks {
   void checkPlan() throws RefusalException {
     checkQuorums();
     checkDiskSpace();
+    HeapLimits.checkPlan(state, measurements, plan);
   }
 
   private void checkQuorums() throws RefusalException {

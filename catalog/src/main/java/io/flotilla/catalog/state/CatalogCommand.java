@@ -107,9 +107,18 @@ public sealed interface CatalogCommand {
   record FinishOperation(long operationId, CatalogOperation.Outcome outcome)
       implements CatalogCommand {}
 
-  /** Applies each change that is valid. All have a topic ID. */
+  /**
+   * Applies each change that is valid. All have a topic ID.
+   *
+   * @param recordsDeletions whether the creation of a deleted topic can no longer be repeated
+   */
   @Tag(0x05b8a914)
-  record ChangeTopics(List<TopicChange> changes) implements CatalogCommand {}
+  record ChangeTopics(List<TopicChange> changes, @Since(3) boolean recordsDeletions)
+      implements CatalogCommand {
+    public ChangeTopics(List<TopicChange> changes) {
+      this(changes, /* recordsDeletions= */ false);
+    }
+  }
 
   /** Records that the owner has committed the deletion of these partitions. */
   @Tag(0x3107268e)

@@ -6,10 +6,13 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.raft.Member;
 import io.flotilla.schema.Since;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +29,15 @@ public final class CatalogState {
       long appliedIndex,
       long topologyVersion,
       long topicsVersion,
-      @Since(2) int firstLeaderEpoch) {}
+      @Since(2) int firstLeaderEpoch,
+      @Since(3) List<Long> deletedCreationIds) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
   /** Exceeds the difference between the versions of the lost topologies of any two nodes. */
   private static final long VERSION_MARGIN = 1 << 20;
+
+  private static final int MAX_DELETED_CREATION_COUNT = 10_000;
 
   private final Fleet fleet;
   private final PartitionTable partitions;
@@ -41,6 +47,10 @@ public final class CatalogState {
   private final RecoveryTable recovery;
   private final FleetCommands fleetCommands;
   private final OperationCommands operationCommands;
+
+  /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
+  private final SequencedSet<Long> deletedCreationIds;
+
   private AccessPolicy accessPolicy;
   private long appliedIndex;
   private long topologyVersion;
@@ -56,6 +66,7 @@ public final class CatalogState {
     fleetCommands = new FleetCommands(fleet, partitions, operations);
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
+    deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
     topologyVersion = snapshot.topologyVersion();
@@ -76,7 +87,8 @@ public final class CatalogState {
             0,
             0,
             0,
-            0));
+            0,
+            List.of()));
   }
 
   public static CatalogState decodeSnapshot(byte[] bytes) {
@@ -97,7 +109,8 @@ public final class CatalogState {
             appliedIndex,
             topologyVersion,
             topicsVersion,
-            firstLeaderEpoch);
+            firstLeaderEpoch,
+            List.copyOf(deletedCreationIds));
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -136,6 +149,11 @@ public final class CatalogState {
 
   public @Nullable Topic findTopic(String name) {
     return topics.findTopic(name);
+  }
+
+  /** Returns whether the request of {@code definition} has created a topic that is deleted. */
+  public boolean isCreationDeleted(CatalogCommand.TopicDefinition definition) {
+    return deletedCreationIds.contains(definition.topicId().getMostSignificantBits());
   }
 
   public AccessPolicy getAccessPolicy() {
@@ -295,7 +313,16 @@ public final class CatalogState {
 
   private void changeTopics(CatalogCommand.ChangeTopics command) {
     List<Integer> groupIds = listOpenGroupIds();
-    command.changes().forEach(change -> topics.changeTopic(change, groupIds));
+    for (TopicChange change : command.changes()) {
+      Topic topic = topics.findTopic(change);
+      topics.changeTopic(change, groupIds);
+      if (command.recordsDeletions() && topic != null && topics.findTopic(change) == null) {
+        deletedCreationIds.add(topic.topicId().getMostSignificantBits());
+      }
+    }
+    while (deletedCreationIds.size() > MAX_DELETED_CREATION_COUNT) {
+      deletedCreationIds.removeFirst();
+    }
     topicsVersion = getNextVersion();
   }
 }

@@ -36,7 +36,8 @@ public record NodeReport(
     List<Replica> replicas,
     @Since(2) List<DivergedReplica> divergedReplicas,
     @Since(2) boolean producerLimitReached,
-    @Since(2) @Nullable TopologySummary topology) {
+    @Since(2) @Nullable TopologySummary topology,
+    @Since(3) long maxHeapBytes) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

@@ -66,7 +66,7 @@ public record NodeTuning(
         SegmentStoreOptions.createDefault(maxHeapBytes),
         TransferOptions.createDefault(),
         ClusterTuning.createDefault(),
-        CatalogTuning.createDefault(),
+        CatalogTuning.createDefault(maxHeapBytes),
         CoordinatorLimits.DEFAULT,
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(10),
         /* idleTickIntervalNanos= */ MILLISECONDS.toNanos(25),

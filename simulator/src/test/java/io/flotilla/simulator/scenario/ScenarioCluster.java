@@ -151,7 +151,8 @@ final class ScenarioCluster {
   /** Creates a topic, and returns a client for each of its partitions, by partition index. */
   List<ScenarioClient> createTopic(String name, int partitionCount) {
     executeAdminRequest(
-        new AdminRequest.CreateTopics(name, List.of(name), partitionCount),
+        new AdminRequest.CreateTopics(
+            "at-" + simulation.getNanoTime(), List.of(name), partitionCount),
         AdminResponse.TopicList.class);
     runFor(ofMillis(500));
     Topic topic = getNode(1).findNode().getClusterView().getTopics().get(name);

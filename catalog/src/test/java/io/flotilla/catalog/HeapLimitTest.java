@@ -1,0 +1,91 @@
+package io.flotilla.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.TopicService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HeapLimitTest {
+  private FakeCluster cluster;
+
+  /** Node 5 has one of two groups, and a heap for 1,500 more partitions in the cluster. */
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = FakeCluster.create(/* seed= */ 1, /* nodeCount= */ 6, /* groupCount= */ 2);
+    cluster.getNode(5).maxHeapBytes = (512 << 10) + (FakeCluster.PARTITION_COUNT + 1500) * 1280L;
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void refusesCreationAndExtensionBeyondSmallestHeap() {
+    assertRefused(new AdminRequest.CreateTopics("a", List.of("u"), 1501), "node 5", "limit=1500");
+    assertRefused(new AdminRequest.CreateTopics("b", List.of("u", "v"), 751), "limit=1500");
+    assertRefused(
+        new AdminRequest.ExtendTopic("t", FakeCluster.PARTITION_COUNT + 1501), "limit=1500");
+
+    cluster.execute(
+        new AdminRequest.CreateTopics("c", List.of("u"), 1500), AdminResponse.TopicList.class);
+  }
+
+  @Test
+  void createsOnlyTopicsOfBatchThatFit() {
+    List<TopicService.NewTopic> topics =
+        List.of(new TopicService.NewTopic("u", 2000), new TopicService.NewTopic("v", 10));
+
+    cluster.<List<TopicService.CreationResult>>waitForResult(
+        callback -> cluster.getAdminClient().createTopics(topics, false, callback));
+
+    assertThat(listTopicNames()).containsExactly("t", "v");
+  }
+
+  @Test
+  void concurrentCreationsShareTheLimit() {
+    List<AdminResponse> responses = new ArrayList<>();
+    for (String name : List.of("u", "v")) {
+      cluster
+          .getAdminClient()
+          .execute(new AdminRequest.CreateTopics(name, List.of(name), 1000), responses::add);
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(responses).hasSize(2).hasAtLeastOneElementOfType(AdminResponse.Failure.class);
+    assertThat(listTopicNames()).hasSize(2);
+  }
+
+  @Test
+  void refusesResizeBeyondHeapButNotOneThatRelievesIt() {
+    assertRefused(
+        cluster.createSubmission(new OperationSpec.Resize(20, List.of())), "node 5", "heap_bytes");
+
+    cluster.getNode(5).maxHeapBytes = 1;
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runOperation(new OperationSpec.Move(List.of("t:1"), 1));
+  }
+
+  @Test
+  void refusesFoundingBeyondHeap() {
+    assertRefused(new AdminRequest.Init(10_000, 3, 3), "replicas_per_node=10000", "limit=2047");
+  }
+
+  private void assertRefused(AdminRequest request, String... expectedTexts) {
+    assertThat(cluster.execute(request, AdminResponse.Failure.class).message())
+        .contains(expectedTexts);
+  }
+
+  private List<String> listTopicNames() {
+    return cluster
+        .execute(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
+        .topics()
+        .stream()
+        .map(AdminResponse.TopicSummary::name)
+        .toList();
+  }
+}
