@@ -56,6 +56,11 @@ public final class Topologies {
   }
 
   static Topology replaceTopics(Topology topology, List<Topic> topics) {
+    return replaceContents(topology, topology.accessPolicy(), topics);
+  }
+
+  static Topology replaceContents(
+      Topology topology, AccessPolicy accessPolicy, List<Topic> topics) {
     return new Topology(
         topology.version(),
         topology.nodes(),
@@ -63,7 +68,7 @@ public final class Topologies {
         topology.groups(),
         topology.nextGroupId(),
         topology.nextPartitionId(),
-        topology.accessPolicy(),
+        accessPolicy,
         topology.topicsVersion(),
         topics);
   }

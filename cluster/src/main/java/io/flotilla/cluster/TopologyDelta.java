@@ -3,6 +3,7 @@ package io.flotilla.cluster;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,27 @@ record TopologyDelta(
         mergeLists(base.nodes(), changes.nodes(), removedNodeIds, NodeInfo::nodeId),
         mergeLists(base.groups(), changes.groups(), removedGroupIds, Topology.Group::groupId),
         topics);
+  }
+
+  /**
+   * Returns {@code decoded} with the nodes, groups and users of {@code base} in place of equal
+   * ones, so that the history and the connections do not each retain a copy.
+   */
+  static Topology reuseElements(Topology base, Topology decoded) {
+    return Topologies.replaceContents(
+        replaceLists(
+            decoded,
+            reuseElements(base.nodes(), decoded.nodes()),
+            reuseElements(base.groups(), decoded.groups()),
+            List.of()),
+        decoded.accessPolicy().reuseUsers(base.accessPolicy()),
+        decoded.topics());
+  }
+
+  private static <T> List<T> reuseElements(List<T> base, List<T> decoded) {
+    Map<T, T> known = new HashMap<>();
+    base.forEach(element -> known.put(element, element));
+    return decoded.stream().map(element -> known.getOrDefault(element, element)).toList();
   }
 
   private static <T> List<T> listChanged(List<T> base, List<T> target) {

@@ -1,6 +1,7 @@
 package io.flotilla.cluster;
 
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,26 +13,30 @@ import org.jspecify.annotations.Nullable;
 final class TopologyHistory {
   private static final int MAX_TOPOLOGY_COUNT = 256;
 
+  /** A delta repeats the whole policy, uncompressed and encoded for each receiver. */
+  private static final int MAX_DELTA_POLICY_ELEMENTS = 1000;
+
   private final SequencedMap<TopologyDelta.BaseId, Topology> layouts = new LinkedHashMap<>();
   private final Map<TopologyDelta.BaseId, TopologyDelta> cachedDeltas = new HashMap<>();
   private long cachedTargetVersion;
 
   void addTopology(Topology topology) {
     layouts.put(
-        TopologyDelta.BaseId.create(topology), Topologies.replaceTopics(topology, List.of()));
+        TopologyDelta.BaseId.create(topology),
+        Topologies.replaceContents(topology, AccessPolicy.EMPTY, List.of()));
     if (layouts.size() > MAX_TOPOLOGY_COUNT) {
       layouts.pollFirstEntry();
     }
   }
 
-  /** Returns null if the base is unknown. */
+  /** Returns null if the base is unknown, or the compressed layout is cheaper to send. */
   @Nullable TopologyDelta findDelta(TopologyDelta.BaseId baseId, Topology target) {
     if (target.version() != cachedTargetVersion) {
       cachedTargetVersion = target.version();
       cachedDeltas.clear();
     }
     Topology base = layouts.get(baseId);
-    return base == null
+    return base == null || target.accessPolicy().countElements() > MAX_DELTA_POLICY_ELEMENTS
         ? null
         : cachedDeltas.computeIfAbsent(baseId, _ -> TopologyDelta.compute(base, target));
   }

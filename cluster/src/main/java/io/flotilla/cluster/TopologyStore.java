@@ -187,9 +187,11 @@ final class TopologyStore {
         sameTopics ? response.encoded.withTopics(base.encoded.topics()) : response.encoded;
     List<Topic> topics = sameTopics ? base.topology.topics() : encoded.decodeTopics();
     if (response.delta == null) {
-      return new Snapshot(encoded.decodeLayout(topics), encoded);
+      return new Snapshot(
+          TopologyDelta.reuseElements(base.topology, encoded.decodeLayout(topics)), encoded);
     }
-    Topology fetched = response.delta.applyTo(base.topology, topics);
+    Topology fetched =
+        TopologyDelta.reuseElements(base.topology, response.delta.applyTo(base.topology, topics));
     return new Snapshot(fetched, EncodedTopology.encodeLayout(fetched, encoded.topics()));
   }
 

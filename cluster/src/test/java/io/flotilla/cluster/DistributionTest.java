@@ -7,15 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.Role;
+import io.flotilla.common.security.User;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DistributionTest {
   private static final String SEEDS = "io.flotilla.cluster.TestCluster#listSeeds";
@@ -153,5 +163,43 @@ class DistributionTest {
     long byteCountBefore = test.network.getSentByteCount();
     test.runForSeconds(10);
     return (test.network.getSentByteCount() - byteCountBefore) / nodeCount;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5000})
+  void fetchedTopologiesRetainNoEarlierPolicy(int grantCount) throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    publishPolicy(test, 1, grantCount, "first");
+    var firstPolicy = new WeakReference<>(test.getNode(5).cluster.getTopology().accessPolicy());
+    User unchangedUser = firstPolicy.get().findUser("unchanged");
+    long byteCountBefore = test.network.getSentByteCount();
+
+    publishPolicy(test, 2, grantCount, "second");
+    long sentByteCount = test.network.getSentByteCount() - byteCountBefore;
+    // Timers of finished calls still refer to their base.
+    test.runForSeconds(60);
+    System.gc();
+
+    assertThat(firstPolicy.get() == null).as("the first policy is unreachable").isTrue();
+    assertThat(test.getNode(5).cluster.getTopology().accessPolicy().findUser("unchanged"))
+        .isSameAs(unchangedUser);
+    assertThat(sentByteCount).isLessThan(200_000);
+  }
+
+  private static void publishPolicy(
+      TestCluster test, long version, int grantCount, String newName) {
+    List<Grant> grants =
+        IntStream.range(0, grantCount)
+            .mapToObj(index -> new Grant(ResourceType.TOPIC, "topic-" + index, Permission.READ))
+            .toList();
+    Map<String, User> users = new TreeMap<>();
+    users.put("unchanged", new User("unchanged", Role.NONE, List.of(), grants));
+    users.put(newName, new User(newName, Role.NONE, List.of(), List.of()));
+    test.getNode(1)
+        .cluster
+        .publish(
+            Topologies.replaceContents(
+                test.createTopology(version, RELAYS, 0), new AccessPolicy(users), List.of()));
+    test.waitForAllNodes(node -> node.cluster.getTopology().version() == version);
   }
 }
