@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthorizationTest {
   private static final String TOPIC = AuthorizationCases.TOPIC;
@@ -148,6 +149,71 @@ class AuthorizationTest {
       assertThat(client.call(incremental, 12, FetchResponseData.class).errorCode())
           .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
       assertThat(listTopics(client)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deletion", "revocation", "addition"})
+  void waitingFetchGetsLaterRecordsOnlyWithItsGrant(String change) throws IOException {
+    String topic = "waiting-" + change;
+    servers.cluster.createTopic(topic, 1);
+    Grant read = createGrant(topic, Permission.READ);
+    Grant write = createGrant(topic, Permission.WRITE);
+    setGrants(List.of(read));
+    try (RawClient reader = connectClient(/* withCertificate= */ true)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> servers.cluster.getOpenReaderCount() == 0);
+      var fetch = (FetchRequestData) AuthorizationCases.createBody(Api.FETCH);
+      fetch.topics().getFirst().setTopic(topic).partitions().getFirst().setPartitionMaxBytes(1000);
+      reader.sendRequest(fetch.setMinBytes(1).setMaxWaitMs(30_000), 12);
+      await().atMost(Duration.ofMinutes(1)).until(() -> servers.cluster.getOpenReaderCount() == 1);
+
+      if (change.equals("deletion")) {
+        servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
+      } else {
+        setGrants(change.equals("addition") ? List.of(write, read) : List.of(write));
+        try (RawClient writer = connectClient(/* withCertificate= */ true)) {
+          assertThat(writer.appendBatch(topic, 0, AuthorizationCases.createBatch()).errorCode())
+              .isZero();
+        }
+      }
+
+      if (change.equals("addition")) {
+        var topics = reader.receiveResponse(FetchResponseData.class).responses();
+        assertThat(topics.getFirst().partitions().getFirst().records().sizeInBytes()).isPositive();
+      } else {
+        assertThat(reader.readUntilClosed()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void silentConnectionsGiveWayToUsersAtTheConnectionLimit() throws Exception {
+    var options = new ClientLimits(4L, 2L, null, null, null).applyTo(TestServers.DEFAULT_OPTIONS);
+    setGrants(List.of(createGrant(TOPIC, Permission.READ)));
+    try (KafkaServer server = servers.startServer(1, 0, options);
+        RawClient user = connectClient(server.getLocalAddress().getPort(), true)) {
+      int port = server.getLocalAddress().getPort();
+      assertThat(listTopics(user)).contains(TOPIC);
+      try (var silent = new RawClient(port)) {
+        Thread.sleep(2000);
+        try (RawClient newcomer = connectClient(port, true)) {
+          assertThat(listTopics(newcomer)).contains(TOPIC);
+        }
+        var _ = silent.readUntilClosed();
+      }
+      assertThat(listTopics(user)).contains(TOPIC);
+    }
+  }
+
+  @Test
+  void unauthenticatedClientCannotReserveRequestMemory() throws IOException {
+    try (RawClient client = connectClient(/* withCertificate= */ false)) {
+      client.sendBytes(ByteBuffer.allocate(16 << 10).putInt(1 << 20).array());
+      long startNanos = System.nanoTime();
+      assertThat(client.readUntilClosed()).isZero();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("before the timeout of the authentication")
+          .isLessThan(Duration.ofSeconds(15));
     }
   }
 
@@ -276,6 +342,10 @@ class AuthorizationTest {
   }
 
   private static RawClient connectClient(boolean withCertificate) throws IOException {
+    return connectClient(servers.getPort(1), withCertificate);
+  }
+
+  private static RawClient connectClient(int port, boolean withCertificate) throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
@@ -284,6 +354,6 @@ class AuthorizationTest {
       builder.keyManager(userFiles.certificateFile().toFile(), userFiles.keyFile().toFile());
     }
     var context = (JdkSslContext) builder.build();
-    return new RawClient(servers.getPort(1), context.context().getSocketFactory().createSocket());
+    return new RawClient(port, context.context().getSocketFactory().createSocket());
   }
 }

@@ -116,6 +116,11 @@ public final class CertificateAuthority {
    */
   public TlsFiles issueCertificate(
       String name, CertificateKind kind, List<String> hosts, int validityDays) throws IOException {
+    return issueCertificate(name, kind, hosts, Duration.ofDays(validityDays));
+  }
+
+  TlsFiles issueCertificate(
+      String name, CertificateKind kind, List<String> hosts, Duration validity) throws IOException {
     if (!name.matches("[A-Za-z0-9._@:-]{1,64}") || name.equals(AUTHORITY_NAME)) {
       throw new IOException(
           "A certificate's name has 1 to 64 letters, digits and characters of '._@:-' and is not '%s', but is '%s'"
@@ -129,7 +134,7 @@ public final class CertificateAuthority {
               .addRDN(BCStyle.CN, name)
               .build();
       X509v3CertificateBuilder builder =
-          createBuilder(certificate.getSubject(), subject, keys, Duration.ofDays(validityDays));
+          createBuilder(certificate.getSubject(), subject, keys, validity);
       addHolderExtensions(builder, kind, hosts);
       TlsFiles files = getFiles(directory, name);
       writeFiles(files, signCertificate(builder, key), keys.getPrivate());

@@ -18,13 +18,21 @@ import org.jspecify.annotations.Nullable;
 public record CertificateIdentity(String commonName, CertificateKind kind) {
   /** Returns null if the remote end of {@code channel} has presented no certificate. */
   public static @Nullable CertificateIdentity findRemoteIdentity(Channel channel) {
+    List<X509Certificate> chain = listRemoteCertificates(channel);
+    return chain.isEmpty() ? null : parseSubject(chain.getFirst());
+  }
+
+  /** Returns the chain that the remote end has presented, its own certificate first. */
+  static List<X509Certificate> listRemoteCertificates(Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     try {
       return tls == null
-          ? null
-          : parseSubject((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+          ? List.of()
+          : Stream.of(tls.engine().getSession().getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toList();
     } catch (SSLPeerUnverifiedException _) {
-      return null;
+      return List.of();
     }
   }
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Adds TLS to the connections of a node, and reloads its files when they change. New connections
- * use the new files; established ones continue. Thread-safe.
+ * use the new files; established ones continue until their certificates expire. Thread-safe.
  */
 public final class NodeTls implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
@@ -80,7 +80,11 @@ public final class NodeTls implements AutoCloseable {
 
   private static void addHandlers(Channel channel, SslHandler handler, AuditLog.Port port) {
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
-    channel.pipeline().addFirst(new TlsFailureHandler(port)).addFirst(handler);
+    channel
+        .pipeline()
+        .addFirst(new CertificateExpiryHandler(port))
+        .addFirst(new TlsFailureHandler(port))
+        .addFirst(handler);
   }
 
   private void reloadFiles() {

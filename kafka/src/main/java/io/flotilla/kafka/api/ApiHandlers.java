@@ -39,9 +39,10 @@ public final class ApiHandlers {
       handlers.put(api, createHandler(api));
     }
     var authorizationCache = new AuthorizationCache();
+    var policyMonitor = new PolicyMonitor(backend);
     return connection ->
         Authenticator.attachIfSecure(
-            new Client(connection, handlers, limits, authorizationCache), backend);
+            new Client(connection, handlers, limits, authorizationCache), backend, policyMonitor);
   }
 
   private ApiHandler createHandler(Api api) {

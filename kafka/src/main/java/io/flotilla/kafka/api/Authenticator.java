@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Establishes the principal of one TLS connection, from SCRAM or else from its certificate, and
- * keeps every request except ApiVersions from the handlers until then. A change of the policy takes
- * effect at the connection's next request.
+ * keeps every request except ApiVersions from the handlers until then. {@link PolicyMonitor}
+ * applies later policies.
  */
 final class Authenticator {
   private static final String NO_CREDENTIALS =
@@ -37,27 +38,30 @@ final class Authenticator {
   private final Connection connection;
   private final Channel channel;
   private final Backend backend;
+  private final PolicyMonitor monitor;
   private @Nullable CertificateIdentity certificate;
   private @Nullable ScramExchange exchange;
   private @Nullable UserAuthorizer authorizer;
 
-  /** The policy from which {@code authorizer} was derived. */
-  private @Nullable AccessPolicy appliedPolicy;
+  /** Whether the user has lost a permission since the latest request was admitted. */
+  private boolean accessReduced;
 
   private boolean refusalRecorded;
 
-  private Authenticator(Client client, Backend backend) {
+  private Authenticator(Client client, Backend backend, PolicyMonitor monitor) {
     this.client = client;
     this.connection = client.connection;
     this.channel = connection.getChannel();
     this.backend = backend;
+    this.monitor = monitor;
   }
 
   /** Returns {@code client}, with an authenticator if its connection has TLS. */
-  static Client attachIfSecure(Client client, Backend backend) {
+  static Client attachIfSecure(Client client, Backend backend, PolicyMonitor monitor) {
     Channel channel = client.connection.getChannel();
     if (channel.pipeline().get(SslHandler.class) != null) {
-      var authenticator = new Authenticator(client, backend);
+      var authenticator = new Authenticator(client, backend, monitor);
+      monitor.addAuthenticator(authenticator, channel);
       client.authenticator = authenticator;
       client.authorizer = (_, _, _) -> false;
       channel
@@ -85,16 +89,23 @@ final class Authenticator {
     if (request.api() == Api.API_VERSIONS) {
       return true;
     }
-    AccessPolicy policy = backend.getView().findAccessPolicy();
+    AccessPolicy policy = monitor.refreshPolicy();
+    if (!connection.isOpen()) {
+      return false;
+    }
     if (policy == null) {
       // Clients treat a refusal as fatal, but try another node after a disconnection.
       connection.closeWithReason("This node has not received the users from the catalog yet");
     } else if (exchange == null && request.api() == Api.SASL_HANDSHAKE) {
-      startExchange(request, policy);
+      startExchange(request);
     } else if (exchange != null && !exchange.isComplete()) {
       continueExchange(request, exchange);
     } else {
-      applyPolicy(policy);
+      if (accessReduced) {
+        accessReduced = false;
+        // An incremental fetch does not name its topics again, so they would escape the new ACL.
+        client.fetchState.closeSession();
+      }
       if (authorizer != null) {
         authorizer.startRequest(request.api());
         return true;
@@ -104,29 +115,47 @@ final class Authenticator {
     return false;
   }
 
-  private void readCertificate() {
-    certificate = CertificateIdentity.findRemoteIdentity(channel);
-    AccessPolicy policy = backend.getView().findAccessPolicy();
-    if (policy != null) {
-      applyPolicy(policy);
+  /**
+   * Returns whether a request that has waited can continue. If its user has lost any permission
+   * meanwhile, the connection is closed, and the client repeats the request under the new ACL.
+   */
+  boolean confirmAccess() {
+    var _ = monitor.refreshPolicy();
+    if (accessReduced) {
+      connection.closeWithReason("The user has lost a permission while its request was waiting");
+    }
+    return !accessReduced;
+  }
+
+  void applyNewPolicy(AccessPolicy policy) {
+    client.authorizationCache.setPolicy(policy);
+    User user = findUser(policy);
+    if (authorizer == null) {
+      setUser(user);
+    } else if (user == null) {
+      accessReduced = true;
+      authorizer = null;
+      connection.closeWithReason("The user was deleted, or its password has changed");
+    } else if (!authorizer.user.equals(user)) {
+      accessReduced |= !monitor.retainsAccess(authorizer.user, user);
+      setUser(user);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Policies are immutable, and comparing them is expensive.
-  private void applyPolicy(AccessPolicy policy) {
-    if (policy == appliedPolicy) {
-      return;
+  private void readCertificate() {
+    AccessPolicy policy = monitor.refreshPolicy();
+    certificate = CertificateIdentity.findRemoteIdentity(channel);
+    if (policy != null) {
+      setUser(findUser(policy));
     }
-    appliedPolicy = policy;
-    client.authorizationCache.setPolicy(policy);
-    User user = findUser(policy);
+  }
+
+  private void setUser(@Nullable User user) {
     if (user == null) {
       authorizer = null;
-    } else if (authorizer == null || !authorizer.user.equals(user)) {
+    } else {
       authorizer = new UserAuthorizer(user, channel, client.authorizationCache);
       client.authorizer = authorizer;
-      // An incremental fetch does not name its topics again, so they would escape the new ACL.
-      client.fetchState.closeSession();
       if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
         channel.pipeline().remove(UnauthenticatedLimits.class);
       }
@@ -134,13 +163,13 @@ final class Authenticator {
   }
 
   private @Nullable User findUser(AccessPolicy policy) {
-    if (exchange != null) {
+    if (exchange != null && exchange.isComplete()) {
       return exchange.findUser(policy);
     }
     return certificate == null ? null : certificate.findUser(policy);
   }
 
-  private void startExchange(Request request, AccessPolicy policy) {
+  private void startExchange(Request request) {
     String name = request.parseBody(SaslHandshakeRequestData::new).mechanism();
     var response =
         new SaslHandshakeResponseData().setMechanisms(List.copyOf(ScramMechanism.mechanismNames()));
@@ -148,7 +177,6 @@ final class Authenticator {
       exchange =
           new ScramExchange(
               ScramMechanism.forMechanismName(name),
-              policy,
               backend.getView().getClusterSecret(),
               request.version() == 0);
     } else {
@@ -175,13 +203,14 @@ final class Authenticator {
   }
 
   private byte @Nullable [] evaluateToken(ScramExchange current, byte[] token) {
-    byte[] reply = current.evaluateToken(token);
-    AccessPolicy policy = backend.getView().findAccessPolicy();
+    AccessPolicy policy = Objects.requireNonNullElse(monitor.refreshPolicy(), AccessPolicy.EMPTY);
+    byte[] reply = current.evaluateToken(token, policy);
     if (reply == null) {
       failAuthentication(current.getUserName(), Passwords.FAILURE_MESSAGE);
-    } else if (current.isComplete() && policy != null) {
-      appliedPolicy = null;
-      applyPolicy(policy);
+    } else if (current.isComplete()) {
+      // A certificate's user can have opened a fetch session.
+      accessReduced = true;
+      setUser(findUser(policy));
     }
     return reply;
   }

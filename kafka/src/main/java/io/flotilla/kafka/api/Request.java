@@ -101,9 +101,13 @@ record Request(Client client, Api api, short version, int correlationId, ByteBuf
     }
   }
 
-  /** Runs a later step of this request on the event loop, unless the connection has closed. */
+  /**
+   * Runs a later step of this request on the event loop, unless the connection has closed or its
+   * user has lost a permission.
+   */
   void runIfOpen(Runnable step) {
-    if (getConnection().isOpen()) {
+    if (getConnection().isOpen()
+        && (client.authenticator == null || client.authenticator.confirmAccess())) {
       getConnection().runGuarded(step);
     }
   }

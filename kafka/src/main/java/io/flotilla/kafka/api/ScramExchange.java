@@ -31,25 +31,22 @@ final class ScramExchange {
   final boolean usesRawTokens;
 
   private final ScramMechanism mechanism;
-  private final AccessPolicy policy;
   private final byte[] clusterSecret;
   private String userName = AuditLog.NO_PRINCIPAL;
   private @Nullable Challenge challenge;
   private @Nullable PasswordVerifier provenVerifier;
 
-  ScramExchange(
-      ScramMechanism mechanism, AccessPolicy policy, byte[] clusterSecret, boolean usesRawTokens) {
+  ScramExchange(ScramMechanism mechanism, byte[] clusterSecret, boolean usesRawTokens) {
     this.mechanism = mechanism;
-    this.policy = policy;
     this.clusterSecret = clusterSecret;
     this.usesRawTokens = usesRawTokens;
   }
 
   /** Returns the reply to {@code token}, or null after a failure, which must end the exchange. */
-  byte @Nullable [] evaluateToken(byte[] token) {
+  byte @Nullable [] evaluateToken(byte[] token, AccessPolicy policy) {
     try {
       return challenge == null
-          ? createChallenge(new ClientFirstMessage(token))
+          ? createChallenge(new ClientFirstMessage(token), policy)
           : checkProof(challenge, new ClientFinalMessage(token));
     } catch (SaslException | GeneralSecurityException | IllegalArgumentException _) {
       // The exception's message can quote the token, so it is neither logged nor returned.
@@ -74,7 +71,7 @@ final class ScramExchange {
         : null;
   }
 
-  private byte @Nullable [] createChallenge(ClientFirstMessage request)
+  private byte @Nullable [] createChallenge(ClientFirstMessage request, AccessPolicy policy)
       throws GeneralSecurityException {
     userName = ScramFormatter.username(request.saslName());
     PasswordVerifier verifier =

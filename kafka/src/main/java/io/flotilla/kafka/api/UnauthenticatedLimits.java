@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.kafka.network.Connection;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the time and memory that a connection takes. Authentication removes this handler. */
 final class UnauthenticatedLimits extends ChannelInboundHandlerAdapter {
-  private static final int MAX_RECEIVED_BYTES = 32 * 1024;
+  /** Less than the part of a request after which it reserves its whole size from a budget. */
+  private static final int MAX_RECEIVED_BYTES = 15 * 1024;
+
   private static final int TIMEOUT_SECONDS = 20;
 
   private final Connection connection;
@@ -36,6 +39,7 @@ final class UnauthenticatedLimits extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    UnauthenticatedChannels.markAuthenticated(context.channel());
     if (timer != null) {
       timer.cancel(false);
     }

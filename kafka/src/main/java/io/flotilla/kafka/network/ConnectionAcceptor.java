@@ -2,6 +2,7 @@ package io.flotilla.kafka.network;
 
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.NodeTls;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.group.ChannelGroup;
@@ -10,6 +11,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,8 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
 
   private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
   private final ConnectionCounter connections;
+  private final UnauthenticatedChannels unauthenticated =
+      new UnauthenticatedChannels(Duration.ofSeconds(1));
   private final @Nullable NodeTls tls;
 
   public ConnectionAcceptor(ConnectionLimits limits, @Nullable NodeTls tls) {
@@ -50,13 +54,17 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
     Target target = Objects.requireNonNull(targetsByEventLoop.get(channel.eventLoop()));
     InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     String refusalReason = connections.tryAddConnection(address);
-    if (refusalReason != null) {
+    if (refusalReason != null
+        && unauthenticated.tryMakeRoom(channel, connections.isAddressFull(address))) {
+      connections.addConnection(address);
+    } else if (refusalReason != null) {
       target.group().logClosure(channel.remoteAddress(), refusalReason);
       var _ = channel.close();
       return;
     }
     var _ = channel.closeFuture().addListener(_ -> connections.removeConnection(address));
     if (tls != null) {
+      unauthenticated.addChannel(channel);
       tls.secureAcceptedChannel(channel, AuditLog.Port.CLIENT);
     }
     channel.pipeline().addLast(new Connection(channel, target.group(), target.processorFactory()));

@@ -20,13 +20,22 @@ final class ConnectionCounter {
     if (totalCount >= limits.maxConnectionCount()) {
       return "The server has reached --max-connections " + limits.maxConnectionCount();
     }
-    if (countsByAddress.getOrDefault(address, 0) >= limits.maxConnectionCountPerAddress()) {
+    if (isAddressFull(address)) {
       return "The address has reached --max-connections-per-address "
           + limits.maxConnectionCountPerAddress();
     }
+    addConnection(address);
+    return null;
+  }
+
+  synchronized boolean isAddressFull(InetAddress address) {
+    return countsByAddress.getOrDefault(address, 0) >= limits.maxConnectionCountPerAddress();
+  }
+
+  /** Counts a connection regardless of the limits, in place of one that is being closed. */
+  synchronized void addConnection(InetAddress address) {
     totalCount++;
     countsByAddress.merge(address, 1, Integer::sum);
-    return null;
   }
 
   synchronized void removeConnection(InetAddress address) {

@@ -3,9 +3,11 @@ package io.flotilla.server.admin;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.network.StallDetector;
 import io.flotilla.security.NodeTls;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,9 +24,11 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The admin port. It has its own thread, so JSON work never delays appends. */
 public final class AdminServer implements AutoCloseable {
   static final int MAX_BODY_BYTES = 8 << 20;
-  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_CONNECTION_COUNT = OpenFileLimits.PROCESS.getAdminConnectionCount();
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
   /** The node behind the admin port. The methods are called on the admin thread. */
@@ -118,6 +122,9 @@ public final class AdminServer implements AutoCloseable {
     private final Backend backend;
     private final StallDetector stalls;
     private final AdminRequestParser parser = new AdminRequestParser();
+    private final UnauthenticatedChannels unauthenticated =
+        new UnauthenticatedChannels(Duration.ofMillis(250));
+    private final Semaphore bodyBudget = new Semaphore(AdminRequestLimits.BODY_BUDGET_BYTES);
     private int connectionCount;
 
     ConnectionInitializer(Backend backend, StallDetector stalls) {
@@ -127,10 +134,12 @@ public final class AdminServer implements AutoCloseable {
 
     @Override
     protected void initChannel(Channel channel) {
-      if (connectionCount >= MAX_CONNECTION_COUNT) {
+      if (connectionCount >= MAX_CONNECTION_COUNT
+          && !unauthenticated.tryMakeRoom(channel, /* sameAddress= */ false)) {
         var _ = channel.close();
         return;
       }
+      unauthenticated.addChannel(channel);
       connectionCount++;
       channel.closeFuture().addListener(_ -> connectionCount--);
       ChannelPipeline pipeline = channel.pipeline();
@@ -141,6 +150,7 @@ public final class AdminServer implements AutoCloseable {
         pipeline.addLast(new AdminAccessHandler(backend::findAccessPolicy));
       }
       pipeline.addLast(
+          new AdminRequestLimits(bodyBudget),
           new AdminBodyAggregator(),
           new AdminAuditHandler(),
           new AdminHandler(backend, parser, stalls));

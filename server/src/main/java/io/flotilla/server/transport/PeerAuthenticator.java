@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.CertificateIdentity;
 import io.flotilla.security.CertificateKind;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +25,7 @@ final class PeerAuthenticator extends ChannelInboundHandlerAdapter {
     }
     CertificateIdentity identity = CertificateIdentity.findRemoteIdentity(context.channel());
     if (identity != null && identity.kind() == CertificateKind.NODE) {
+      UnauthenticatedChannels.markAuthenticated(context.channel());
       context.pipeline().remove(this);
       return;
     }

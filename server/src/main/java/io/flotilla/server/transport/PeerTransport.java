@@ -2,9 +2,11 @@ package io.flotilla.server.transport;
 
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.common.runtime.Transport;
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.NodeTls;
+import io.flotilla.security.UnauthenticatedChannels;
 import io.flotilla.server.runtime.NodeThread;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -15,6 +17,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -145,9 +148,18 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   private final class InboundInitializer extends ChannelInitializer<Channel> {
+    private final UnauthenticatedChannels unauthenticated =
+        new UnauthenticatedChannels(Duration.ofSeconds(1));
+
     @Override
     protected void initChannel(Channel channel) {
       if (tls != null) {
+        if (unauthenticated.getChannelCount() >= OpenFileLimits.PROCESS.getPeerHandshakeCount()
+            && !unauthenticated.tryMakeRoom(channel, /* sameAddress= */ false)) {
+          var _ = channel.close();
+          return;
+        }
+        unauthenticated.addChannel(channel);
         tls.secureAcceptedChannel(channel, AuditLog.Port.PEER);
         channel.pipeline().addLast(new PeerAuthenticator());
       }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -260,6 +261,22 @@ class AdminServerTest {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  void silentConnectionsGiveWayToRequests() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 256) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+      }
+      Thread.sleep(1000);
+      assertThat(sendRequest("GET", "/health/live", "")).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 }

@@ -1,0 +1,79 @@
+package io.flotilla.security;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.security.cert.X509Certificate;
+import java.util.Comparator;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes a connection once a certificate of its remote end has expired. TLS checks the validity
+ * only in a full handshake, and neither for a resumed session nor afterwards.
+ */
+final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
+  /** Timers are monotonic, whereas the expiry follows the wall clock, which can be set. */
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
+
+  private final AuditLog.Port port;
+  private @Nullable Future<?> timer;
+  private boolean expired;
+
+  CertificateExpiryHandler(AuditLog.Port port) {
+    this.port = port;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      CertificateIdentity.listRemoteCertificates(context.channel()).stream()
+          .min(Comparator.comparing(X509Certificate::getNotAfter))
+          .ifPresent(certificate -> checkExpiry(context, certificate));
+    }
+    if (!expired) {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (expired) {
+      ReferenceCountUtil.release(message);
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void checkExpiry(ChannelHandlerContext context, X509Certificate certificate) {
+    long remainingMillis =
+        certificate.getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis();
+    if (remainingMillis > 0) {
+      timer =
+          context
+              .executor()
+              .schedule(
+                  () -> checkExpiry(context, certificate),
+                  Math.min(remainingMillis, MAX_CHECK_INTERVAL_MILLIS),
+                  TimeUnit.MILLISECONDS);
+      return;
+    }
+    expired = true;
+    AuditLog.recordFailedAuthentication(
+        port,
+        context.channel(),
+        CertificateIdentity.parseSubject(certificate).commonName(),
+        "Closing the connection, because its certificate has expired: notAfter="
+            + certificate.getNotAfter().toInstant());
+    var _ = context.channel().close();
+  }
+}

@@ -1,0 +1,111 @@
+package io.flotilla.security;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one port that have not authenticated yet. A port at its limit closes one of
+ * them for each new connection, so that callers without credentials cannot occupy it. Thread-safe.
+ */
+public final class UnauthenticatedChannels {
+  private static final AttributeKey<Runnable> REMOVAL =
+      AttributeKey.valueOf("unauthenticated-removal");
+
+  /** An address with this many more connections than a newcomer's gets no grace period. */
+  private static final int MAX_ADDRESS_LEAD = 16;
+
+  private final long graceNanos;
+
+  /** The times of acceptance, oldest first. No inner map is empty. */
+  private final Map<InetAddress, SequencedMap<Channel, Long>> channelsByAddress = new HashMap<>();
+
+  private int channelCount;
+
+  /** Younger connections than {@code gracePeriod} stay, or a burst would finish no handshake. */
+  public UnauthenticatedChannels(Duration gracePeriod) {
+    graceNanos = gracePeriod.toNanos();
+  }
+
+  /** Has no effect on a channel that was never added. */
+  public static void markAuthenticated(Channel channel) {
+    Runnable removal = channel.attr(REMOVAL).getAndSet(null);
+    if (removal != null) {
+      removal.run();
+    }
+  }
+
+  /** Counts {@code channel} until it is authenticated or closed. */
+  public synchronized void addChannel(Channel channel) {
+    InetAddress address = getAddress(channel);
+    channelsByAddress
+        .computeIfAbsent(address, _ -> new LinkedHashMap<>())
+        .put(channel, System.nanoTime());
+    channelCount++;
+    channel.attr(REMOVAL).set(() -> removeChannel(address, channel));
+    channel.closeFuture().addListener(_ -> markAuthenticated(channel));
+  }
+
+  public synchronized int getChannelCount() {
+    return channelCount;
+  }
+
+  /**
+   * Closes the oldest connection of the address that has the most or, with {@code sameAddress}, of
+   * that of {@code newcomer}. Returns false if there is none to close.
+   */
+  public boolean tryMakeRoom(Channel newcomer, boolean sameAddress) {
+    Channel evicted = removeOldest(getAddress(newcomer), sameAddress);
+    if (evicted != null) {
+      var _ = evicted.close();
+    }
+    return evicted != null;
+  }
+
+  private synchronized @Nullable Channel removeOldest(InetAddress newAddress, boolean sameAddress) {
+    InetAddress address =
+        sameAddress
+            ? newAddress
+            : channelsByAddress.keySet().stream()
+                .max(Comparator.comparingInt(this::countChannels))
+                .orElse(newAddress);
+    SequencedMap<Channel, Long> channels = channelsByAddress.get(address);
+    if (channels == null) {
+      return null;
+    }
+    Map.Entry<Channel, Long> oldest = channels.firstEntry();
+    if (System.nanoTime() - oldest.getValue() < graceNanos
+        && channels.size() <= countChannels(newAddress) + MAX_ADDRESS_LEAD) {
+      return null;
+    }
+    removeChannel(address, oldest.getKey());
+    return oldest.getKey();
+  }
+
+  private int countChannels(InetAddress address) {
+    SequencedMap<Channel, Long> channels = channelsByAddress.get(address);
+    return channels == null ? 0 : channels.size();
+  }
+
+  private synchronized void removeChannel(InetAddress address, Channel channel) {
+    SequencedMap<Channel, Long> channels = channelsByAddress.get(address);
+    if (channels != null && channels.remove(channel) != null) {
+      channelCount--;
+      if (channels.isEmpty()) {
+        channelsByAddress.remove(address);
+      }
+    }
+  }
+
+  private static InetAddress getAddress(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+}
