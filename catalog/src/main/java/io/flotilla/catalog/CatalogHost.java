@@ -88,7 +88,7 @@ public final class CatalogHost {
         TopologyConfirmation.ENDPOINT,
         (_, _, responder) ->
             adminClient.refreshTopics(
-                current -> responder.accept(new TopologyConfirmation.Result(current))));
+                current -> TopologyConfirmation.answerWhenSaved(cluster, current, responder)));
     messenger.serve(
         ControlEndpoints.GET_TOPOLOGY,
         (_, _, responder) ->

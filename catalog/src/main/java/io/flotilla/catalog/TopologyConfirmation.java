@@ -1,5 +1,6 @@
 package io.flotilla.catalog;
 
+import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
@@ -11,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Waits until the nodes have the catalog's current topology. Clients treat a denial as fatal, so a
- * grant must be in effect everywhere when its command returns.
+ * grant must be in effect everywhere when its command returns. A deletion must also survive a
+ * crash.
  */
 final class TopologyConfirmation {
   record Result(boolean current) {}
@@ -23,6 +25,12 @@ final class TopologyConfirmation {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private TopologyConfirmation() {}
+
+  /** {@code current} is whether the node has the catalog's topology in memory. */
+  static void answerWhenSaved(Cluster cluster, boolean current, Consumer<Result> responder) {
+    cluster.waitForSavedTopology(
+        TIMEOUT_NANOS, saved -> responder.accept(new Result(current && saved)));
+  }
 
   /** {@code callback} gets the unretired nodes that did not confirm in time. */
   static void confirmOnAllNodes(

@@ -185,6 +185,13 @@ public final class Cluster {
   }
 
   /**
+   * Like {@link #waitForTopology}, until a restart would find the present topology or a later one.
+   */
+  public void waitForSavedTopology(long timeoutNanos, Consumer<Boolean> callback) {
+    topologies.waitUntilSaved(timeoutNanos, callback);
+  }
+
+  /**
    * Starts to maintain the view's group health. Called once, after the join.
    *
    * @param voterStatuses the status of each local voter, by group ID

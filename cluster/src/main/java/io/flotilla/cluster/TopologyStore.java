@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,11 +128,20 @@ final class TopologyStore {
   }
 
   void waitForVersion(long version, long timeoutNanos, Consumer<Boolean> callback) {
-    if (topology.version() >= version) {
+    waitUntil(() -> topology.version() >= version, timeoutNanos, callback);
+  }
+
+  void waitUntilSaved(long timeoutNanos, Consumer<Boolean> callback) {
+    long version = topology.version();
+    waitUntil(() -> savedVersion >= version, timeoutNanos, callback);
+  }
+
+  private void waitUntil(BooleanSupplier condition, long timeoutNanos, Consumer<Boolean> callback) {
+    if (condition.getAsBoolean()) {
       callback.accept(true);
       return;
     }
-    Waiter waiter = new Waiter(version, callback);
+    Waiter waiter = new Waiter(condition, callback);
     waiters.add(waiter);
     context.scheduler().schedule(timeoutNanos, () -> waiter.complete(false));
   }
@@ -238,8 +248,12 @@ final class TopologyStore {
     topology = newTopology;
     history.addTopology(topology);
     List.copyOf(listeners).forEach(listener -> listener.accept(topology));
+    completeWaiters();
+  }
+
+  private void completeWaiters() {
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiter.version <= topology.version()) {
+      if (waiter.condition.getAsBoolean()) {
         waiter.complete(true);
       }
     }
@@ -281,6 +295,7 @@ final class TopologyStore {
           saving = false;
           savedVersion = version;
           saveLatest();
+          completeWaiters();
         });
   }
 
@@ -297,11 +312,11 @@ final class TopologyStore {
   }
 
   private final class Waiter {
-    private final long version;
+    private final BooleanSupplier condition;
     private final Consumer<Boolean> callback;
 
-    Waiter(long version, Consumer<Boolean> callback) {
-      this.version = version;
+    Waiter(BooleanSupplier condition, Consumer<Boolean> callback) {
+      this.condition = condition;
       this.callback = callback;
     }
 
