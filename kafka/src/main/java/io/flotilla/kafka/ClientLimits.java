@@ -1,8 +1,11 @@
 package io.flotilla.kafka;
 
+import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.network.ConnectionLimits;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The limits that operators set, as flags of {@code flotilla server}. Null selects the default.
@@ -16,6 +19,7 @@ public record ClientLimits(
     @Nullable Long maxConnectionBufferBytes) {
   public static final ClientLimits DEFAULT = new ClientLimits(null, null, null, null, null);
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientLimits.class);
   private static final int MIN_BYTES = 64 << 10;
   private static final int MAX_VALUE = 1 << 30;
 
@@ -41,6 +45,14 @@ public record ClientLimits(
     ConnectionLimits connections = defaults.connectionLimits();
     ApiLimits api = defaults.apiLimits();
     int connectionCount = selectLimit(maxConnections, connections.maxConnectionCount());
+    if (connectionCount > OpenFileLimits.PROCESS.getClientConnectionCount()) {
+      connectionCount = OpenFileLimits.PROCESS.getClientConnectionCount();
+      LOGGER.warn(
+          "Lowering --max-connections {} to {}, which is the clients' part of the open-file limit {}",
+          maxConnections,
+          connectionCount,
+          OpenFileLimits.PROCESS.totalCount());
+    }
     return new KafkaServerOptions(
         defaults.eventLoopCount(),
         defaults.validationThreadCount(),

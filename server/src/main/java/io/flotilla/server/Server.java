@@ -3,6 +3,7 @@ package io.flotilla.server;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.KafkaServer;
 import io.flotilla.kafka.KafkaServerOptions;
@@ -164,7 +165,7 @@ public final class Server implements AutoCloseable {
         options.host(),
         options.zone(),
         options.joinAddresses(),
-        NodeTuning.createDefault(maxHeapBytes));
+        NodeTuning.createDefault(maxHeapBytes, OpenFileLimits.PROCESS));
   }
 
   private KafkaServer startKafkaServer(@Nullable NodeTls tls, NodeThread nodeThread, Node node)

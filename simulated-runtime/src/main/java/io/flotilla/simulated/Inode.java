@@ -1,5 +1,7 @@
 package io.flotilla.simulated;
 
+import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,6 +28,7 @@ final class Inode {
   private byte[][] sectors = new byte[0][];
 
   private int size;
+  private final BitSet unreadableBlocks = new BitSet();
 
   int getSize() {
     return size;
@@ -54,6 +57,7 @@ final class Inode {
       recordChange(position, endPosition, false);
       replaceBytes(position, source);
       size = Math.max(size, endPosition);
+      unreadableBlocks.clear(position / BLOCK_BYTES, Math.ceilDiv(endPosition, BLOCK_BYTES));
     }
   }
 
@@ -61,7 +65,17 @@ final class Inode {
     if (newSize != size) {
       recordChange(Math.min(size, newSize), Math.max(size, newSize), true);
       setSize(newSize);
+      unreadableBlocks.clear(Math.ceilDiv(newSize, BLOCK_BYTES), Integer.MAX_VALUE);
     }
+  }
+
+  void markUnreadable(int position) {
+    unreadableBlocks.set(position / BLOCK_BYTES);
+  }
+
+  boolean isUnreadable(long position, int lengthBytes) {
+    int block = unreadableBlocks.nextSetBit((int) (position / BLOCK_BYTES));
+    return block >= 0 && (long) block * BLOCK_BYTES < position + lengthBytes;
   }
 
   void sync() {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -43,6 +45,7 @@ public final class SimulatedDisk implements Disk {
   private Namespace namespace = new Namespace();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long operationCount;
+  private final Map<String, Inode> cachedFiles = new HashMap<>();
   private boolean damaged;
   private Runnable syncListener = () -> {};
   private long powerLossOperationNumber = NOT_ARMED;
@@ -149,6 +152,32 @@ public final class SimulatedDisk implements Disk {
     Inode inode = namespace.getFile(path);
     inode.flipBit((int) Objects.checkIndex(position, inode.getSize()), bitIndex);
     damaged = true;
+  }
+
+  /** Makes the block at {@code position} fail all reads until it is written as a whole. */
+  public void markUnreadable(String path, int position) throws IOException {
+    namespace.getFile(path).markUnreadable(position);
+    damaged = true;
+  }
+
+  /** Serves {@link #readRange} from the present contents until {@link #evictCache}. */
+  public void cacheFile(String path) throws IOException {
+    cachedFiles.put(path, namespace.getFile(path).copy());
+  }
+
+  @Override
+  public void evictCache(String path) {
+    cachedFiles.remove(path);
+  }
+
+  @Override
+  public void readRange(String path, long position, ByteBuffer target) throws IOException {
+    Inode cached = cachedFiles.get(path);
+    if (cached == null) {
+      Disk.super.readRange(path, position, target);
+    } else {
+      cached.read(position, target);
+    }
   }
 
   /** Durably removes one file. Its open descriptors stay usable. */

@@ -28,6 +28,7 @@ final class SimulatedFile implements DiskFile {
   public void read(long position, ByteBuffer target) throws IOException {
     checkAccess(position, target);
     disk.startFileOperation(this, "read", path);
+    checkReadable(position, target.remaining());
     inode.read(position, target);
   }
 
@@ -42,6 +43,12 @@ final class SimulatedFile implements DiskFile {
     }
     disk.startFileOperation(this, "write", path);
     disk.checkCapacity(path, growthBytes);
+    // The kernel reads a block before it changes a part of it.
+    for (long boundary : new long[] {position, position + source.remaining()}) {
+      if (boundary % BLOCK_BYTES != 0) {
+        checkReadable(boundary, 1);
+      }
+    }
     inode.write(Math.toIntExact(position), source);
   }
 
@@ -66,6 +73,13 @@ final class SimulatedFile implements DiskFile {
   @Override
   public void close() {
     disk.closeFile(this);
+  }
+
+  private void checkReadable(long position, int lengthBytes) throws DiskFaultException {
+    if (inode.isUnreadable(position, lengthBytes)) {
+      throw new DiskFaultException(
+          "Input/output error: path=%s position=%d".formatted(path, position));
+    }
   }
 
   private void checkAccess(long position, ByteBuffer buffer) {

@@ -36,6 +36,9 @@ public interface Disk {
     }
   }
 
+  /** Makes the next reads of {@code path} come from the device. Ignores an absent file. */
+  void evictCache(String path) throws IOException;
+
   /** Syncs each of {@code names} in {@code directory}, at less than one fsync each if possible. */
   default void syncFiles(String directory, List<String> names) throws IOException {
     for (String name : names) {

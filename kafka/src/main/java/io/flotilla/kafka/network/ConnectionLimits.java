@@ -1,7 +1,6 @@
 package io.flotilla.kafka.network;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import io.flotilla.common.runtime.OpenFileLimits;
 import java.time.Duration;
 
 /**
@@ -31,13 +30,13 @@ public record ConnectionLimits(
   private static final int HEAP_BYTES_PER_CONNECTION = 150 * 1024;
 
   public static ConnectionLimits createDefault(long maxHeapBytes) {
-    // Clients must not take the file descriptors that storage and peers need.
-    long descriptorCount =
-        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getMaxFileDescriptorCount();
     int connectionCount =
         Math.clamp(
-            Math.min(maxHeapBytes / HEAP_BYTES_PER_CONNECTION, descriptorCount * 3 / 4), 1, 65_536);
+            Math.min(
+                maxHeapBytes / HEAP_BYTES_PER_CONNECTION,
+                OpenFileLimits.PROCESS.getClientConnectionCount()),
+            1,
+            65_536);
     return new ConnectionLimits(
         connectionCount,
         computeAddressShare(connectionCount),

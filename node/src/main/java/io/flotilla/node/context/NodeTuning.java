@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.cluster.ClusterTuning;
+import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.coordinator.CoordinatorLimits;
 import io.flotilla.raft.RaftOptions;
 import io.flotilla.schema.FormatVersion;
@@ -58,12 +59,12 @@ public record NodeTuning(
     long scrubIntervalNanos,
     long scrubBytesPerSecond) {
 
-  public static NodeTuning createDefault(long maxHeapBytes) {
+  public static NodeTuning createDefault(long maxHeapBytes, OpenFileLimits openFiles) {
     long logBytes = Math.clamp(maxHeapBytes / 8, 16L << 20, 256L << 20);
     return new NodeTuning(
         RaftOptions.createDefault(),
         WalOptions.createDefault(),
-        SegmentStoreOptions.createDefault(maxHeapBytes),
+        SegmentStoreOptions.createDefault(maxHeapBytes, openFiles),
         TransferOptions.createDefault(),
         ClusterTuning.createDefault(),
         CatalogTuning.createDefault(maxHeapBytes),

@@ -63,6 +63,10 @@ final class SegmentScan {
             offset,
             READ_BYTES,
             result -> {
+              if (result.status() == ReadResult.Status.OVERLOADED) {
+                context.getScheduler().schedule(MAX_PAUSE_NANOS, () -> readFrom(offset));
+                return;
+              }
               boolean intact = result.status() == ReadResult.Status.DATA;
               context
                   .getScheduler()

@@ -21,6 +21,7 @@ final class ExactReader {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_DONTNEED = 4;
 
   private static final MethodHandle FADVISE =
       Libc.linkFunction(
@@ -45,6 +46,20 @@ final class ExactReader {
           });
     } catch (NoSuchFileException _) {
       // An absent file counts as empty.
+    }
+  }
+
+  /** See {@link io.flotilla.common.runtime.Disk#evictCache}. */
+  static void evictCache(Path path) throws IOException {
+    try {
+      Libc.callWithFile(
+          path,
+          Libc.O_RDONLY,
+          "evict",
+          // It fails only for invalid arguments, and never returns a negative value.
+          (_, descriptor) -> (int) FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
+    } catch (NoSuchFileException _) {
+      // The next read reports the loss.
     }
   }
 

@@ -90,6 +90,11 @@ public final class FileDisk implements Disk, Closeable {
     ExactReader.readRange(root.resolve(path), position, target);
   }
 
+  @Override
+  public void evictCache(String path) throws IOException {
+    ExactReader.evictCache(root.resolve(path));
+  }
+
   /** One syncfs writes each metadata block once, and flushes the device's cache once. */
   @Override
   public void syncFiles(String directory, List<String> names) throws IOException {
@@ -131,6 +136,10 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public List<String> list(String directory) throws IOException {
+    return Descriptors.openWhenAvailable(() -> readNames(directory));
+  }
+
+  private List<String> readNames(String directory) throws IOException {
     try (Stream<Path> paths = Files.list(root.resolve(directory))) {
       return paths
           .map(path -> path.getFileName().toString())
@@ -193,7 +202,9 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private static FileChannel openChannel(Path path) throws IOException {
-    FileChannel channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), FileModes.FILE);
+    FileChannel channel =
+        Descriptors.openWhenAvailable(
+            () -> FileChannel.open(path, Set.of(CREATE, READ, WRITE), FileModes.FILE));
     FileModes.restrictAccess(path, FileModes.FILE);
     return channel;
   }
@@ -215,7 +226,8 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private static void syncPath(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
+    try (FileChannel channel =
+        Descriptors.openWhenAvailable(() -> FileChannel.open(directory, READ))) {
       channel.force(true);
     }
   }

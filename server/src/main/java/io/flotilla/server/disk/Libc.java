@@ -108,9 +108,8 @@ final class Libc {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
       MemorySegment name = arena.allocateFrom(path.toString());
-      return (int)
-          callFunction(
-              path, "open", state, () -> (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC));
+      NativeCall call = () -> (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC);
+      return Descriptors.openWhenAvailable(() -> (int) callFunction(path, "open", state, call));
     }
   }
 

@@ -105,7 +105,9 @@ public final class AtomicFile {
       return new Corrupt("Truncated header: path=%s fileBytes=%d".formatted(path, fileBytes));
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    file.read(0, header);
+    if (!Blocks.tryRead(file, 0, header)) {
+      return new Corrupt("Unreadable header: path=" + path);
+    }
     int magic = header.flip().getInt();
     int version = header.getInt();
     long clusterId = header.getLong();
@@ -121,7 +123,9 @@ public final class AtomicFile {
     }
     byte[] contents = new byte[contentBytes];
     for (int start = 0; start < contentBytes; start += CHUNK_BYTES) {
-      file.read((long) HEADER_BYTES + start, wrapChunk(contents, start));
+      if (!Blocks.tryRead(file, (long) HEADER_BYTES + start, wrapChunk(contents, start))) {
+        return new Corrupt("Unreadable contents: path=%s position=%d".formatted(path, start));
+      }
     }
     if (header.getInt() != computeChecksum(header, contents)) {
       return new Corrupt("Checksum mismatch: path=" + path);

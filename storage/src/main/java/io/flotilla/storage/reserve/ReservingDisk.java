@@ -61,6 +61,11 @@ record ReservingDisk(Disk disk, SpaceReserve reserve) implements Disk {
   }
 
   @Override
+  public void evictCache(String path) throws IOException {
+    disk.evictCache(path);
+  }
+
+  @Override
   public void syncFiles(String directory, List<String> names) throws IOException {
     disk.syncFiles(directory, names);
   }

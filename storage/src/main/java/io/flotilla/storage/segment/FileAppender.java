@@ -98,9 +98,9 @@ final class FileAppender {
       byte[] partialBlock = new byte[(int) (filePosition % BLOCK_BYTES)];
       if (position == 0) {
         SegmentFiles.putHeader(ByteBuffer.wrap(partialBlock), clusterId, segment.id);
-      } else {
-        file.read(Blocks.alignDown(filePosition), staging.clear().limit(BLOCK_BYTES));
-        // What a damaged file lacks stays zero and fails the verification of a later read.
+      } else if (Blocks.tryRead(
+          file, Blocks.alignDown(filePosition), staging.clear().limit(BLOCK_BYTES))) {
+        // What is missing or unreadable stays zero and fails the verification of a later read.
         staging.get(0, partialBlock, 0, Math.min(staging.position(), partialBlock.length));
       }
       openFile = new OpenFile(file, partialBlock);

@@ -2,8 +2,10 @@ package io.flotilla.storage.segment;
 
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.file.GradualRemoval;
+import io.flotilla.storage.file.IoErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -81,13 +83,51 @@ final class SegmentFiles {
       throws IOException {
     try (DiskFile file = disk.open(getPath(segment))) {
       if (position == 0) {
-        file.write(0, putHeader(ByteBuffer.allocate(HEADER_BYTES), clusterId, segment.id).flip());
+        writeRange(
+            segment,
+            file,
+            0,
+            putHeader(ByteBuffer.allocate(HEADER_BYTES), clusterId, segment.id).flip());
       }
-      file.write(HEADER_BYTES + position, source);
+      writeRange(segment, file, HEADER_BYTES + position, source);
       file.sync();
     }
     // The file is new if the corruption was its loss.
     disk.syncDirectory(DIRECTORY);
+  }
+
+  /**
+   * The kernel reads a block before it changes a part of it. If that fails, zeros replace the
+   * block, and its other bytes fail verification until they are overwritten too.
+   */
+  private void writeRange(
+      StoredSegment segment, DiskFile file, long filePosition, ByteBuffer source)
+      throws IOException {
+    try {
+      file.write(filePosition, source.duplicate());
+    } catch (IOException e) {
+      if (!IoErrors.isUnreadable(e)) {
+        throw e;
+      }
+      try (DiskFile direct = openDirect(segment)) {
+        for (long position : List.of(filePosition, filePosition + source.remaining() - 1)) {
+          long blockPosition = Blocks.alignDown(position);
+          if (!Blocks.tryRead(direct, blockPosition, Blocks.allocateBuffer(DiskFile.BLOCK_BYTES))) {
+            direct.write(blockPosition, Blocks.allocateBuffer(DiskFile.BLOCK_BYTES));
+          }
+        }
+      }
+      file.write(filePosition, source);
+    }
+  }
+
+  /** A file that cannot be opened fails the next read too. */
+  void evictCache(StoredSegment segment) {
+    try {
+      disk.evictCache(getPath(segment));
+    } catch (IOException e) {
+      LOGGER.warn("Cannot evict a segment from the page cache: cause={}", e.toString());
+    }
   }
 
   /** An fsync covers the writes through every descriptor of the file, and reports their errors. */

@@ -1,5 +1,6 @@
 package io.flotilla.storage.segment;
 
+import io.flotilla.common.runtime.OpenFileLimits;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,6 +28,10 @@ public record SegmentStoreOptions(
     int maxOpenFiles,
     int maxPendingReads) {
   public static SegmentStoreOptions createDefault(long maxHeapBytes) {
+    return createDefault(maxHeapBytes, new OpenFileLimits(Long.MAX_VALUE));
+  }
+
+  public static SegmentStoreOptions createDefault(long maxHeapBytes, OpenFileLimits openFiles) {
     long bufferBytes = Math.clamp(maxHeapBytes / 8, 8L << 20, 512L << 20);
     return new SegmentStoreOptions(
         4096,
@@ -36,7 +41,7 @@ public record SegmentStoreOptions(
         8 << 20,
         1.0,
         bufferBytes / 8,
-        2048,
+        openFiles.getSegmentFileCount(),
         8192);
   }
 

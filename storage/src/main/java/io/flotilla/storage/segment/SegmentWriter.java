@@ -33,6 +33,7 @@ final class SegmentWriter {
   private final Scheduler scheduler;
   private final SegmentStoreOptions options;
   private final IoExecutor executor;
+  private final SegmentFiles files;
   private final FileAppender appender;
   private final LongSupplier clusterId;
   private final PagePool pool;
@@ -59,6 +60,7 @@ final class SegmentWriter {
     this.scheduler = scheduler;
     this.options = options;
     this.executor = executor;
+    this.files = files;
     this.appender = new FileAppender(files, options);
     this.clusterId = clusterId;
     this.pool = new PagePool(options);
@@ -145,11 +147,18 @@ final class SegmentWriter {
     executor.submit(() -> true, _ -> callback.run());
   }
 
-  /** Writes the buffers of {@code segments}, releases them, and then runs {@code callback}. */
+  /**
+   * Writes the buffers of {@code segments}, drops them and the cached pages, and runs {@code
+   * callback}.
+   */
   void evictBuffers(List<StoredSegment> segments, Runnable callback) {
     segments.forEach(this::flush);
-    runAfterWrites(
+    executor.submit(
         () -> {
+          segments.forEach(files::evictCache);
+          return segments;
+        },
+        _ -> {
           segments.forEach(segment -> pool.releasePagesBelow(segment.tail, segment.writtenLength));
           callback.run();
         });

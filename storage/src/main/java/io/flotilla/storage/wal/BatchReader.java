@@ -88,6 +88,13 @@ final class BatchReader {
   private void fillBuffer(long position) throws IOException {
     bufferPosition = position;
     buffer.clear().limit((int) Math.min(buffer.capacity(), sizeBytes - position));
-    file.read(position, buffer);
+    if (!Blocks.tryRead(file, position, buffer)) {
+      // Zeros replace only the unreadable blocks, which then count as damaged ones.
+      for (int start = 0; start < buffer.limit(); start += BLOCK_BYTES) {
+        if (!Blocks.tryRead(file, position + start, buffer.slice(start, BLOCK_BYTES))) {
+          buffer.put(start, new byte[BLOCK_BYTES]);
+        }
+      }
+    }
   }
 }

@@ -1,9 +1,12 @@
 package io.flotilla.storage.wal;
 
 import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.wal.MarkerFile.Value;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ final class Marker implements Closeable {
   }
 
   static Marker open(Disk stateDisk) throws IOException {
+    deleteIfUnreadable(stateDisk, SYNCED_PATH);
+    deleteIfUnreadable(stateDisk, MAPPED_PATH);
     Marker marker =
         new Marker(
             new MarkerFile(stateDisk.open(SYNCED_PATH), SYNCED_PATH),
@@ -91,6 +96,15 @@ final class Marker implements Closeable {
   public void close() throws IOException {
     syncedFile.close();
     mappedFile.close();
+  }
+
+  /** Writing a slot would read its block, and a mapped access would raise SIGBUS. */
+  private static void deleteIfUnreadable(Disk stateDisk, String path) throws IOException {
+    try (DiskFile file = stateDisk.open(path)) {
+      if (!Blocks.tryRead(file, 0, ByteBuffer.allocate(MarkerFile.FILE_BYTES))) {
+        stateDisk.delete(path);
+      }
+    }
   }
 
   private static void checkNodeId(@Nullable Value value, WalIdentity identity) throws IOException {
