@@ -15,3 +15,4 @@ instead of a delta. Sending the policy only when it has changed would be cheaper
 **Cost.** With a large policy, each change of the topology sends all nodes and groups, compressed.
 
 **Test.** `DistributionTest.fetchedTopologiesRetainNoEarlierPolicy` finds the first policy reachable without the fix.
+On real processes: `memory_limits.many_users` and `memory_limits.topics_after_many_grants`.

@@ -13,3 +13,4 @@ not have ended open connections, and costs a full handshake for each reconnectio
 not renewed loses its peers at the expiry instead of at its next reconnection. A chain with a superfluous expired certificate is refused.
 
 **Test.** `CertificateExpiryTest` delivers a byte over the resumed session without the fix.
+On real processes: `security.resumption_with_expired_certificate`.

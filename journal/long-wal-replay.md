@@ -29,3 +29,4 @@ crashed at the limit takes no appends until its first checkpoint. At version 1, 
 holds back the node's checkpoints, and in the end its other groups' appends.
 
 **Tests.** `ManifestReplayTest.retainsOnlyItsBudgetInTheHeap` and both tests of `LongReplayTest` fail without their part of the fix.
+On real processes: `restarts.replay_of_large_records`.

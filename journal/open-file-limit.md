@@ -13,3 +13,4 @@ bound the connections of a large cluster, so an `open` that finds no descriptor 
 **Cost.** Below a limit of 32,768 the writer reopens segments more often. Clients get 5/8 instead of 3/4 of the limit.
 
 **Test.** `DescriptorsTest`; four of its five cases fail with the fixed number of segment files and without the wait.
+On real processes: `restarts.open_file_limit`.

@@ -13,3 +13,4 @@ permission since it began; otherwise its connection is closed. A new grant close
 reconnect.
 
 **Test.** `AuthorizationTest.waitingFetchGetsLaterRecordsOnlyWithItsGrant` keeps the connection open without the fix.
+On real processes: `security.waiting_fetch_of_removed_user`.

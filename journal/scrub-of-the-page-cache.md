@@ -11,3 +11,4 @@ scrubber and the verification of reused segments. A scan also repeats a read tha
 **Cost.** Readers of a segment that is being scanned read it from the disk once more.
 
 **Test.** `BadSectorTest.scrubberVerifiesTheDeviceAndNotThePageCache` leaves the damage unrepaired without the fix.
+On real processes: `reports.scrub_of_cached_segment`.

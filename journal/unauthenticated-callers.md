@@ -22,3 +22,4 @@ Otherwise a burst of real clients would finish no handshake.
 
 **Tests.** `AdminRequestLimitsTest`, `AdminServerTest.silentConnectionsGiveWayToRequests`, and in `AuthorizationTest`
 `silentConnectionsGiveWayToUsersAtTheConnectionLimit` and `unauthenticatedClientCannotReserveRequestMemory`. Each fails without its fix.
+On real processes: `security.bodies_without_credentials` and `security.silent_admin_connections`.

@@ -21,3 +21,4 @@ A failed write of a whole block or a failed fsync still stops the node, as does 
 **Cost.** A transient read error at a start now has the cost of the damage that it resembles, such as the rebuild of a replica.
 
 **Test.** `BadSectorTest`, on a simulated disk that has such sectors. The node exits in all ten cases without the fix.
+On real processes: `restarts.unreadable_segment_tail` and `restarts.unreadable_inventory`.

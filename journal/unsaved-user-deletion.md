@@ -14,3 +14,4 @@ limit on that copy cannot be right: the node cannot tell whether it is cut off o
 without the catalog. Such a node serves records only with a majority of their group, and any peer that has the change passes it on.
 
 **Test.** `UserDeletionTest` stalls the write. Both of its tests fail without the fix.
+On real processes: `security.deletion_survives_kill`.

@@ -22,3 +22,4 @@ Zeroing each recycled file would also have worked, but doubles the WAL's writes 
 **Cost.** Later versions must keep the layout of the header. A follower draws one secure random number per message of its leader.
 
 **Test.** `WalForgedHeaderTest`; three of its four cases fail without the fix.
+On real processes: `restarts.wal_header_in_record`.

@@ -186,6 +186,29 @@ class AuthorizationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"grant", "certificate", "password"})
+  void nodeWithoutRecentPolicyDisconnectsInsteadOfRefusing(String unknown) throws IOException {
+    if (unknown.equals("grant")) {
+      setGrants(List.of());
+    } else {
+      servers.cluster.setAccessPolicy(AccessPolicy.EMPTY);
+    }
+    servers.cluster.extendTopicUnnoticed(servers.cluster.createTopic("outdated-" + unknown, 1));
+    try (RawClient client = connectClient(/* withCertificate= */ !unknown.equals("password"))) {
+      if (unknown.equals("password")) {
+        client.call(
+            new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256"), 1, ApiMessage.class);
+        client.sendRequest(new SaslAuthenticateRequestData().setAuthBytes(new byte[1]), 2);
+      } else {
+        client.sendRequest(
+            AuthorizationCases.createBody(Api.LIST_OFFSETS),
+            AuthorizationCases.getVersion(Api.LIST_OFFSETS));
+      }
+      assertThat(client.readUntilClosed()).isZero();
+    }
+  }
+
   @Test
   void silentConnectionsGiveWayToUsersAtTheConnectionLimit() throws Exception {
     var options = new ClientLimits(4L, 2L, null, null, null).applyTo(TestServers.DEFAULT_OPTIONS);

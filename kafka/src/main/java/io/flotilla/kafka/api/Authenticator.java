@@ -154,7 +154,7 @@ final class Authenticator {
     if (user == null) {
       authorizer = null;
     } else {
-      authorizer = new UserAuthorizer(user, channel, client.authorizationCache);
+      authorizer = new UserAuthorizer(user, channel, client.authorizationCache, this::closeIfPolicyIsOutdated);
       client.authorizer = authorizer;
       if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
         channel.pipeline().remove(UnauthenticatedLimits.class);
@@ -193,6 +193,9 @@ final class Authenticator {
     }
     byte[] reply =
         evaluateToken(current, request.parseBody(SaslAuthenticateRequestData::new).authBytes());
+    if (reply == null && !backend.getView().isRecent()) {
+      return; // The connection is closed without a refusal; see closeIfPolicyIsOutdated.
+    }
     var response = new SaslAuthenticateResponseData();
     request.sendResponse(
         reply != null
@@ -237,6 +240,20 @@ final class Authenticator {
           certificate == null ? AuditLog.NO_PRINCIPAL : certificate.commonName(),
           reason);
     }
+    if (certificate != null) {
+      closeIfPolicyIsOutdated();
+    }
     UnauthenticatedResponses.refuseRequest(request, backend, reason);
+  }
+
+  /**
+   * Precedes a refusal, which is then not sent. Clients treat one as fatal, but a node that has
+   * just started or is cut off can lack a new user or grant.
+   */
+  private void closeIfPolicyIsOutdated() {
+    if (!backend.getView().isRecent()) {
+      connection.closeWithReason(
+          "This node would refuse the request, but has no recent copy of the users and grants");
+    }
   }
 }

@@ -13,10 +13,12 @@ final class UserAuthorizer implements Authorizer {
 
   private final Channel channel;
   private final AuthorizationCache cache;
+  private final Runnable denialListener;
   private Api api = Api.API_VERSIONS;
   private boolean denialRecorded;
 
-  UserAuthorizer(User user, Channel channel, AuthorizationCache cache) {
+  UserAuthorizer(User user, Channel channel, AuthorizationCache cache, Runnable denialListener) {
+    this.denialListener = denialListener;
     this.cache = cache;
     this.user = user;
     this.channel = channel;
@@ -44,6 +46,7 @@ final class UserAuthorizer implements Authorizer {
             channel,
             user.name(),
             formatAccess(permission, resourceType, resourceName));
+        denialListener.run();
       }
       return false;
     }
