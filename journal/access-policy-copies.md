@@ -12,6 +12,9 @@ request, each SCRAM connection that of its login, and a delta carried the whole 
 user ([revoked-access.md](revoked-access.md)). Above 1,000 users and grants, a node gets the compressed layout, which is encoded once,
 instead of a delta. Sending the policy only when it has changed would be cheaper, but needs a format change.
 
+That was not enough at the limits: 48,000 patterns of 255 Chinese characters, 37 MB, still ended the catalog's leader at a heap of 256 MiB.
+The leader now refuses a grant beyond 4 MiB of patterns (`AccessTest.patternsBeyondTheirTotalSizeAreRefused`).
+
 **Cost.** With a large policy, each change of the topology sends all nodes and groups, compressed.
 
 **Test.** `DistributionTest.fetchedTopologiesRetainNoEarlierPolicy` finds the first policy reachable without the fix.

@@ -12,6 +12,7 @@ import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Role;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,16 @@ class AccessTest {
         new AccessChange.RemoveGrants(
             "alice", List.of(new Grant(ResourceType.TOPIC, "orders", Permission.READ))),
         "has no grant of READ on TOPIC 'orders'");
+  }
+
+  @Test
+  void patternsBeyondTheirTotalSizeAreRefused() {
+    String prefix = "\u20ac".repeat(250);
+    List<Grant> grants =
+        IntStream.range(0, 6000)
+            .mapToObj(index -> new Grant(ResourceType.TOPIC, prefix + index, Permission.READ))
+            .toList();
+    assertRefused(new AccessChange.AddGrants("alice", grants), "maxPatternBytes=4194304");
   }
 
   private static PasswordVerifier createVerifier(int iterationCount) {

@@ -24,7 +24,7 @@ final class AccessRequests {
 
   static void changeAccess(
       ControllerContext context, AccessChange change, Messenger.Callback<AdminResponse> callback) {
-    String error = AccessRules.findError(context.state().getAccessPolicy(), change);
+    String error = AccessRules.findProposalError(context.state().getAccessPolicy(), change);
     if (error != null) {
       callback.handleResponse(new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, error));
       return;

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.admin.AccessChange;
@@ -25,6 +26,8 @@ public final class AccessRules {
   // Every node gets the whole policy with each topology, so its size is bounded.
   static final int MAX_USER_COUNT = 10_000;
   static final int MAX_GRANT_COUNT = 50_000;
+
+  static final int MAX_PATTERN_BYTES = 4 << 20;
 
   private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
   private static final Pattern RESOURCE_PATTERN = Pattern.compile("[^*\\p{Cntrl}]{1,255}\\*?|\\*");
@@ -57,6 +60,28 @@ public final class AccessRules {
       case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
       case AccessChange.SetRole _, AccessChange.DeleteUser _ -> null;
     };
+  }
+
+  /**
+   * Like {@link #findError}, with a limit that only the leader checks, because a replica of an
+   * earlier release would apply the change regardless.
+   */
+  public static @Nullable String findProposalError(AccessPolicy policy, AccessChange change) {
+    String error = findError(policy, change);
+    if (error != null
+        || !(change instanceof AccessChange.AddGrants)
+        || isInEffect(policy, change)) {
+      return error;
+    }
+    long patternBytes =
+        applyChange(policy, change).usersByName().values().stream()
+            .flatMap(user -> user.grants().stream())
+            .mapToLong(grant -> grant.pattern().getBytes(UTF_8).length)
+            .sum();
+    return patternBytes > MAX_PATTERN_BYTES
+        ? "The patterns of all grants would have patternBytes=%d, above maxPatternBytes=%d; replace names by prefixes"
+            .formatted(patternBytes, MAX_PATTERN_BYTES)
+        : null;
   }
 
   /** Returns whether {@code policy} is what {@code change} asks for. */

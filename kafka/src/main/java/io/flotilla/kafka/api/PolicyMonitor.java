@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class PolicyMonitor {
   private boolean started;
 
   /** By old list of grants, whether {@link #policy} still has all of them. */
-  private final Map<List<?>, Boolean> retentionByGrants = new IdentityHashMap<>();
+  private final IdentityHashMap<List<?>, Boolean> retentionByGrants = new IdentityHashMap<>();
 
   PolicyMonitor(Backend backend) {
     this.backend = backend;
