@@ -154,7 +154,9 @@ final class Authenticator {
     if (user == null) {
       authorizer = null;
     } else {
-      authorizer = new UserAuthorizer(user, channel, client.authorizationCache, this::closeIfPolicyIsOutdated);
+      authorizer =
+          new UserAuthorizer(
+              user, channel, client.authorizationCache, this::closeIfPolicyIsOutdated);
       client.authorizer = authorizer;
       if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
         channel.pipeline().remove(UnauthenticatedLimits.class);
