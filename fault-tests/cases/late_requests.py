@@ -122,6 +122,13 @@ def test_pause_and_resume(cluster):
         wire.append_values(cluster, 0, wire.create_values("history", 50, 10_000))
     cluster.run_command("config set max_transfer_rate 1M")
     cluster.add_nodes([5])
+
+    # A copy may exceed that rate by the recent append rate, and must outlast the case.
+    def is_idle():
+        loads = cluster.require_admin("/v1/partitions/top", {"limit": 1})["partitions"]
+        return loads and loads[0]["bytes_per_second"] < 300_000
+
+    wait_until("the measured append rate decays", is_idle, 120)
     voter_id = cluster.get_group(cluster.list_partitions("auth")[0]["group"])["voters"][0]
     operation_id = cluster.submit_operation(type="replace_node", node=voter_id, with_node=5)
     cluster.run_command(f"operation pause {operation_id}")
