@@ -17,6 +17,14 @@ connections, and executes their requests until the client closes. Whatever kafka
 next call fails before it sends anything. This came from reading the client. The window is short: four restarts with forwarding alone
 lost nothing, and only the unit test shows it.
 
+A model-made test of the first version found three regressions:
+
+| Fault | Fix |
+| --- | --- |
+| A local append overtook forwarded ones when the partition returned, so kafka-python's records were reordered | All appends in flight go to one node. After a refusal the rest wait, and none is repeated behind a later one that can be stored |
+| The [deferred refusal](renumbered-batches.md) of an oversized record was a retriable error, on which kafkajs lost it | Refusals are not deferred for these clients |
+| Without any error, kafkajs kept using a retired node, and hung when that lost power | A node that leads nothing reports one *stored* batch as unknown. The client refreshes its metadata, and its retry can only duplicate. An idempotent kafkajs is exempt, because it would reuse the sequences, and so can still hang |
+
 **Cost.** A stop takes up to 1 s longer. Such a client pays one more round trip between nodes until it refreshes its metadata, within 5 minutes by default. While a
 partition has no leader, the later responses of its connection wait up to 5 s instead of 250 ms. There is a new peer endpoint, which is
 used from format version 3.

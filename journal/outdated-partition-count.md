@@ -21,7 +21,11 @@ asking the node that it is connected to.
 | Refuse without the catalog | Not built. Groups must serve new clients during an outage of the catalog |
 | Refuse admin tools too | Not built. The last node of three could no longer show which partitions have no leader |
 
-**Cost.** No format or message changes. A node that reaches no other node gives producers and consumers no routes, so a client
+A model-made test of this fix found two gaps. A node that had just been cut off served the former count for the rest of its 2 s, so an
+extension is now answered only after that time (`extensionIsAnsweredOnlyWhenNodeThatMissedItHasNoRecentView`). And our own client was taken
+for an admin tool, so that exception now also needs an ApiVersions request.
+
+**Cost.** An extension takes 2 s. No format or message changes. A node that reaches no other node gives producers and consumers no routes, so a client
 whose only bootstrap address is that node waits.
 
 **Limits.** Several nodes that are cut off together cannot tell that from an outage of the catalog, and serve their count. A client

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.controller.TopicChanges;
 import io.flotilla.cluster.Cluster;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicChange.Outcome;
@@ -46,6 +47,9 @@ final class TopicChangeCall {
 
   private long topicsVersion;
 
+  /** Until then, a node that has just been cut off can report a former partition count. */
+  private long earliestAnswerNanos;
+
   TopicChangeCall(
       Cluster cluster,
       Scheduler scheduler,
@@ -60,6 +64,7 @@ final class TopicChangeCall {
     this.validateOnly = validateOnly;
     this.callback = callback;
     deadlineNanos = scheduler.getNanoTime() + TIMEOUT_NANOS;
+    earliestAnswerNanos = scheduler.getNanoTime();
   }
 
   void startCall(List<TopicChange> changes) {
@@ -111,6 +116,11 @@ final class TopicChangeCall {
       scheduler.schedule(RETRY_INTERVAL_NANOS, this::advanceCall);
       return;
     }
+    long delayNanos = earliestAnswerNanos - scheduler.getNanoTime();
+    if (delayNanos > 0) {
+      scheduler.schedule(delayNanos, this::advanceCall);
+      return;
+    }
     unroutedChanges.forEach(
         (index, change) ->
             results.set(
@@ -150,6 +160,7 @@ final class TopicChangeCall {
           && change.action() instanceof TopicChange.Extend
           && !validateOnly) {
         unroutedChanges.put(index, change);
+        earliestAnswerNanos = scheduler.getNanoTime() + ClusterView.RECENCY_NANOS;
       }
     }
   }

@@ -1,14 +1,13 @@
 package io.flotilla.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.ClusterView;
 
 /** Implements {@link ClusterView#isRecent} from the topology versions that other nodes report. */
 final class TopologyRecency {
   /** A relay holds a watch for 0.5 s, so the latest answered one can be 1 s old. */
-  private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_AGE_NANOS = ClusterView.RECENCY_NANOS;
 
   /** Each extension replaces the view, and with it the cached Metadata. */
   private static final long MIN_EXTENSION_NANOS = MILLISECONDS.toNanos(200);

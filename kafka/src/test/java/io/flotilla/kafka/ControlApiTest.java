@@ -155,6 +155,10 @@ class ControlApiTest {
     cluster.extendTopicUnnoticed(topic);
     cluster.catalogAvailable = false;
     var description = createMetadata("auth").setAllowAutoTopicCreation(false);
+    assertThat(servers.connectClient().call(description, 12, MetadataResponseData.class).topics())
+        .extracting(MetadataResponseTopic::errorCode)
+        .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
+    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
 
     assertThat(client.call(description, 12, MetadataResponseData.class).topics())
         .extracting(described -> described.partitions().size())

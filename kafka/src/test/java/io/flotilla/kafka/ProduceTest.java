@@ -164,6 +164,16 @@ class ProduceTest {
   }
 
   @Test
+  void kafkajsGetsPermanentErrorAtItsFirstAttempt() throws IOException {
+    RawClient client = servers.connectClient();
+
+    client.sendRequest(
+        createProduce("auth", 0, encodeValues("none", 1, 1, "x".repeat(2 << 20))), 7);
+
+    assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
   void idempotentBatchBehindOthersIsRefusedPermanentlyOnlyAtItsRetry() throws IOException {
     RawClient client = servers.connectClient();
     String value = "x".repeat(2 << 20);

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable view of the cluster as one node knows it. Any thread can read it. */
 public interface ClusterView {
+  /** How long a view stays {@linkplain #isRecent recent} without news from another node. */
+  long RECENCY_NANOS = 2_000_000_000L;
+
   /** A node that accepts client connections. */
   record Broker(int nodeId, String host, int port, String zone) {}
 

@@ -97,9 +97,11 @@ final class MetadataHandler implements ApiHandler {
   private void sendRequestedTopics(
       Request request, MetadataRequestData body, TopicLookup lookup, boolean recent) {
     boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
-    // Admin tools still get the stored topics, which show an outage.
-    boolean refusing =
-        !recent && !lookup.confirmed() && (!flexible || body.allowAutoTopicCreation());
+    // Admin tools still get the stored topics, which show an outage. Our own client also
+    // disallows topic creation, but sends no ApiVersions.
+    boolean adminTool =
+        flexible && !body.allowAutoTopicCreation() && request.client().softwareNamed;
+    boolean refusing = !recent && !lookup.confirmed() && !adminTool;
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());

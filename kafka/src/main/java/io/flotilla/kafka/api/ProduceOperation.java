@@ -120,6 +120,7 @@ final class ProduceOperation extends PipelinedResponse {
     if (append.refusedBatchId != null
         && !(append.error.exception() instanceof RetriableException)
         && !transactional
+        && !forwarding
         && client.refusals.tryDeferRefusal(append.partitionId, append.refusedBatchId)) {
       append.errorMessage =
           "A retry will fail with %s: %s".formatted(append.error, append.errorMessage);

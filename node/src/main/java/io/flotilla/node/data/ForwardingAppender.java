@@ -1,16 +1,17 @@
 package io.flotilla.node.data;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.context.NodeContext;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,11 @@ final class ForwardingAppender implements LogService.Appender {
   private final PartitionRouter router;
   private final AppendForwarder forwarder;
 
-  /** By partition ID, in the order of their arrival, which is also that of their forwarding. */
-  private final Map<Integer, ArrayDeque<Append>> unsentAppends = new HashMap<>();
+  /** By partition ID. Has only the partitions with open appends. */
+  private final Map<Integer, Pipeline> pipelines = new HashMap<>();
+
+  /** Whether the client has had an error since the local node last led a partition. */
+  private boolean refreshRequested;
 
   /** After a silent leader, the client is redirected, because it may reach that node itself. */
   private long resumptionNanos;
@@ -51,59 +55,129 @@ final class ForwardingAppender implements LogService.Appender {
         || resumptionNanos - context.getNanoTime() > 0) {
       router.append(partitionId, batch, callback);
     } else {
-      var append = new Append(partitionId, batch, callback);
-      append.enqueue();
-      append.appendLocally();
+      pipelines.computeIfAbsent(partitionId, Pipeline::new).addAppend(batch, callback);
     }
   }
 
-  /** Forwards the leading appends that the local node has refused. */
-  private void forwardAppends(int partitionId) {
-    ArrayDeque<Append> queue = requireNonNull(unsentAppends.get(partitionId));
-    while (!queue.isEmpty() && queue.getFirst().route != null) {
-      queue.removeFirst().forward();
+  /**
+   * Returns whether to report a stored batch as unknown, which makes kafkajs refresh its metadata
+   * and can lose nothing. A node that leads no partition may be about to go away. An idempotent
+   * kafkajs would reuse the batch's sequences after the error.
+   */
+  private boolean tryRequestRefresh(byte[] batch) {
+    if (router.servesAnyPartition()) {
+      refreshRequested = false;
+      return false;
     }
-    if (queue.isEmpty()) {
-      unsentAppends.remove(partitionId);
+    if (refreshRequested || RecordBatches.getProducerId(batch, 0) > RecordBatches.NO_PRODUCER_ID) {
+      return false;
+    }
+    refreshRequested = true;
+    return true;
+  }
+
+  /**
+   * The open appends of one partition. All that are in flight went to the same node. After a
+   * refusal none is sent until they all have an outcome, so that none overtakes another.
+   */
+  private final class Pipeline {
+    private final int partitionId;
+
+    /** By number, which is the order of their arrival. */
+    private final TreeMap<Long, Append> waitingAppends = new TreeMap<>();
+
+    /** Where the appends in flight went, or the next ones go. Null for the local node. */
+    private @Nullable Route route;
+
+    private int inFlightCount;
+    private long nextNumber;
+
+    /** The highest number of an append that can be stored. No earlier one may follow it. */
+    private long lastAcceptedNumber = -1;
+
+    Pipeline(int partitionId) {
+      this.partitionId = partitionId;
+    }
+
+    void addAppend(byte[] batch, LogService.AppendCallback callback) {
+      var append = new Append(this, nextNumber++, batch, callback);
+      if (waitingAppends.isEmpty()) {
+        inFlightCount++;
+        append.sendTo(route);
+      } else {
+        waitingAppends.put(append.number, append);
+      }
+    }
+
+    void handleRefusal(Append append, @Nullable Route nextRoute) {
+      waitingAppends.put(append.number, append);
+      route = nextRoute;
+      finishAttempt();
+    }
+
+    void finishAttempt() {
+      if (--inFlightCount > 0) {
+        return;
+      }
+      if (waitingAppends.isEmpty()) {
+        pipelines.remove(partitionId);
+      } else if (route == null) {
+        context.getScheduler().schedule(BACKOFF_NANOS, this::sendWaitingAppends);
+      } else {
+        sendWaitingAppends();
+      }
+    }
+
+    private void sendWaitingAppends() {
+      List<Append> appends = List.copyOf(waitingAppends.values());
+      Route target = route;
+      waitingAppends.clear();
+      inFlightCount = appends.size();
+      for (Append append : appends) {
+        if (append.number < lastAcceptedNumber
+            || append.deadlineNanos - context.getNanoTime() <= 0) {
+          append.finishAppend(LogError.NOT_LEADER, -1, -1, target);
+        } else {
+          append.sendTo(target);
+        }
+      }
     }
   }
 
   private final class Append implements LogService.AppendCallback {
-    private final int partitionId;
+    private final Pipeline pipeline;
+    private final long number;
     private final byte[] batch;
     private final LogService.AppendCallback callback;
     private final long deadlineNanos = context.getNanoTime() + TIMEOUT_NANOS;
 
-    /** Null until the current local attempt has been refused with a route. */
-    private @Nullable Route route;
-
-    Append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
-      this.partitionId = partitionId;
+    Append(Pipeline pipeline, long number, byte[] batch, LogService.AppendCallback callback) {
+      this.pipeline = pipeline;
+      this.number = number;
       this.batch = batch;
       this.callback = callback;
     }
 
-    void enqueue() {
-      route = null;
-      unsentAppends.computeIfAbsent(partitionId, _ -> new ArrayDeque<>()).add(this);
+    void sendTo(@Nullable Route route) {
+      if (route == null) {
+        router.append(pipeline.partitionId, batch, this);
+      } else {
+        forwarder.forwardAppend(
+            route.leaderNodeId(),
+            pipeline.partitionId,
+            batch,
+            response -> handleResponse(route, response));
+      }
     }
 
-    void appendLocally() {
-      router.append(partitionId, batch, this);
-    }
-
+    /** Takes the outcome of a local attempt. */
     @Override
     public void completeAppend(
-        LogError error, long baseOffset, long startOffset, @Nullable Route newRoute) {
-      if (error != LogError.NOT_LEADER || deadlineNanos - context.getNanoTime() <= 0) {
-        requireNonNull(unsentAppends.get(partitionId)).remove(this);
-        forwardAppends(partitionId);
-        callback.completeAppend(error, baseOffset, startOffset, newRoute);
-      } else if (newRoute == null) {
-        context.getScheduler().schedule(BACKOFF_NANOS, this::appendLocally);
+        LogError error, long baseOffset, long startOffset, @Nullable Route route) {
+      if (error == LogError.NOT_LEADER) {
+        pipeline.handleRefusal(this, route);
       } else {
-        route = newRoute;
-        forwardAppends(partitionId);
+        finishAppend(error, baseOffset, startOffset, route);
       }
     }
 
@@ -112,28 +186,32 @@ final class ForwardingAppender implements LogService.Appender {
       callback.compareRecords(retry, storedBatch, resultHandler);
     }
 
-    void forward() {
-      forwarder.forwardAppend(
-          requireNonNull(route).leaderNodeId(), partitionId, batch, this::handleResponse);
+    void finishAppend(LogError error, long baseOffset, long startOffset, @Nullable Route route) {
+      if (error == LogError.NONE || error == LogError.OUTCOME_UNKNOWN) {
+        pipeline.lastAcceptedNumber = Math.max(pipeline.lastAcceptedNumber, number);
+      }
+      callback.completeAppend(error, baseOffset, startOffset, route);
+      pipeline.finishAttempt();
     }
 
-    private void handleResponse(AppendForwarder.@Nullable Response response) {
+    private void handleResponse(Route route, AppendForwarder.@Nullable Response response) {
       if (response == null) {
         resumptionNanos = context.getNanoTime() + TIMEOUT_NANOS;
-        callback.completeAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
+        finishAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
         return;
       }
       switch (response.outcome()) {
-        case STORED ->
-            callback.completeAppend(
-                LogError.NONE, response.baseOffset(), response.startOffset(), null);
-        case UNKNOWN -> callback.completeAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
-        // Only a direct request can have its records compared and its sequence gap timed.
-        case REFUSED -> callback.completeAppend(LogError.NOT_LEADER, -1, -1, route);
-        case NOT_LEADER -> {
-          enqueue();
-          context.getScheduler().schedule(BACKOFF_NANOS, this::appendLocally);
+        case STORED -> {
+          if (tryRequestRefresh(batch)) {
+            finishAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
+          } else {
+            finishAppend(LogError.NONE, response.baseOffset(), response.startOffset(), null);
+          }
         }
+        case UNKNOWN -> finishAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
+        // Only a direct request can have its records compared and its sequence gap timed.
+        case REFUSED -> finishAppend(LogError.NOT_LEADER, -1, -1, route);
+        case NOT_LEADER -> pipeline.handleRefusal(this, /* nextRoute= */ null);
       }
     }
   }

@@ -40,6 +40,35 @@ final class ForwardingScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void pipelinedAppendsStayInOrderWhenThePartitionReturns() {
+    for (int groupId : List.of(DESTINATION, SOURCE, DESTINATION, SOURCE)) {
+      long operationId = submitMove(groupId);
+      appendUntil(() -> findPartition(groupId) != null);
+      int countAtActivation = results.size();
+      appendUntil(() -> results.size() == countAtActivation + 50);
+      cluster.waitForSuccess(operationId);
+    }
+
+    assertAppendsSucceed();
+  }
+
+  @Test
+  void nodeThatLeadsNothingReportsOneStoredBatchAsUnknown() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
+    cluster.transferLeadership(SOURCE, cluster.listVoters(SOURCE).getLast());
+    long recordCount = 0;
+
+    for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NONE)) {
+      ProducedBatch batch = other.createFillerBatch();
+      recordCount += batch.recordCount();
+      assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)).error())
+          .isEqualTo(expected);
+    }
+
+    assertThat(other.getOffsets(other.findLeader()).endOffset()).isEqualTo(recordCount);
+  }
+
+  @Test
   void appendWaitsForActivationThatTakesLongerThanTheHold() {
     sealMove();
     appendUntil(() -> !results.isEmpty());

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,17 @@ class ViewRecencyScenarioTest extends ScenarioBase {
     cluster.getNetwork().heal();
     cluster.runFor(ofSeconds(2));
     assertThat(isViewRecent(node)).isTrue();
+  }
+
+  @Test
+  void extensionIsAnsweredOnlyWhenNodeThatMissedItHasNoRecentView() {
+    SimulatedNode node = cluster.listVoters(DESTINATION).getLast();
+    cluster.isolateNode(node);
+
+    cluster.executeAdminRequest(
+        new AdminRequest.ExtendTopic(ScenarioCluster.TOPIC_NAME, 4), AdminResponse.TopicList.class);
+
+    assertThat(isViewRecent(node)).isFalse();
   }
 
   @Test
