@@ -28,6 +28,10 @@ If `segments` is copied before a checkpoint and `wal` after it, the appends that
 gap. We first took the rows above for the whole fix, but the script still missed 240 of 24,000 records that were 12 s old: an idle partition's buffer
 waited for the next checkpoint, up to 2 minutes. Buffers are now written within 10 s (`SegmentStoreTest.writesIdleBufferWithinTenSeconds`). The order `wal`, `replicas`, `segments` misses nothing, and the manual gives it.
 
+GNU tar has a fault of its own. With several arguments it takes any two files with one inode number for hard links, and ext4 reuses the
+inode of a replaced file. In 4 of 8 runs, some node's manifest was thus archived as a link to an earlier file. We first suspected a race in the
+release of set-aside replicas. The manual and the case now use `--hard-dereference`, and [such segments are kept](unusable-backups.md).
+
 ## Cost
 
 A partition with few appends costs one write without an fsync about every 9 s; the effect on latency was not measured.

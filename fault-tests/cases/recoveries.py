@@ -112,8 +112,11 @@ def test_copy_on_down_voter(cluster):
 
 
 @mark_slow
-def test_cut_off_majority(cluster):
-    """The lost majority still runs and is reachable by clients. A control run kills it."""
+def check_cut_off_majority(cluster, try_recovery):
+    """The lost majority still runs and is reachable by clients. A control run kills it.
+
+    try_recovery returns whether the group was recovered.
+    """
     partition = cluster.create_separate_partition()
     survivor, follower = cluster.list_followers(2)
     lost_ids = [cluster.get_leader(2).node_id, follower.node_id]
@@ -126,11 +129,13 @@ def test_cut_off_majority(cluster):
     else:
         cluster.cut_links(lost_ids)
     time.sleep(10)
-    cluster.recover_group(2, [1])
+    is_recovered = try_recovery()
+    check_condition(is_recovered or not cluster.is_control, "the recovery was refused")
     cluster.run_command("partition resume --all", node_ids=[1])
     new_producer = RecordingProducer(cluster, "auth", [partition], settings=settings, node_ids=[1])
     values = wire.create_values("new-owner", 20)
-    acknowledged = wire.append_values(cluster, partition, values, node_ids=[survivor.node_id])
+    owner_ids = [survivor.node_id] if is_recovered else lost_ids
+    acknowledged = wire.append_values(cluster, partition, values, node_ids=owner_ids)
     new_producer.try_appends(20, 12)
     old_producer.try_appends(100, 12)
     network.set_rules([])
@@ -139,3 +144,29 @@ def test_cut_off_majority(cluster):
     violations = old_producer.find_violations(15, True) + new_producer.find_violations(15, True)
     lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
     check_equal((violations, lost_count), ([], 0))
+
+
+def test_cut_off_majority(cluster):
+    """The command reaches the admin ports of the lost majority."""
+
+    def try_recovery():
+        result = cluster.try_command("group recover 2 --accept-data-loss", node_ids=[1])
+        check_condition(not result.returncode or "are not lost" in result.stderr, result.stderr)
+        return not result.returncode
+
+    check_cut_off_majority(cluster, try_recovery)
+
+
+def test_unreachable_majority(cluster):
+    """Only clients contact the lost majority, because the operator uses the admin API."""
+
+    def try_recovery():
+        cluster.require_admin("/v1/recovery", {"group": 2, "accept_data_loss": True}, 1)
+        wait_until(
+            lambda: not cluster.require_admin("/v1/recovery", node_id=1)["running"],
+            30,
+            "the recovery ends",
+        )
+        return True
+
+    check_cut_off_majority(cluster, try_recovery)

@@ -27,7 +27,9 @@ def back_up_with_tar(node, directory_order, get_delayed_name):
     source = node.data_directory
     names = [name for name in os.listdir(source) if name not in ("reserve", *directory_order)]
     delayed_name = get_delayed_name(node)
-    command = ["tar", "--create", f"--directory={source}", *names, *directory_order]
+    # Otherwise tar stores a new file that reuses the inode of an archived one as a link to that.
+    command = ["tar", "--create", "--hard-dereference", f"--directory={source}"]
+    command += [*names, *directory_order]
     with (
         subprocess.Popen(command, stdout=subprocess.PIPE) as tar,
         tarfile.open(fileobj=tar.stdout, mode="r|") as archive,

@@ -76,7 +76,7 @@ final class CatalogRecoveryClient {
       ReplicaSurvey survey, AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback)
       throws RefusalException {
     Topology topology = cluster.getTopology();
-    Recovery.ReplicaPosition survivor = survey.findSurvivor();
+    Recovery.ReplicaPosition survivor = survey.findSurvivor(/* minTerm= */ 0);
     // The command that founds the cluster follows the initial configuration and a no-op.
     if (survivor == null || survivor.lastEntry().index() <= 2) {
       throw new RefusalException(

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Prepares the state of a recovered group's only replica, while that applies the rest of its log.
@@ -32,6 +33,7 @@ public final class SurvivorReplay {
   private final int groupId;
   private final long branchId;
   private final Set<SegmentId> damagedIds;
+  private final List<SegmentInfo> salvagedRuns;
   private final Map<SegmentId, SegmentInfo> intactPrefixesById = new HashMap<>();
 
   /** By partition ID, where the lost log continues on the branch that the replay has left. */
@@ -45,6 +47,8 @@ public final class SurvivorReplay {
       List<SegmentInfo> intactPrefixes) {
     this.groupId = groupId;
     this.damagedIds = new HashSet<>(store.listPendingRepairs());
+    intactPrefixes.forEach(prefix -> damagedIds.add(prefix.id()));
+    salvagedRuns = intactPrefixes.stream().filter(run -> run.id().branchId() == branchId).toList();
     this.state = state;
     this.store = store;
     this.branchId = branchId;
@@ -54,6 +58,11 @@ public final class SurvivorReplay {
                 prefix.id(),
                 prefix,
                 BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes))));
+  }
+
+  /** Returns the branch of the replayed appends, and of the blocks that follow a damaged one. */
+  public static long getBranchId(int fenceEpoch, int groupId) {
+    return RecoveryLedger.getReplayBranchId(fenceEpoch, groupId);
   }
 
   /** {@code fenceEpoch} is 0 at format version 1, which has no branches. */
@@ -66,10 +75,13 @@ public final class SurvivorReplay {
     if (fenceEpoch == 0) {
       return new SurvivorReplay(state, store, groupId, 0, intactPrefixes);
     }
-    long branchId = RecoveryLedger.getReplayBranchId(fenceEpoch, groupId);
-    // An interrupted attempt can have replayed another log.
-    store.delete(store.listSegments().stream().filter(id -> id.branchId() == branchId).toList());
+    long branchId = getBranchId(fenceEpoch, groupId);
     var replay = new SurvivorReplay(state, store, groupId, branchId, intactPrefixes);
+    // An interrupted attempt can have replayed another log.
+    store.delete(
+        store.listSegments().stream()
+            .filter(id -> id.branchId() == branchId && !replay.intactPrefixesById.containsKey(id))
+            .toList());
     replay.beginBranches();
     return replay;
   }
@@ -151,7 +163,19 @@ public final class SurvivorReplay {
   }
 
   private List<SegmentInfo> selectStored(List<SegmentInfo> segments) {
-    return segments.stream().flatMap(segment -> findIntactPart(segment).stream()).toList();
+    return segments.stream()
+        .flatMap(
+            segment -> Stream.concat(findIntactPart(segment).stream(), streamSalvagedRuns(segment)))
+        .toList();
+  }
+
+  private Stream<SegmentInfo> streamSalvagedRuns(SegmentInfo segment) {
+    return salvagedRuns.stream()
+        .filter(
+            run ->
+                run.id().partitionId() == segment.id().partitionId()
+                    && run.id().baseOffset() >= segment.id().baseOffset()
+                    && run.endOffset() <= segment.endOffset());
   }
 
   private boolean isStored(SegmentInfo segment) {
@@ -164,7 +188,7 @@ public final class SurvivorReplay {
       return Optional.of(segment);
     }
     return Optional.ofNullable(intactPrefixesById.get(segment.id()))
-        .filter(prefix -> length >= prefix.sizeBytes())
+        .filter(prefix -> prefix.sizeBytes() > 0 && length >= prefix.sizeBytes())
         .map(prefix -> prefix.sizeBytes() < segment.sizeBytes() ? prefix : segment);
   }
 }

@@ -147,7 +147,7 @@ final class MembershipReconciler {
       deleteRegressedReplica(group, leader, replacement);
     } else if (nodes.findReplica(groupId, incoming) == null) {
       createLearner(group, replacement);
-    } else if (mayRemoveOnlyCopy(leader, replacement)) {
+    } else if (mayRemoveOnlyCopy(groupId, leader, replacement)) {
       refusals.put(
           replacement,
           "node %d can have the only copy of history from a group that has no leader or is being recovered"
@@ -216,13 +216,23 @@ final class MembershipReconciler {
   }
 
   /** A learner needs no remote history for its promotion, because the holders have it. */
-  private boolean mayRemoveOnlyCopy(NodeMonitor.Leader leader, Replacement replacement) {
+  private boolean mayRemoveOnlyCopy(
+      int groupId, NodeMonitor.Leader leader, Replacement replacement) {
     return leader.leadership().remoteBytes() > 0
         && !replacement.isAddition()
-        && leader.isResponsive(replacement.outgoing())
+        && (leader.isResponsive(replacement.outgoing())
+            || mayReturn(leader, groupId, replacement.outgoing()))
         && (context.state().getRecovery().isRunning()
             || context.getFleet().listDataGroups().stream()
                 .anyMatch(group -> group.isCreated() && nodes.findLeader(group.groupId()) == null));
+  }
+
+  /** A voter that has just restarted is up before it is responsive. */
+  private boolean mayReturn(NodeMonitor.Leader leader, int groupId, Member voter) {
+    return (!nodes.isUp(voter.nodeId()) || nodes.findReplica(groupId, voter) != null)
+        && !leader.isRegressed(voter)
+        && !context.getFleet().hasLostDirectory(voter)
+        && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.getOperations());
   }
 
   /** A pause holds a promotion back, unless that would leave the group short of a voter. */

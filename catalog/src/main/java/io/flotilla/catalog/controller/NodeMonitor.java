@@ -52,6 +52,7 @@ final class NodeMonitor {
   private final long startNanos;
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Leader> leaders = new Int2ObjectOpenHashMap<>();
+  private final AbsentNodes absences = new AbsentNodes();
   private final IntSet unreachableIds = new IntOpenHashSet();
   private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
 
@@ -89,6 +90,7 @@ final class NodeMonitor {
       contacts.put(nodeId, new Contact(report, now, now));
     }
     unreachableIds.remove(nodeId);
+    absences.handleReport(nodeId);
     if (firstReleaseNanos == null && report.release() != null) {
       firstReleaseNanos = now;
     }
@@ -115,6 +117,10 @@ final class NodeMonitor {
 
   private static List<Long> listReplicaIds(NodeReport report) {
     return report.replicas().stream().map(NodeReport.Replica::replicaId).toList();
+  }
+
+  AbsentNodes getAbsences() {
+    return absences;
   }
 
   void recordRefusedConnection(int nodeId) {
@@ -233,7 +239,9 @@ final class NodeMonitor {
       return null;
     }
     NodeReport.Replica replica = findReplicaOn(groupId, leader.nodeId());
-    return replica != null && replica.leadership() != null ? leader : null;
+    return replica != null && replica.leadership() != null && replica.term() == leader.term()
+        ? leader
+        : null;
   }
 
   private NodeReport.@Nullable Replica findReplicaOn(int groupId, int nodeId) {

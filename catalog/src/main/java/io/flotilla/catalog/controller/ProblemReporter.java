@@ -14,6 +14,7 @@ import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -71,12 +72,37 @@ final class ProblemReporter {
           partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
           "flotilla status --problems");
     }
+    context.getFleet().listDataGroups().forEach(group -> addIncompleteOnlyVoter(problems, group));
+    for (int nodeId : context.nodes().getAbsences().listAwaitedIds()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.RECOVERY_PENDING,
+          "A recovery waits for node %d, which is down and can have the only copy of moved history. Start it. If its disk is lost, retire it or start it with an empty one"
+              .formatted(nodeId),
+          problems.selectPartitionsOfNode(nodeId),
+          "flotilla node retire " + nodeId);
+    }
     if (partitions.streamPartitionIds().anyMatch(recovery::isReadOnly)) {
       problems.addProblem(
           AdminResponse.ProblemKind.READ_ONLY,
           "A recovery has left partitions read-only, because they may have lost appends",
           recovery::isReadOnly,
           "flotilla partition resume --all");
+    }
+  }
+
+  private void addIncompleteOnlyVoter(ProblemCollector problems, CatalogGroup group) {
+    List<Member> voters = group.configuration().voters();
+    NodeReport.Replica replica = context.nodes().findReplica(group.groupId(), voters.getFirst());
+    if (voters.size() == 1
+        && group.initialVoters().size() > 1
+        && replica != null
+        && replica.remainingCopyBytes() > 0) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.RECOVERY_PENDING,
+          "The only voter of %s has segments that are damaged or not verified yet. If node %d keeps logging a corrupt one, no node has its bytes, and another recovery gives up the damaged blocks"
+              .formatted(Names.formatGroup(group.groupId()), voters.getFirst().nodeId()),
+          problems.selectPartitionsOfGroup(group.groupId()),
+          Names.formatRecoveryCommand(group.groupId()) + " --dry-run");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.controller;
 
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.planner.OwnershipPlanner;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -10,9 +11,11 @@ import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
+import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -37,6 +40,7 @@ final class RecoveryReconciler {
   }
 
   void reconcile() {
+    context.nodes().streamReports().forEach(this::closeFormerMembers);
     if (!context.hasNodeStates()) {
       return;
     }
@@ -56,6 +60,32 @@ final class RecoveryReconciler {
       steps.runStep(
           List.of("reconcile-ownership"),
           onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
+    }
+  }
+
+  /**
+   * Former members that are restored from backups can elect a leader among themselves. They are
+   * deleted only once the recorded members have a leader, because they can be the last copies.
+   */
+  private void closeFormerMembers(NodeReport report) {
+    for (NodeReport.Replica replica : report.replicas()) {
+      CatalogGroup group = context.getFleet().findGroup(replica.groupId());
+      NodeReport.Leadership leadership = replica.leadership();
+      if (group == null
+          || group.groupId() == CATALOG_GROUP_ID
+          || leadership == null
+          || leadership.configuration().index() >= group.configuration().index()
+          || !context.isUp(report.node().nodeId())) {
+        continue;
+      }
+      for (Member member : leadership.configuration().listVoters()) {
+        if (context.getFleet().isRemoved(group.groupId(), member.replicaId())) {
+          steps.callNode(
+              member.nodeId(),
+              Recovery.CLOSE,
+              new Recovery.CloseReplica(group.groupId(), member.replicaId()));
+        }
+      }
     }
   }
 
@@ -142,6 +172,8 @@ final class RecoveryReconciler {
               onComplete.run();
             }
           });
+    } else if (awaitsSilentVoters(plannedSteps, inventories, survey)) {
+      onComplete.run();
     } else if (plannedSteps.isEmpty()) {
       steps.commitCommand(planner.createOutcome(), _ -> onComplete.run());
     } else {
@@ -151,5 +183,47 @@ final class RecoveryReconciler {
               context.tuning().reconcileIntervalNanos() / 2,
               () -> runRound(fenceEpoch, plannedSteps, onComplete));
     }
+  }
+
+  /**
+   * A voter that is down can have the only copy of the records that a step gives up. The recovery
+   * waits for it, unless the operator has accepted its loss or retires it.
+   */
+  private boolean awaitsSilentVoters(
+      Map<Integer, Recovery.Step> plannedSteps,
+      Map<Integer, Recovery.Inventory> inventories,
+      SegmentSurvey survey) {
+    AbsentNodes absences = context.nodes().getAbsences();
+    List<Integer> nodeIds =
+        inventories.keySet().stream()
+            .filter(
+                groupId ->
+                    plannedSteps.get(groupId) instanceof Recovery.Step.ReplaceHistories step
+                        && givesUpRecords(step, requireNonNull(inventories.get(groupId))))
+            .flatMap(groupId -> survey.getSilentNodeIds(groupId).stream())
+            .filter(nodeId -> !absences.isGivenUp(nodeId, context.getOperations()))
+            .toList();
+    absences.setAwaitedIds(nodeIds);
+    return !nodeIds.isEmpty();
+  }
+
+  private static boolean givesUpRecords(
+      Recovery.Step.ReplaceHistories step, Recovery.Inventory inventory) {
+    return inventory.ownerships().stream()
+        .anyMatch(
+            ownership ->
+                countOffsets(
+                        step.histories()
+                            .getOrDefault(
+                                new GroupRequest.Move(ownership.partitionId(), ownership.epoch()),
+                                ownership.remoteHistory()))
+                    < countOffsets(ownership.remoteHistory()));
+  }
+
+  private static long countOffsets(List<Recovery.Copy> history) {
+    return history.stream()
+        .flatMap(copy -> copy.segments().stream())
+        .mapToLong(segment -> segment.endOffset() - segment.id().baseOffset())
+        .sum();
   }
 }

@@ -57,13 +57,14 @@ final class RecoveryRequests {
   void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     SpecChecks.checkDataGroup(context.state(), request.group());
+    long minTerm = context.nodes().getLastLeaderTerm(request.group());
     ReplicaSurvey.surveyNodes(
         messenger,
         context.getFleet().listNodes().stream().map(CatalogNode::info).toList(),
         request.group(),
         survey -> {
           try {
-            beginRecovery(request, survey, callback);
+            beginRecovery(request, survey, minTerm, callback);
           } catch (RefusalException e) {
             callback.handleResponse(e.toFailure());
           }
@@ -81,8 +82,9 @@ final class RecoveryRequests {
   }
 
   /**
-   * Returns the leaderless groups that the running recovery needs and has not restarted. Voters
-   * that are up elect no leader if they wait for a lost voter, or have no replica.
+   * Returns the leaderless groups that the running recovery needs and has not restarted, and those
+   * with a voter that it waits for. Voters that are up elect no leader if they wait for a lost
+   * voter, or have no replica.
    */
   List<Integer> listAwaitedGroupIds() {
     if (!recovery.isRunning() || !context.hasNodeStates()) {
@@ -90,10 +92,18 @@ final class RecoveryRequests {
       return List.of();
     }
     return context.getFleet().listDataGroups().stream()
-        .filter(group -> context.nodes().findLeader(group.groupId()) == null)
-        .filter(group -> !isQuorumUp(group) || hasElectionTimedOut(group.groupId()))
+        .filter(
+            group ->
+                context.nodes().findLeader(group.groupId()) == null
+                    ? !isQuorumUp(group) || hasElectionTimedOut(group.groupId())
+                    : hasAwaitedVoter(group))
         .map(CatalogGroup::groupId)
         .toList();
+  }
+
+  private boolean hasAwaitedVoter(CatalogGroup group) {
+    return context.nodes().getAbsences().listAwaitedIds().stream()
+        .anyMatch(CatalogState.listNodeIds(group.configuration().voters())::contains);
   }
 
   private boolean isQuorumUp(CatalogGroup group) {
@@ -185,6 +195,7 @@ final class RecoveryRequests {
   private void beginRecovery(
       AdminRequest.RecoverGroup request,
       ReplicaSurvey survey,
+      long minTerm,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     int groupId = request.group();
@@ -203,8 +214,10 @@ final class RecoveryRequests {
                 && recorded.voters().size() == 1
                 && context.isUp(firstVoter.nodeId())
                 && !context.getFleet().hasLostDirectory(firstVoter));
-    Recovery.ReplicaPosition survivor = repeated ? null : survey.findSurvivor();
-    if (!repeated && context.nodes().findLeader(groupId) != null) {
+    Recovery.ReplicaPosition survivor = repeated ? null : survey.findSurvivor(minTerm);
+    // The survey refuses the recovery of an only voter, unless that is damaged.
+    boolean onlyVoter = survivor != null && recorded.voters().equals(List.of(survivor.member()));
+    if (!repeated && !onlyVoter && context.nodes().findLeader(groupId) != null) {
       // Members that are merely slow miss the survey.
       throw new RefusalException(
           AdminResponse.FailureKind.UNAVAILABLE,
@@ -230,7 +243,8 @@ final class RecoveryRequests {
             survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
             listNames(listAffectedPartitions(context.getPartitions(), groupId)::contains),
             Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
-            createPlanId(groupId, survivingIndex));
+            createPlanId(
+                groupId, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex));
     if (request.dryRun() || repeated) {
       callback.handleResponse(plan);
       return;
@@ -247,6 +261,7 @@ final class RecoveryRequests {
               .formatted(groupId, Names.formatList(plan.lostNodes()), plan.generation()));
     }
 
+    context.nodes().getAbsences().acceptLoss(plan.lostNodes());
     context
         .steps()
         .commitCommand(

@@ -95,10 +95,12 @@ public final class ReplicaSurvey {
   /**
    * Returns the replica with the most up-to-date log, or null if none is left.
    *
+   * @param minTerm a term in which the group had committed an entry before the survey. A quorum
+   *     without such an entry was rolled back, and the routes of its leader are outdated.
    * @throws RefusalException if the group can continue without a recovery, or if a replica runs at
    *     format version 1
    */
-  public Recovery.@Nullable ReplicaPosition findSurvivor() throws RefusalException {
+  public Recovery.@Nullable ReplicaPosition findSurvivor(long minTerm) throws RefusalException {
     List<Integer> outdatedIds =
         listNodeIds(inspection -> inspection.replica() != null && inspection.formatVersion() < 2);
     if (!outdatedIds.isEmpty()) {
@@ -118,7 +120,9 @@ public final class ReplicaSurvey {
             .filter(Recovery.ReplicaPosition::active)
             .map(Recovery.ReplicaPosition::member)
             .toList();
-    if (best != null && best.configuration().hasQuorum(activeMembers::contains)) {
+    if (best != null
+        && best.lastEntry().term() >= minTerm
+        && best.configuration().hasQuorum(activeMembers::contains)) {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "There is no need to recover %s: its members on nodes %s form a quorum. Replace a lost member with 'flotilla node replace'"
@@ -126,7 +130,13 @@ public final class ReplicaSurvey {
                   Names.formatGroup(groupId),
                   Names.formatList(CatalogState.listNodeIds(activeMembers))));
     }
-    return best;
+    // A learner can answer later than its only voter, and so appear to be ahead of it.
+    return replicas.stream()
+        .filter(
+            replica ->
+                best != null && best.configuration().listVoters().equals(List.of(replica.member())))
+        .findFirst()
+        .orElse(best);
   }
 
   /** Returns the nodes of those {@code voterNodeIds} that have no replica or did not answer. */

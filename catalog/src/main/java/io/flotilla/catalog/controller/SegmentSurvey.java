@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   private final Map<Recovery.SegmentQuery, SegmentInfo> prefixes = new HashMap<>();
   private final Map<Recovery.SegmentQuery, Integer> lastLeaderEpochs = new HashMap<>();
   private final Map<Integer, Set<Member>> surveyedVotersByGroup = new HashMap<>();
+  private final Map<Integer, Set<Integer>> silentNodeIdsByGroup = new HashMap<>();
   private int pendingGroupCount;
   private boolean complete = true;
 
@@ -57,6 +59,11 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
     return List.copyOf(surveyedVotersByGroup.getOrDefault(groupId, Set.of()));
   }
 
+  /** Returns the nodes of the voters of {@code groupId} that were asked, and have not answered. */
+  Set<Integer> getSilentNodeIds(int groupId) {
+    return silentNodeIdsByGroup.getOrDefault(groupId, Set.of());
+  }
+
   boolean hasUnsentQueries() {
     return !unsentQueriesByGroup.isEmpty();
   }
@@ -70,13 +77,16 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
           surveyedVotersByGroup
               .computeIfAbsent(groupId, _ -> new LinkedHashSet<>())
               .addAll(configuration.voters());
-          queryNodes(CatalogState.listNodeIds(configuration.voters()), queries, callback);
+          queryNodes(groupId, CatalogState.listNodeIds(configuration.voters()), queries, callback);
         });
     unsentQueriesByGroup.clear();
   }
 
   private void queryNodes(
-      List<Integer> nodeIds, List<Recovery.SegmentQuery> queries, Consumer<Boolean> callback) {
+      int groupId,
+      List<Integer> nodeIds,
+      List<Recovery.SegmentQuery> queries,
+      Consumer<Boolean> callback) {
     List<Integer> requiredIds = nodeIds.stream().filter(context::isUp).toList();
     var request = new Recovery.SegmentQueries(queries);
     pendingGroupCount++;
@@ -87,6 +97,9 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
         context.tuning().callTimeoutNanos() + request.getScanTimeoutNanos(),
         responses -> {
           complete &= responses.keySet().containsAll(requiredIds);
+          nodeIds.stream()
+              .filter(nodeId -> !responses.containsKey(nodeId))
+              .forEach(silentNodeIdsByGroup.computeIfAbsent(groupId, _ -> new TreeSet<>())::add);
           responses.values().forEach(response -> mergeResponse(queries, response));
           if (--pendingGroupCount == 0) {
             callback.accept(complete);

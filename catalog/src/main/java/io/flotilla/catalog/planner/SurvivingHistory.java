@@ -165,7 +165,18 @@ public final class SurvivingHistory {
     }
     Integer committedEpoch = findLeaderEpoch(committed, endOffset);
     Integer heldEpoch = findLeaderEpoch(held, endOffset);
-    return committedEpoch != null && !committedEpoch.equals(heldEpoch);
+    return committedEpoch != null
+        && !committedEpoch.equals(heldEpoch)
+        && (heldEpoch != null || isReadableUpTo(held, endOffset));
+  }
+
+  /** Distinguishes a batch that ends at another offset from one that is damaged. */
+  private boolean isReadableUpTo(HeldSegment held, long endOffset) {
+    SegmentInfo prefix =
+        voterSegments.findPrefix(
+            Recovery.SegmentQuery.createScan(
+                held.holderGroupId, held.segment, held.segment.endOffset()));
+    return prefix != null && prefix.endOffset() >= endOffset;
   }
 
   /** Returns the leader epoch of the batch that ends at {@code endOffset}, if one is known. */

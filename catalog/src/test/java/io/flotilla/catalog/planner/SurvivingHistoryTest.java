@@ -9,6 +9,7 @@ import io.flotilla.storage.segment.SegmentInfo;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +71,22 @@ class SurvivingHistoryTest {
     assertThat(history.stream().flatMap(copy -> copy.segments().stream()))
         .containsExactlyElementsOf(
             replayEpoch == COMMITTED_EPOCH ? List.of(copied, replayTail) : List.of(copied));
+  }
+
+  @Test
+  void keepsLaterSegmentsOfReplayWhoseComparedBatchIsUnreadable() {
+    SegmentInfo copied = createSegment(0, 0, 10);
+    SegmentInfo unreadableHead = createSegment(REPLAY_BRANCH_ID, 4, 12);
+    SegmentInfo replayTail = createSegment(REPLAY_BRANCH_ID, 12, 17);
+    var stored =
+        new StoredSegments(Map.of(copied.id(), COMMITTED_EPOCH, replayTail.id(), COMMITTED_EPOCH));
+
+    List<Recovery.Copy> history =
+        new SurvivingHistory(PARTITION_ID, createHistory(unreadableHead, replayTail), stored)
+            .repairHistory(OWNER_GROUP_ID, createHistory(copied, createSegment(0, 10, 20)));
+
+    assertThat(history.stream().flatMap(copy -> copy.segments().stream()))
+        .containsExactly(copied, replayTail);
   }
 
   private static List<Recovery.Copy> createHistory(SegmentInfo... segments) {

@@ -4,6 +4,7 @@ import io.flotilla.bench.CredentialFlags;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.server.transport.HostAndPort;
 import java.util.Arrays;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -19,12 +20,15 @@ final class AdminOptions {
   @Mixin private final CredentialFlags credentialFlags = new CredentialFlags();
 
   AdminConnection createConnection() {
-    return new AdminConnection(
+    return createConnection(
         Arrays.stream(addresses.split(",", -1))
             .map(address -> parseAddress(address.strip()))
             .distinct()
-            .toList(),
-        credentialFlags.createCredentials());
+            .toList());
+  }
+
+  AdminConnection createConnection(List<HostAndPort> nodeAddresses) {
+    return new AdminConnection(nodeAddresses, credentialFlags.createCredentials());
   }
 
   private static HostAndPort parseAddress(String address) {

@@ -58,6 +58,10 @@ public final class GroupCommand {
       }
       ConfirmationOptions.requestConfirmation(text + "\nThe lost nodes must be switched off.");
     }
+    LostNodeCheck.checkLostNodes(
+        plan,
+        connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class),
+        address -> admin.createConnection(List.of(address)));
     plan =
         connection.execute(
             new AdminRequest.RecoverGroup(groupId, true, false, plan.generation(), plan.planId()),
@@ -95,7 +99,7 @@ public final class GroupCommand {
 
   private static String formatStatus(AdminResponse.RecoveryStatus status) {
     if (status.running()) {
-      return "\nThe recovery finishes when groups %s have a quorum too. Start their nodes, or continue with '%s'."
+      return "\nThe recovery waits for groups %s. Start their nodes that are down. For one without a leader whose nodes are lost or all run, continue with '%s'. 'flotilla status --problems' shows the causes."
           .formatted(
               Formats.formatValue(status.awaitedGroups()),
               Names.formatRecoveryCommand(status.awaitedGroups().getFirst()));

@@ -32,6 +32,10 @@ public final class Recovery {
   public static final Endpoint<SegmentQueries, StoredPrefixes> FIND_SEGMENTS =
       Endpoint.create("find-segments", Lane.BULK, SegmentQueries.class, StoredPrefixes.class);
 
+  /** Served by every node that supports format version 3. Answers Accepted. */
+  public static final Endpoint<CloseReplica, GroupResponse> CLOSE =
+      Endpoint.create("close-replica", Lane.CONTROL, CloseReplica.class, GroupResponse.class);
+
   private static final int INDEX_BITS = 40;
   private static final int TERM_BITS = 20;
 
@@ -54,6 +58,9 @@ public final class Recovery {
 
   public record InspectReplica(int groupId) {}
 
+  /** Stops a removed replica until its node restarts. A recovery can still continue from it. */
+  public record CloseReplica(int groupId, long replicaId) {}
+
   /**
    * {@code replica} is null if the node has no state of the group. {@code formatVersion} is the one
    * that the node uses, or 0 for the first.
@@ -61,7 +68,10 @@ public final class Recovery {
   public record Inspection(
       long topologyVersion, @Nullable ReplicaPosition replica, @Since(2) int formatVersion) {}
 
-  /** {@code active} means that the replica takes part in elections. */
+  /**
+   * {@code active} means that the replica takes part in elections, and is not an only voter with a
+   * damaged segment.
+   */
   public record ReplicaPosition(
       Member member, EntryId lastEntry, Configuration configuration, boolean active) {}
 

@@ -331,8 +331,21 @@ final class Checkpointer {
         .allMatch(tracked -> tracked.references.hasAppliedRecoveredLog());
   }
 
+  /** Returns the segments that only their retention for {@code groupId} keeps. */
+  List<SegmentId> listReleasedSegments(int groupId) {
+    Set<SegmentId> retainedIds =
+        new HashSet<>(registry.retainedSegments().getOrDefault(groupId, List.of()));
+    return listUnreferencedSegments(registry.removeRetainedSegments(List.of(groupId))).stream()
+        .filter(retainedIds::contains)
+        .toList();
+  }
+
   List<SegmentId> listUnreferencedSegments() {
-    Set<SegmentId> referencedIds = new HashSet<>(registry.listRetainedSegments());
+    return listUnreferencedSegments(registry);
+  }
+
+  private List<SegmentId> listUnreferencedSegments(Registry retention) {
+    Set<SegmentId> referencedIds = new HashSet<>(retention.listRetainedSegments());
     pinnedIdsByGroup.values().forEach(referencedIds::addAll);
     trackedReplicas
         .values()

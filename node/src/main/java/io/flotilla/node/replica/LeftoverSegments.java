@@ -36,9 +36,10 @@ final class LeftoverSegments {
 
   /**
    * On a new member: deletes the copies of a discarded replica that are longer than the group's, or
-   * that the group does not have and could create with other bytes.
+   * that the group does not have and could create with other bytes. They are set aside if that
+   * replica was ahead of the survivor.
    */
-  void deleteExcessCopies(List<SegmentExtent> groupSegments) {
+  void deleteExcessCopies(List<SegmentExtent> groupSegments, TermHistory history) {
     Map<Integer, List<SegmentId>> retainedIdsByGroup =
         new HashMap<>(host.getCheckpointer().getRegistry().retainedSegments());
     Set<SegmentId> excessIds =
@@ -55,7 +56,11 @@ final class LeftoverSegments {
         excessIds.remove(segment.id());
       }
     }
-    store.delete(List.copyOf(excessIds));
+    if (host.getRemovalCheck().hasGivenUpDiscardedEntries(replica.getGroupId(), history)) {
+      store.setAside(List.copyOf(excessIds));
+    } else {
+      store.delete(List.copyOf(excessIds));
+    }
     excessIds.forEach(verifier::forgetSegment);
   }
 

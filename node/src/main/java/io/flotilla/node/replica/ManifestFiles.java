@@ -139,6 +139,14 @@ final class ManifestFiles {
     return manifests;
   }
 
+  /** Returns the groups that have a set-aside manifest, intact or not. */
+  List<Integer> listSetAsideGroupIds() throws IOException {
+    return disk.list(DIRECTORY).stream()
+        .filter(name -> name.matches(MANIFEST_NAME_PATTERN + Pattern.quote(SET_ASIDE_SUFFIX)))
+        .map(name -> Integer.valueOf(name.replaceAll("\\D", "")))
+        .toList();
+  }
+
   void deleteSetAsideManifest(int groupId) throws IOException {
     new AtomicFile(disk, getManifestPath(groupId) + SET_ASIDE_SUFFIX, MANIFEST_FORMAT).delete();
   }

@@ -11,6 +11,7 @@ import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Configuration;
+import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import java.util.Collection;
@@ -36,6 +37,9 @@ public final class RebuildMonitor {
   private final Cluster cluster;
   private final TopicService catalog;
   private final SetAsideReplicas setAsideReplicas;
+
+  /** Most retained segments belong to no known group, so one finding applies to all of them. */
+  private boolean keepsFiles;
 
   public RebuildMonitor(
       NodeContext context,
@@ -115,9 +119,38 @@ public final class RebuildMonitor {
         .isPresent();
   }
 
+  /** A replica that no recovery has seen can have records that its group lacks. */
   private void releaseGroup(int groupId) {
+    if (groupId == Topology.CATALOG_GROUP_ID
+        || !setAsideReplicas.listGroupIds().contains(groupId)
+        || context.getMessenger().getFormatVersion() < 2
+        || context.isGroupDeleted(groupId)) {
+      finishRelease(groupId);
+      return;
+    }
+    RemovalCheck check = host.getRemovalCheck();
+    check.queryHistories(
+        groupId,
+        histories -> {
+          if (histories.stream().allMatch(history -> history.lastEntry().equals(EntryId.NONE))
+              || !listRebuiltGroups().contains(groupId)) {
+            return;
+          }
+          if (histories.stream()
+              .anyMatch(history -> check.hasGivenUpDiscardedEntries(groupId, history))) {
+            keepsFiles = true;
+          }
+          finishRelease(groupId);
+        });
+  }
+
+  private void finishRelease(int groupId) {
+    if (keepsFiles && groupId != Topology.CATALOG_GROUP_ID) {
+      context.getStore().setAside(host.getCheckpointer().listReleasedSegments(groupId));
+    }
     LOGGER.info("Releasing retained segments: nodeId={} groupId={}", context.getNodeId(), groupId);
-    setAsideReplicas.discardReplica(groupId);
+    // After a restart, the manifest leads to the same finding.
+    setAsideReplicas.discardReplica(groupId, /* keepsManifest= */ keepsFiles);
     host.getCheckpointer().releaseRetainedSegments(List.of(groupId));
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +31,8 @@ public final class RemovalCheck {
   private final NodeContext context;
   private final ReplicaHost host;
   private final Set<Replica> checkedReplicas = new HashSet<>();
+
+  private BiPredicate<Integer, TermHistory> discardedLogTest = (_, _) -> false;
 
   RemovalCheck(NodeContext context, ReplicaHost host) {
     this.context = context;
@@ -99,12 +103,85 @@ public final class RemovalCheck {
           new GroupResponse.Refused(
               "The replica is in a later term: term=%d maxTerm=%d"
                   .formatted(replica.getTerm(), request.maxTerm())));
+    } else if (replica != null && isUnawareOfRemoval(replica, request)) {
+      checkRemovedVoter(replica, () -> responder.accept(new GroupResponse.Accepted()));
     } else {
       deleteUnlessDiverged(
           request.groupId(),
           request.replicaId(),
           () -> responder.accept(new GroupResponse.Accepted()));
     }
+  }
+
+  private boolean isUnawareOfRemoval(Replica replica, ControlEndpoints.DeleteReplica request) {
+    return request.maxTerm() == ControlEndpoints.DeleteReplica.ANY_TERM
+        && context.getMessenger().getFormatVersion() >= 2
+        && replica.getGroupId() != Topology.CATALOG_GROUP_ID
+        && replica.getMember().replicaId() <= request.replicaId()
+        && replica.getAppliedIndex() > 0
+        && !context.isGroupDeleted(replica.getGroupId())
+        && replica.isVoter();
+  }
+
+  /**
+   * The voter can be a lost member of a recovered group, with acknowledged appends that the
+   * survivor lacked. It stops at once, and stays until a replica with a later log has answered. The
+   * controller repeats its request.
+   */
+  private void checkRemovedVoter(Replica replica, Runnable callback) {
+    int groupId = replica.getGroupId();
+    if ((replica.isFrozen() && !replica.isClosed())
+        || host.getDivergedReplicas().isExporting(groupId)
+        || !checkedReplicas.add(replica)) {
+      return;
+    }
+    host.cancelCatchUp(groupId);
+    replica.close();
+    queryHistories(
+        groupId,
+        histories -> {
+          checkedReplicas.remove(replica);
+          if (!replica.equals(host.findReplica(groupId))) {
+            return;
+          }
+          if (histories.stream().anyMatch(history -> lacksEntriesOf(history, replica))) {
+            host.getDivergedReplicas().exportReplica(replica);
+          } else if (histories.stream()
+              .anyMatch(
+                  history ->
+                      history.lastEntry().compareTo(ReplicaRecovery.findLastEntry(replica)) > 0)) {
+            host.deleteReplica(groupId, replica.getMember().replicaId(), callback);
+          }
+        });
+  }
+
+  /** An entry that is not known to be committed is given up only by a leader of its generation. */
+  private static boolean lacksEntriesOf(TermHistory history, Replica replica) {
+    return history.excludesEntry(replica.getRaft().getCommittedEntry())
+        || history.hasGivenUp(ReplicaRecovery.findLastEntry(replica));
+  }
+
+  void setDiscardedLogTest(BiPredicate<Integer, TermHistory> test) {
+    discardedLogTest = test;
+  }
+
+  /**
+   * Returns whether the retained segments can have records that the group with {@code history}
+   * lacks.
+   */
+  boolean hasGivenUpDiscardedEntries(int groupId, TermHistory history) {
+    return discardedLogTest.test(groupId, history);
+  }
+
+  void queryHistories(int groupId, Consumer<Collection<TermHistory>> callback) {
+    context
+        .getMessenger()
+        .callAll(
+            context.listSourceNodes(groupId),
+            GET_TERM_HISTORY,
+            new Query(groupId),
+            TIMEOUT_NANOS,
+            histories -> callback.accept(histories.values()));
   }
 
   private void checkReplica(Replica replica, Runnable deletion) {
@@ -116,14 +193,7 @@ public final class RemovalCheck {
     replica.setFrozen(true);
     host.cancelCatchUp(replica.getGroupId());
     checkedReplicas.add(replica);
-    context
-        .getMessenger()
-        .callAll(
-            context.listSourceNodes(replica.getGroupId()),
-            GET_TERM_HISTORY,
-            new Query(replica.getGroupId()),
-            TIMEOUT_NANOS,
-            histories -> finishCheck(replica, histories.values(), deletion));
+    queryHistories(replica.getGroupId(), histories -> finishCheck(replica, histories, deletion));
   }
 
   private void finishCheck(Replica replica, Collection<TermHistory> histories, Runnable deletion) {

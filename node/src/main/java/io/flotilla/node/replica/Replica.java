@@ -3,6 +3,7 @@ package io.flotilla.node.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.node.context.NodeContext;
@@ -57,6 +58,7 @@ public final class Replica implements ReplicatedLog {
   private long announcedTerm;
   private boolean leading;
   private boolean applyEnabled;
+  private boolean closed;
 
   /** While its manifest is being replaced, a replica takes no input and emits no output. */
   private boolean frozen;
@@ -138,11 +140,16 @@ public final class Replica implements ReplicatedLog {
     return new GroupResponse.NotLeader(getLeaderNodeId());
   }
 
-  /** Returns the other nodes that should have the group's segments, followers first. */
+  /**
+   * Returns the other nodes that should have the group's segments, followers first. For the only
+   * voter of a recovered group, any node can retain a copy.
+   */
   public List<Integer> listPeerNodes() {
     return Stream.concat(
             appliedConfiguration.listVoters().stream().map(Member::nodeId),
-            context.listSourceNodes(groupId).stream())
+            appliedConfiguration.voters().equals(List.of(member))
+                ? context.getTopology().nodes().stream().map(NodeInfo::nodeId)
+                : context.listSourceNodes(groupId).stream())
         .distinct()
         .filter(nodeId -> nodeId != member.nodeId())
         .sorted(Comparator.comparing(nodeId -> nodeId == getLeaderNodeId()))
@@ -325,7 +332,12 @@ public final class Replica implements ReplicatedLog {
     return result;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
+    closed = true;
     frozen = true;
     stopLeading();
     raft.abandonReads();

@@ -65,6 +65,9 @@ public final class ReplicaRecovery {
         (_, request, responder) ->
             recovery.handleRequest(request, /* intactPrefixes= */ null, responder));
     messenger.serve(
+        Recovery.CLOSE,
+        (_, request, responder) -> responder.accept(recovery.closeReplica(request)));
+    messenger.serve(
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
             SegmentSearch.findSegments(
@@ -78,20 +81,52 @@ public final class ReplicaRecovery {
     Recovery.ReplicaPosition position = setAsideReplicas.findPosition(groupId);
     if (replica != null && replica.getAppliedIndex() > 0) {
       RaftStatus status = replica.getStatus();
-      List<Entry> entries = replica.getRaft().listUnappliedEntries();
       position =
           new Recovery.ReplicaPosition(
               replica.getMember(),
-              entries.isEmpty()
-                  ? replica.getAppliedEntry()
-                  : new EntryId(entries.getLast().term(), entries.getLast().index()),
+              findLastEntry(replica),
               status.configuration(),
-              status.lifecycle() == Lifecycle.ACTIVE);
+              status.lifecycle() == Lifecycle.ACTIVE
+                  && !replica.isClosed()
+                  && !isDamagedOnlyVoter(replica));
     }
     return new Recovery.Inspection(
         cluster.getTopology().version(),
         position,
         FormatVersion.toComponent(context.getMessenger().getFormatVersion()));
+  }
+
+  private GroupResponse closeReplica(Recovery.CloseReplica request) {
+    Replica replica = host.findReplica(request.groupId());
+    if (replica != null
+        && replica.getMember().replicaId() == request.replicaId()
+        && !replica.isFrozen()) {
+      LOGGER.warn(
+          "Closing the replica of a former member: groupId={} member={}",
+          request.groupId(),
+          replica.getMember());
+      host.cancelCatchUp(request.groupId());
+      replica.close();
+    }
+    return new GroupResponse.Accepted();
+  }
+
+  /** No learner can copy such a replica, and only a recovery can give up the damaged blocks. */
+  private boolean isDamagedOnlyVoter(Replica replica) {
+    return isOnlyVoter(replica)
+        && replica.getGroup().listStoredSegments().stream()
+            .anyMatch(segment -> context.getTransfer().isRepairing(segment.id()));
+  }
+
+  private static boolean isOnlyVoter(Replica replica) {
+    return replica.getStatus().configuration().listVoters().equals(List.of(replica.getMember()));
+  }
+
+  static EntryId findLastEntry(Replica replica) {
+    List<Entry> entries = replica.getRaft().listUnappliedEntries();
+    return entries.isEmpty()
+        ? replica.getAppliedEntry()
+        : new EntryId(entries.getLast().term(), entries.getLast().index());
   }
 
   /** {@code intactPrefixes} is null until {@link SurvivorCopier} has finished. */
@@ -118,7 +153,8 @@ public final class ReplicaRecovery {
         || host.getCheckpointer().getRegistry().isDeleted(request.groupId(), member.replicaId())
         || isOutdated(request)
         || host.getDivergedReplicas().isExporting(request.groupId())
-        || (old != null && (old.isFrozen() || old.getRaft().getLastIndex() >= index))) {
+        || (old != null
+            && ((old.isFrozen() && !old.isClosed()) || old.getRaft().getLastIndex() >= index))) {
       responder.accept(
           new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
     } else if (intactPrefixes == null) {
@@ -157,8 +193,13 @@ public final class ReplicaRecovery {
       recoverReplica(request, setAside, /* intactPrefixes= */ List.of(), responder);
       return;
     }
+    if (old != null && isOnlyVoter(old)) {
+      // It would acknowledge further appends to the segments that are being salvaged.
+      old.close();
+    }
     copier.copyMissingSegments(
         survivor,
+        request.fenceEpoch(),
         /* setAside= */ setAside != null,
         intactPrefixes -> {
           if (intactPrefixes != null) {
@@ -186,6 +227,13 @@ public final class ReplicaRecovery {
             Recovery.getFirstTerm(index), survivor == null ? 0 : survivor.getRaft().getTerm() + 1);
     byte[] snapshot = new byte[0];
     if (survivor != null) {
+      // The verifier ends the repairs of the bytes that the recovery gives up.
+      host.getVerifier()
+          .addSegments(
+              intactPrefixes.stream()
+                  .map(SegmentInfo::id)
+                  .filter(context.getTransfer()::isRepairing)
+                  .toList());
       survivor
           .getGroup()
           .replaySurvivingEntries(
@@ -210,7 +258,9 @@ public final class ReplicaRecovery {
                 state,
                 host.getLog().getWal().getNextSequence(),
                 Map.of(),
-                snapshot));
+                snapshot,
+                /* commitIndex= */ 0,
+                request.groupId() == CATALOG_GROUP_ID ? List.of() : listTermEnds(survivor)));
     listFirstCommands(request)
         .forEach(command -> recovered.getGroup().applyCommand(index, term, command));
     return recovered;
@@ -235,6 +285,22 @@ public final class ReplicaRecovery {
                         && CatalogCommand.CODEC.decode(command.data())
                             instanceof CatalogCommand.Found))
         .toList();
+  }
+
+  /** Lets a lost member that returns find out whether it has entries that the survivor lacked. */
+  private static List<EntryId> listTermEnds(@Nullable Replica survivor) {
+    if (survivor == null) {
+      return List.of(SegmentReferences.FIRST_ENTRY);
+    }
+    List<EntryId> termEnds = survivor.getCommits().listTermEnds();
+    EntryId lastEntry = survivor.getAppliedEntry();
+    for (Entry entry : survivor.getRaft().listUnappliedEntries()) {
+      if (entry.term() != lastEntry.term()) {
+        termEnds = TermHistory.appendTermEnd(termEnds, lastEntry);
+      }
+      lastEntry = new EntryId(entry.term(), entry.index());
+    }
+    return TermHistory.appendTermEnd(termEnds, lastEntry);
   }
 
   private List<byte[]> listFirstCommands(Recovery.RecoverReplica request) {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** The stored segments that one replica needs, now or after a restart. */
 final class SegmentReferences {
   /** Every applied entry is at least this one. */
-  private static final EntryId FIRST_ENTRY = new EntryId(0, 1);
+  static final EntryId FIRST_ENTRY = new EntryId(0, 1);
 
   /** A manifest that is durable or on its way, and what it keeps alive. */
   record Capture(

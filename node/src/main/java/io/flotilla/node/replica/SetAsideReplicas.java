@@ -13,7 +13,9 @@ import io.flotilla.storage.wal.ReplacedLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,9 @@ public final class SetAsideReplicas {
   private final IoExecutor executor;
   private final Map<Integer, Candidate> candidatesByGroup = new TreeMap<>();
 
+  /** Includes the groups whose manifest is missing or damaged, so that they have no candidate. */
+  private final Set<Integer> groupIds = new TreeSet<>();
+
   private SetAsideReplicas(NodeContext context, ReplicaHost host, ManifestFiles files) {
     this.context = context;
     this.host = host;
@@ -54,6 +59,9 @@ public final class SetAsideReplicas {
         replicas.addCandidate(manifest);
       }
     }
+    replicas.groupIds.addAll(storage.manifestFiles.listSetAsideGroupIds());
+    replicas.groupIds.addAll(storage.lostReplicaIds.keySet());
+    host.getRemovalCheck().setDiscardedLogTest(replicas::isAheadOf);
     return replicas;
   }
 
@@ -81,12 +89,13 @@ public final class SetAsideReplicas {
   }
 
   List<Integer> listGroupIds() {
-    return List.copyOf(candidatesByGroup.keySet());
+    return List.copyOf(groupIds);
   }
 
   /** Precedes the release of the replica's segments. */
-  void discardReplica(int groupId) {
-    if (candidatesByGroup.remove(groupId) != null) {
+  void discardReplica(int groupId, boolean keepsManifest) {
+    candidatesByGroup.remove(groupId);
+    if (groupIds.remove(groupId) && !keepsManifest) {
       executor.submit(
           () -> {
             files.deleteSetAsideManifest(groupId);
@@ -94,6 +103,17 @@ public final class SetAsideReplicas {
           },
           _ -> {});
     }
+  }
+
+  /**
+   * Returns whether the recovery in {@code history} has given up entries of the group's set-aside
+   * replica. One without a manifest has more than a group that was restarted empty.
+   */
+  private boolean isAheadOf(int groupId, TermHistory history) {
+    Candidate candidate = candidatesByGroup.get(groupId);
+    return candidate == null
+        ? groupIds.contains(groupId) && history.termEnds().contains(SegmentReferences.FIRST_ENTRY)
+        : history.hasGivenUp(candidate.position.lastEntry());
   }
 
   private boolean isSuperseded(int groupId) {

@@ -2,9 +2,10 @@ package io.flotilla.node.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.raft.Member;
+import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
@@ -43,7 +44,7 @@ final class SurvivorCopier {
 
   private record Round(
       int groupId,
-      List<Integer> peerNodeIds,
+      long branchId,
       Recovery.SegmentQueries request,
       List<Recovery.SegmentQuery> continuationQueries,
       Consumer<@Nullable List<SegmentInfo>> callback) {}
@@ -59,12 +60,15 @@ final class SurvivorCopier {
 
   /**
    * Runs one round of copying. {@code callback} gets null if a further round is needed. Once no
-   * reachable peer has bytes that {@code survivor} lacks, it gets the intact prefixes of the
-   * segments that remain incomplete or damaged, and of those that can be ahead of a {@code
-   * setAside} survivor.
+   * reachable peer has bytes that {@code survivor} lacks, it gets the intact parts of the segments
+   * that remain incomplete or damaged, and of those that can be ahead of a {@code setAside}
+   * survivor.
    */
   void copyMissingSegments(
-      Replica survivor, boolean setAside, Consumer<@Nullable List<SegmentInfo>> callback) {
+      Replica survivor,
+      int fenceEpoch,
+      boolean setAside,
+      Consumer<@Nullable List<SegmentInfo>> callback) {
     int groupId = survivor.getGroupId();
     if (!busyGroupIds.add(groupId)) {
       callback.accept(null);
@@ -78,12 +82,13 @@ final class SurvivorCopier {
             .filter(segment -> isIncomplete(segment) || isDamaged.test(segment.id()))
             .map(segment -> new Recovery.SegmentQuery(groupId, segment, segment.endOffset()))
             .toList();
+    long branchId = SurvivorReplay.getBranchId(fenceEpoch, groupId);
     var round =
         new Round(
             groupId,
-            listPeerNodes(survivor),
+            branchId,
             new Recovery.SegmentQueries(queries),
-            setAside ? createContinuationQueries(survivor, segments) : List.of(),
+            setAside ? createContinuationQueries(survivor, segments, branchId) : List.of(),
             callback);
     if (queries.isEmpty()) {
       finishRound(round, List.of());
@@ -94,7 +99,7 @@ final class SurvivorCopier {
 
   /** In the backup of a running node, the segments can be newer than the manifest and the WAL. */
   private List<Recovery.SegmentQuery> createContinuationQueries(
-      Replica survivor, List<SegmentInfo> namedSegments) {
+      Replica survivor, List<SegmentInfo> namedSegments, long replayBranchId) {
     Map<SegmentId, Long> namedLengths = new HashMap<>();
     namedSegments.forEach(segment -> namedLengths.put(segment.id(), segment.sizeBytes()));
     IntSet partitionIds =
@@ -104,13 +109,33 @@ final class SurvivorCopier {
                 SegmentReferences.listControlCommands(survivor.getRaft().listUnappliedEntries()));
     SegmentStore store = context.getStore();
     return store.listSegments().stream()
-        .filter(id -> partitionIds.contains(id.partitionId()))
+        .filter(id -> partitionIds.contains(id.partitionId()) && id.branchId() != replayBranchId)
         .filter(id -> store.getLength(id) > namedLengths.getOrDefault(id, 0L))
         .map(id -> new SegmentInfo(id, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, 0))
         .map(
             unbounded ->
                 new Recovery.SegmentQuery(survivor.getGroupId(), unbounded, Long.MAX_VALUE))
         .toList();
+  }
+
+  /** Adds the intact parts of the queried segments from {@code index} on to {@code parts}. */
+  private void salvageSegment(
+      Round round, Recovery.StoredPrefixes local, int index, List<SegmentInfo> parts) {
+    if (index == round.request.queries().size()) {
+      finishRound(round, parts);
+      return;
+    }
+    new BlockSalvage(
+            context.getStore(),
+            round.request.queries().get(index).segment(),
+            local.prefixes().get(index),
+            round.branchId,
+            id -> checkpointer.pinSegments(round.groupId, List.of(id)),
+            salvaged -> {
+              parts.addAll(salvaged);
+              context.getScheduler().execute(() -> salvageSegment(round, local, index + 1, parts));
+            })
+        .start();
   }
 
   private void finishRound(Round round, Collection<SegmentInfo> intactPrefixes) {
@@ -128,16 +153,29 @@ final class SurvivorCopier {
     }
   }
 
-  /** The timeout of a search grows with the segments, so lost members are excluded first. */
+  /**
+   * The timeout of a search grows with the segments, so it goes only to running nodes with a
+   * replica.
+   */
   private void findReachablePeers(Round round, Recovery.StoredPrefixes local) {
     context
         .getMessenger()
         .callAll(
-            round.peerNodeIds,
+            context.getTopology().nodes().stream()
+                .map(NodeInfo::nodeId)
+                .filter(nodeId -> nodeId != context.getNodeId())
+                .toList(),
             Recovery.INSPECT,
             new Recovery.InspectReplica(round.groupId),
             QUERY_TIMEOUT_NANOS,
-            inspections -> queryPeers(round, local, List.copyOf(inspections.keySet())));
+            inspections ->
+                queryPeers(
+                    round,
+                    local,
+                    inspections.entrySet().stream()
+                        .filter(entry -> entry.getValue().replica() != null)
+                        .map(Map.Entry::getKey)
+                        .toList()));
   }
 
   private void queryPeers(Round round, Recovery.StoredPrefixes local, List<Integer> nodeIds) {
@@ -157,7 +195,7 @@ final class SurvivorCopier {
                 }
               }
               if (responses.size() == nodeIds.size()) {
-                finishRound(round, local.prefixes().values());
+                salvageSegment(round, local, 0, new ArrayList<>());
               } else {
                 busyGroupIds.remove(round.groupId);
                 round.callback.accept(null);
@@ -208,15 +246,6 @@ final class SurvivorCopier {
               busyGroupIds.remove(groupId);
             });
     return true;
-  }
-
-  private List<Integer> listPeerNodes(Replica survivor) {
-    return Stream.of(survivor.getAppliedConfiguration(), survivor.getStatus().configuration())
-        .flatMap(configuration -> configuration.listMembers().stream())
-        .map(Member::nodeId)
-        .distinct()
-        .filter(nodeId -> nodeId != context.getNodeId())
-        .toList();
   }
 
   private boolean isIncomplete(SegmentInfo segment) {

@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.raft.EntryId;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,12 @@ record TermHistory(List<EntryId> termEnds, EntryId lastEntry) {
       extended.removeFirst();
     }
     return List.copyOf(extended);
+  }
+
+  /** Returns whether {@code entry} is of an earlier generation, and its survivor lacked it. */
+  boolean hasGivenUp(EntryId entry) {
+    return Recovery.getGeneration(lastEntry.index()) > Recovery.getGeneration(entry.index())
+        && excludesEntry(entry);
   }
 
   /** Returns whether neither this log nor any continuation of it can contain {@code entry}. */

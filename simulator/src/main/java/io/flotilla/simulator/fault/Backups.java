@@ -17,6 +17,10 @@ final class Backups {
   /** One poll in this many copies a node that already has a backup. */
   private static final int BACKUP_PERIOD = 50;
 
+  private static final String INVENTORY_PATH = "segments/inventory";
+  private static final List<String> LIVE_BACKUP_PREFIXES =
+      List.of("segments/", INVENTORY_PATH, "replicas/", "wal/");
+
   record Backup(SimulatedDisk dataDisk, SimulatedDisk stateDisk) {
     static Backup copyDisks(SimulatedNode node) {
       SimulatedMachine machine = node.getMachine();
@@ -42,7 +46,22 @@ final class Backups {
   }
 
   Backup pickBackup(SimulatedNode node) {
-    return cluster.pickElement(listBackups(node));
+    Backup backup = cluster.pickElement(listBackups(node));
+    if (cluster.getRandom().nextInt(3) > 0) {
+      return backup;
+    }
+    // As in the copy of a running node, some files have another age. It has no state directory.
+    SimulatedDisk other = cluster.pickElement(listBackups(node)).dataDisk;
+    String prefix = cluster.pickElement(LIVE_BACKUP_PREFIXES);
+    if (!backup.dataDisk.exists(INVENTORY_PATH) || !other.exists(INVENTORY_PATH)) {
+      return backup;
+    }
+    cluster
+        .getLog()
+        .recordEvent("Backup of a running node: nodeId={} prefix={}", node.getNodeId(), prefix);
+    return new Backup(
+        LiveBackup.replaceFiles(backup.dataDisk, other, path -> path.startsWith(prefix)),
+        new SimulatedDisk(/* seed= */ 0));
   }
 
   private List<Backup> listBackups(SimulatedNode node) {

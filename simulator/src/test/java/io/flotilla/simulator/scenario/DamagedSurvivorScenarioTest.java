@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.partition.OwnedPartition;
@@ -15,6 +16,7 @@ import io.flotilla.storage.segment.SegmentStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,6 +94,74 @@ class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
     return cluster
         .getDisk(node.getNodeId())
         .copyRange("replicas/group-" + DESTINATION + ".manifest", 0, 24);
+  }
+
+  @Test
+  void keepsBatchesAfterHoleInOpenSegment() throws IOException {
+    SegmentId id = beginSegmentWithFullBlock();
+    long holeEndOffset = client.getEndOffset();
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    // The last entry records the commit of the others, and no checkpoint ends before the crash.
+    client.appendBatches(3);
+    cluster.waitUntil(() -> cluster.isCaughtUp(voters.getLast(), SOURCE));
+    cluster.runFor(ofMillis(5));
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    voters.subList(0, 2).forEach(node -> node.getMachine().crashProcess());
+    restartWithTruncatedFile(voters.getLast(), id, 1);
+
+    recoverGroups(SOURCE);
+    frames.stopDropping();
+    resumePartitions();
+    waitForVoters(SOURCE);
+
+    client.expectGap(id.baseOffset(), holeEndOffset);
+  }
+
+  /** The node notices the damage only when a learner copies it. Byte 15 has no CRC. */
+  @ParameterizedTest
+  @ValueSource(ints = {15, 30})
+  void secondRecoveryGivesUpBlockThatIsCorruptOnOnlyVoter(int position) throws IOException {
+    SegmentId id = beginSegmentWithFullBlock();
+    long blockEndOffset = client.getEndOffset();
+    client.appendBatches(1);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode survivor = voters.getLast();
+    String path = survivor.findNode().getSegmentStore().findPath(id);
+    crashNodes(voters);
+    cluster
+        .getDisk(survivor.getNodeId())
+        .flipBit(path, SegmentStore.FILE_HEADER_BYTES + position, 0);
+    cluster.startNode(survivor);
+    cluster.runFor(ofSeconds(2));
+    recoverGroups(SOURCE);
+    cluster.runFor(ofSeconds(5));
+
+    if (cluster.listVoters(SOURCE).size() == 1) {
+      var plan = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class);
+      cluster.executeAdminRequest(
+          new AdminRequest.RecoverGroup(SOURCE, true, false, plan.generation(), plan.planId()),
+          AdminResponse.RecoveryPlan.class);
+      recoverGroups();
+    }
+
+    resumePartitions();
+    waitForVoters(SOURCE);
+    client.expectGap(id.baseOffset(), blockEndOffset);
+  }
+
+  /** Returns a new segment that has exactly its first block of 1 KiB. */
+  private SegmentId beginSegmentWithFullBlock() {
+    movePartition(DESTINATION);
+    movePartition(SOURCE);
+    var id = new SegmentId(client.getPartitionId(), client.getEndOffset());
+    for (int sizeBytes = 0; sizeBytes < Math.min(1024, cluster.getTuning().segmentBytes()); ) {
+      ProducedBatch batch = client.createBatch();
+      client.appendBatch(batch);
+      sizeBytes += batch.bytes().length;
+    }
+    return id;
   }
 
   private void restartWithTruncatedFile(SimulatedNode node, SegmentId id, long sizeBytes)

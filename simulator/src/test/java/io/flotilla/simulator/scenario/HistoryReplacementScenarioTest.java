@@ -67,8 +67,10 @@ class HistoryReplacementScenarioTest extends RecoveryScenarioBase {
     dropPromotions();
     crashNodes(List.of(voter));
     cluster.runFor(ofSeconds(3));
+    long retirementId = submitPausedRetirement(voter);
     List<PeerFrames.Frame> emptyReplacements =
         List.copyOf(beginRecoveryWithoutHistoryReplacement());
+    cluster.cancelOperation(retirementId);
     cluster.startNode(voter);
     cluster.runFor(ofSeconds(8));
     frames.stopDropping();

@@ -5,10 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.fault.LiveBackup;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,6 +94,56 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
     if (!erasesState) {
       recoverSource();
     }
+  }
+
+  @Test
+  void repairsCorruptSurvivorFromAnotherBackup() throws IOException {
+    SegmentId id = findPartition(SOURCE).getClosedSegments().getFirst().id();
+    restoreBackups(_ -> false, /* erasesState= */ false);
+    int survivorId = requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).node();
+    String path = cluster.getNode(survivorId).findNode().getSegmentStore().findPath(id);
+    cluster.getDisk(survivorId).flipBit(path, SegmentStore.FILE_HEADER_BYTES + 30, 0);
+
+    // No learner on another backup's node may supply the bytes.
+    frames.dropFrames(frame -> frame.findGroupRequest() instanceof GroupRequest.AddLearner);
+    recoverGroups(SOURCE);
+    cluster.runFor(ofSeconds(5));
+
+    client.assertCompleteLog(client::findLeader);
+    frames.stopDropping();
+    resumePartitions();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void setsAsideSegmentsOfBackupsThatEmptyRestartCannotUse(boolean hasDamagedManifests)
+      throws IOException {
+    List<String> expectedPaths =
+        client.listSegmentFiles(voters.getFirst().getNodeId()).stream()
+            .map(path -> path + ".surplus")
+            .toList();
+    restoreBackups(_ -> false, /* erasesState= */ false);
+    crashNodes(voters);
+    if (hasDamagedManifests) {
+      for (SimulatedNode voter : voters) {
+        cluster
+            .getDisk(voter.getNodeId())
+            .loseFileSuffix("replicas/group-" + SOURCE + ".manifest.lost", 1);
+        cluster.startNode(voter);
+      }
+    }
+    cluster.runFor(ofSeconds(3));
+
+    recoverGroups(SOURCE);
+    voters.stream().filter(voter -> voter.findNode() == null).forEach(cluster::startNode);
+    resumePartitions();
+    waitForVoters(SOURCE);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(client.listSegmentFiles(voters.getFirst().getNodeId()))
+        .isNotEmpty()
+        .containsAll(expectedPaths);
+    client.forgetBatchesFrom(0);
   }
 
   /** The WALs no longer have the entries that follow the manifests. */

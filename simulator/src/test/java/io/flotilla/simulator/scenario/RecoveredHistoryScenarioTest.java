@@ -243,7 +243,11 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
           crashNodes(List.of(absentVoter));
         });
     frames.stopDropping();
-    recoverGroups(SOURCE);
+    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    long retirementId = submitPausedRetirement(absentVoter);
+    recoverGroups();
+    cluster.cancelOperation(retirementId);
 
     frames.dropFrames(
         frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(absentVoter));

@@ -7,6 +7,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.simulated.SimulatedDisk;
@@ -31,6 +32,7 @@ class RecoveryFenceScenarioTest extends RecoveryScenarioBase {
             (frame.hasEndpoint("fetch-topology")
                     && uninformedNodes.stream().anyMatch(frame::isAddressedTo))
                 || frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name())
+                || frame.hasEndpoint(Recovery.CLOSE.name())
                 || frame.hasEndpoint(ControlEndpoints.CREATE_REPLICA.name())
                 || (frame.hasCommand(GroupCommand.ReleaseRange.class)
                     && lostNodes.stream().noneMatch(frame::isAddressedTo));

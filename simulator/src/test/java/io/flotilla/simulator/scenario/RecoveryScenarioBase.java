@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 
@@ -47,6 +48,16 @@ abstract class RecoveryScenarioBase extends ScenarioBase {
   AdminResponse.RecoveryStatus getRecovery() {
     return cluster.executeAdminRequest(
         new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
+  }
+
+  /** Lets a recovery continue without {@code node}, until the returned operation is cancelled. */
+  long submitPausedRetirement(SimulatedNode node) {
+    long operationId =
+        cluster.submitOperation(new OperationSpec.RetireNodes(List.of(node.getNodeId())));
+    cluster.executeAdminRequest(
+        new AdminRequest.ControlOperation(operationId, AdminRequest.Action.PAUSE),
+        AdminResponse.Operation.class);
+    return operationId;
   }
 
   void resumePartitions() {

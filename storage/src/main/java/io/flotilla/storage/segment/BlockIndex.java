@@ -174,6 +174,23 @@ public final class BlockIndex {
     return true;
   }
 
+  /**
+   * Returns the offset at which the first block begins that has the end but not the checksum of its
+   * counterpart in {@code expected}, or else the end offset. Both begin at {@code baseOffset}.
+   */
+  long findVerifiedEndOffset(BlockIndex expected, long baseOffset) {
+    long endOffset = baseOffset;
+    for (int start = 0; start < fields.length; start += FIELD_COUNT) {
+      if (start < expected.fields.length
+          && fields[start + END_POSITION] == expected.fields[start + END_POSITION]
+          && fields[start + CHECKSUM] != expected.fields[start + CHECKSUM]) {
+        break;
+      }
+      endOffset = fields[start + END_OFFSET];
+    }
+    return endOffset;
+  }
+
   long getMemoryBytes() {
     return (long) fields.length * Long.BYTES + 128;
   }

@@ -2,13 +2,16 @@ package io.flotilla.storage.segment;
 
 import io.flotilla.common.log.RecordBatches;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Indexes the intact batches at the start of a stored segment, without its footer. */
 public final class PrefixScan {
   static final int READ_BYTES = 8 * RecordBatches.MAX_BATCH_BYTES;
 
   private final SegmentStore store;
+  private final SegmentInfo segment;
   private final ActiveSegment prefix;
   private final long endPosition;
   private final long maxEndOffset;
@@ -21,6 +24,7 @@ public final class PrefixScan {
       long maxEndOffset,
       ObjIntConsumer<ActiveSegment.State> callback) {
     this.store = store;
+    this.segment = segment;
     this.prefix = new ActiveSegment(segment.id());
     this.endPosition = Math.min(store.getDurableLength(segment.id()), segment.getFooterPosition());
     this.maxEndOffset = maxEndOffset;
@@ -42,7 +46,7 @@ public final class PrefixScan {
   private void readNextRange() {
     long position = prefix.getSizeBytes();
     if (position == endPosition) {
-      callback.accept(prefix.capture(), lastLeaderEpoch);
+      readIndex(store, segment, this::finishScan);
       return;
     }
     store.readRanges(
@@ -73,10 +77,43 @@ public final class PrefixScan {
   private void handleRange(byte[] bytes) {
     int lastPosition = indexBatches(prefix, bytes, maxEndOffset);
     if (lastPosition < 0) {
-      callback.accept(prefix.capture(), lastLeaderEpoch);
+      readIndex(store, segment, this::finishScan);
     } else {
       lastLeaderEpoch = RecordBatches.getLeaderEpoch(bytes, lastPosition);
       readNextRange();
     }
+  }
+
+  /** The CRC of a batch does not cover its leader epoch, but the checksum of its block does. */
+  private void finishScan(@Nullable BlockIndex expectedIndex) {
+    ActiveSegment.State scanned = prefix.capture();
+    long verifiedEndOffset =
+        expectedIndex == null
+            ? scanned.endOffset()
+            : scanned.findIndex().findVerifiedEndOffset(expectedIndex, segment.id().baseOffset());
+    if (verifiedEndOffset < scanned.endOffset()) {
+      scanPrefix(store, segment, verifiedEndOffset, callback);
+    } else {
+      callback.accept(scanned, lastLeaderEpoch);
+    }
+  }
+
+  /**
+   * Passes {@code callback} the index of {@code segment}, or null if its footer is damaged or
+   * missing.
+   */
+  public static void readIndex(
+      SegmentStore store, SegmentInfo segment, Consumer<@Nullable BlockIndex> callback) {
+    if (segment.footerBytes() == 0) {
+      callback.accept(segment.findIndex());
+      return;
+    }
+    store.readRanges(
+        List.of(new SegmentRange(segment.id(), segment.getFooterPosition(), segment.footerBytes())),
+        ranges ->
+            callback.accept(
+                ranges.getFirst().length == 0
+                    ? null
+                    : BlockIndex.decodeFooter(segment, ranges.getFirst(), 0)));
   }
 }

@@ -169,6 +169,14 @@ final class SegmentFiles {
     return surplusPath;
   }
 
+  void setAsideFile(StoredSegment segment) throws IOException {
+    if (disk.exists(getPath(segment))) {
+      LOGGER.warn(
+          "A segment can have records that its recovered group lacks, and is set aside: path={}",
+          setAsideSuffix(segment, 0));
+    }
+  }
+
   private static void copyRange(
       DiskFile source, long sourcePosition, DiskFile target, long targetPosition, long lengthBytes)
       throws IOException {

@@ -321,6 +321,25 @@ public final class SegmentStore {
    * crash, a recently deleted segment can reappear with its earlier durable length.
    */
   public void delete(Collection<SegmentId> ids) {
+    removeSegments(ids, syncer::commitDeletions);
+  }
+
+  /** Like {@link #delete}, but keeps the written bytes in files that the store ignores. */
+  public void setAside(Collection<SegmentId> ids) {
+    removeSegments(
+        ids,
+        removed ->
+            removalExecutor.submit(
+                () -> {
+                  for (StoredSegment segment : removed) {
+                    files.setAsideFile(segment);
+                  }
+                  return removed;
+                },
+                syncer::commitDeletions));
+  }
+
+  private void removeSegments(Collection<SegmentId> ids, Consumer<List<StoredSegment>> callback) {
     List<StoredSegment> deleted = new ArrayList<>();
     for (SegmentId id : ids) {
       StoredSegment segment = segments.remove(id);
@@ -331,7 +350,7 @@ public final class SegmentStore {
       }
     }
     if (!deleted.isEmpty()) {
-      writer.discard(deleted, () -> syncer.commitDeletions(deleted));
+      writer.discard(deleted, () -> callback.accept(deleted));
     }
   }
 

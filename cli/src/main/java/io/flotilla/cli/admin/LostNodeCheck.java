@@ -1,0 +1,67 @@
+package io.flotilla.cli.admin;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Formats;
+import io.flotilla.server.transport.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Finds lost members that are only cut off from their peers. They need no catalog to acknowledge
+ * appends, so nothing in the cluster can stop them, but their admin ports can still be reachable.
+ */
+final class LostNodeCheck {
+  private LostNodeCheck() {}
+
+  /** Throws if a node that is lost according to {@code plan} and {@code status} is running. */
+  static void checkLostNodes(
+      AdminResponse.RecoveryPlan plan,
+      AdminResponse.Status status,
+      Function<HostAndPort, AdminConnection> connectionFactory)
+      throws InterruptedException {
+    List<Integer> runningIds = new ArrayList<>();
+    for (AdminResponse.NodeStatus node : status.nodes()) {
+      Optional<HostAndPort> address = HostAndPort.parseAddress(node.adminAddress());
+      if (plan.lostNodes().contains(node.id())
+          && node.state() == AdminResponse.NodeState.DOWN
+          && address.isPresent()
+          && isRunning(node.id(), plan.node(), status, connectionFactory.apply(address.get()))) {
+        runningIds.add(node.id());
+      }
+    }
+    if (!runningIds.isEmpty()) {
+      throw new CommandException(
+          "nodes %s are not lost: they answer on their admin ports, but do not reach the other nodes. They could acknowledge appends that the recovered group never gets. Repair their peer connections, or stop them."
+              .formatted(Formats.formatValue(runningIds)));
+    }
+  }
+
+  /**
+   * Another cluster can use the address, or the original of a restored copy. Those know the
+   * survivor under another address, if at all.
+   */
+  private static boolean isRunning(
+      int nodeId, int survivorNodeId, AdminResponse.Status status, AdminConnection connection)
+      throws InterruptedException {
+    AdminResponse.Status remote;
+    try {
+      remote = connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class);
+    } catch (CommandException _) {
+      return false;
+    }
+    return findPeerAddress(remote, survivorNodeId).equals(findPeerAddress(status, survivorNodeId))
+        && remote.nodes().stream()
+            .anyMatch(node -> node.id() == nodeId && node.state() != AdminResponse.NodeState.DOWN);
+  }
+
+  private static Optional<String> findPeerAddress(AdminResponse.Status status, int nodeId) {
+    return status.nodes().stream()
+        .filter(node -> node.id() == nodeId)
+        .map(AdminResponse.NodeStatus::peerAddress)
+        .findFirst();
+  }
+}

@@ -1,0 +1,142 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica that is unreachable during a recovery has records that the others lack. */
+final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
+  @Test
+  void waitsForVoterWithOnlyCopyOfMovedHistory() {
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+
+    cluster.startNode(voter);
+
+    recoverGroups();
+    finishMoves();
+  }
+
+  @Test
+  void stopsWaitingForVoterThatIsRetired() {
+    cluster.addNodes(1);
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+
+    cluster.submitOperation(new OperationSpec.RetireNodes(List.of(voter.getNodeId())));
+
+    recoverGroups();
+    resumePartitions();
+    client.expectGap(0, client.getEndOffset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsLostMembersOnlyIfTheyHaveLaterEntries(boolean acknowledgesAppends) {
+    List<SimulatedNode> lostNodes = cluster.listVoters(SOURCE).subList(0, 2);
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes());
+    others.removeAll(lostNodes);
+    cluster.runFor(ofSeconds(1));
+    long survivingEndOffset = client.getEndOffset();
+    cluster.setAdminNode(cluster.waitForLeader(CATALOG));
+    if (acknowledgesAppends) {
+      cluster.getNetwork().partition(listAddresses(lostNodes), listAddresses(others));
+      client.appendBatches(3);
+    } else {
+      crashNodes(lostNodes);
+    }
+    cluster.runFor(ofSeconds(4));
+    recoverGroups(SOURCE);
+    resumePartitions();
+    client.forgetBatchesFrom(survivingEndOffset);
+
+    cluster.getNetwork().heal();
+    lostNodes.stream().filter(node -> node.findNode() == null).forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    for (SimulatedNode node : lostNodes) {
+      assertThat(
+              cluster.getDisk(node.getNodeId()).listAllFiles().stream()
+                  .anyMatch(path -> path.startsWith("diverged/") && path.endsWith(".log")))
+          .isEqualTo(acknowledgesAppends);
+    }
+    waitForVoters(SOURCE);
+  }
+
+  @Test
+  void recoversGroupThatIsRestoredBehindItsLastTerm() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    List<SimulatedDisk> backups = copyDisks(voters);
+    for (int i = 1; i <= 6; i++) {
+      cluster.transferLeadership(SOURCE, voters.get(i % 3));
+    }
+    cluster.runFor(ofSeconds(1));
+    restoreDisks(voters, backups);
+
+    recoverGroups(SOURCE);
+
+    resumePartitions();
+  }
+
+  @Test
+  void restoredFormerMembersServeOnlyAfterRecovery() {
+    List<SimulatedNode> formerVoters = cluster.listVoters(SOURCE);
+    List<SimulatedDisk> backups = copyDisks(formerVoters);
+    List<SimulatedNode> voters = cluster.addNodes(3);
+    for (int i = 0; i < 3; i++) {
+      cluster.waitForSuccess(cluster.submitReplacement(formerVoters.get(i), voters.get(i)));
+    }
+    crashNodes(voters);
+
+    restoreDisks(formerVoters, backups);
+
+    assertThat(cluster.findLeader(SOURCE)).isNull();
+    recoverGroups(SOURCE);
+    resumePartitions();
+  }
+
+  private List<SimulatedDisk> copyDisks(List<SimulatedNode> nodes) {
+    cluster.runFor(ofSeconds(1));
+    return nodes.stream().map(node -> cluster.getDisk(node.getNodeId()).copy()).toList();
+  }
+
+  private void restoreDisks(List<SimulatedNode> nodes, List<SimulatedDisk> backups) {
+    crashNodes(nodes);
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).getMachine().getDataDisk().restoreFrom(backups.get(i));
+      nodes.get(i).getMachine().getStateDisk().erase();
+      cluster.startNode(nodes.get(i));
+    }
+    cluster.runFor(ofSeconds(5));
+  }
+
+  private static List<String> listAddresses(List<SimulatedNode> nodes) {
+    return nodes.stream().map(node -> node.getMachine().getAddress()).toList();
+  }
+
+  /** Begins the recovery of the source without any survivor, and returns the awaited voter. */
+  private SimulatedNode stopOnlyVoterWithHistory() {
+    List<SimulatedNode> sourceVoters = cluster.listVoters(SOURCE);
+    SimulatedNode voter = cluster.listVoters(DESTINATION).getLast();
+    frames.dropFrames(frame -> frame.isSegmentChunk() && !frame.isAddressedTo(voter));
+    operationIds.add(activateMove(DESTINATION));
+    cluster.runFor(ofSeconds(3));
+    crashNodes(sourceVoters);
+    crashNodes(List.of(voter));
+    frames.stopDropping();
+
+    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+    // The controller begins to replace the voter meanwhile.
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(getRecovery().awaitedGroups()).containsExactly(DESTINATION);
+    return voter;
+  }
+}
