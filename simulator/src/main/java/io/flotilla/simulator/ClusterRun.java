@@ -13,6 +13,7 @@ import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedCluster;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.cluster.SimulationLog;
 import io.flotilla.simulator.fault.ClockFaults;
 import io.flotilla.simulator.fault.FaultInjector;
@@ -122,7 +123,10 @@ public final class ClusterRun {
     simulation.runFor(TimeUnit.SECONDS.toNanos(random.nextInt(5, 40)));
 
     runLivenessPhase(faults, topic, workloads);
-    if (!faultFree && !faults.mayHaveLatentDamage() && random.nextInt(RUNS_PER_RECOVERY) == 0) {
+    if (!faultFree && random.nextInt(RUNS_PER_RECOVERY) == 0) {
+      if (faults.mayHaveLatentDamage()) {
+        exposeDamagedMetadata();
+      }
       log.recordEvent("Recovery phase");
       new RecoveryPhase(cluster, faults, topic, workloads, this::waitUntilDone)
           .loseMajorityAndRecover();
@@ -134,12 +138,32 @@ public final class ClusterRun {
     }
   }
 
+  /**
+   * A start finds a flipped bit in any file but a segment. Otherwise the catalog could lose its
+   * last replica together with the majority.
+   */
+  private void exposeDamagedMetadata() {
+    log.recordEvent("Restarts after a flipped bit");
+    for (SimulatedNode node : cluster.listNodes()) {
+      if (node.findNode() != null) {
+        node.getMachine().crashProcess();
+        node.start();
+        simulation.runFor(TimeUnit.SECONDS.toNanos(1));
+        waitForFullReplication();
+      }
+    }
+  }
+
+  private void waitForFullReplication() {
+    waitUntilDone(
+        () -> cluster.isFullyReplicated() ? null : "Replication: a voter is missing or lagging");
+  }
+
   private void runLivenessPhase(FaultInjector faults, Topic topic, Workloads workloads) {
     log.recordEvent("Liveness phase");
     faults.stop();
     workloads.stopWorkloads().forEach(workload -> waitUntilDone(workload::findPendingWork));
-    waitUntilDone(
-        () -> cluster.isFullyReplicated() ? null : "Replication: a voter is missing or lagging");
+    waitForFullReplication();
     waitUntilDone(faults::findPendingRepair);
     simulation.runFor(DRAIN_NANOS);
     readBackHistory(topic, workloads);

@@ -43,11 +43,11 @@ final class RecoveryPhase {
 
   private final boolean mayLoseCatalog;
 
-  /**
-   * Whether all other nodes are reachable during the recovery, as the manual asks. It must then
-   * keep the records that any single voter has.
-   */
+  /** Whether all other nodes are reachable during the recovery, as the manual asks. */
   private final boolean undisturbed;
+
+  /** The operator accepts the loss of their copies, also if they return. */
+  private List<SimulatedNode> lostNodes = List.of();
 
   private boolean reconciled;
 
@@ -95,6 +95,7 @@ final class RecoveryPhase {
     }
     runWithin(0, 2_000);
     loss.loseMajority(mayLoseCatalog, this::startMove);
+    lostNodes = cluster.listNodes().stream().filter(SimulatedNode::isDecommissioned).toList();
     faults.stop();
     recoverGroups(loss);
     reconciled = true;
@@ -200,7 +201,7 @@ final class RecoveryPhase {
 
   private void recordSurvivor(SimulatedNode node, Replica replica) {
     List<SegmentExtent> segments = new ArrayList<>(replica.getGroup().listStoredSegments());
-    if (undisturbed && !reconciled && replica.isVoter()) {
+    if (!reconciled && replica.isVoter() && !lostNodes.contains(node)) {
       segments.addAll(replica.getGroup().listIncomingSegments());
     }
     workloads

@@ -17,9 +17,8 @@ final class Backups {
   /** One poll in this many copies a node that already has a backup. */
   private static final int BACKUP_PERIOD = 50;
 
-  private static final String INVENTORY_PATH = "segments/inventory";
   private static final List<String> LIVE_BACKUP_PREFIXES =
-      List.of("segments/", INVENTORY_PATH, "replicas/", "wal/");
+      List.of("segments/", "segments/inventory", "replicas/", "wal/");
 
   record Backup(SimulatedDisk dataDisk, SimulatedDisk stateDisk) {
     static Backup copyDisks(SimulatedNode node) {
@@ -53,7 +52,7 @@ final class Backups {
     // As in the copy of a running node, some files have another age. It has no state directory.
     SimulatedDisk other = cluster.pickElement(listBackups(node)).dataDisk;
     String prefix = cluster.pickElement(LIVE_BACKUP_PREFIXES);
-    if (!backup.dataDisk.exists(INVENTORY_PATH) || !other.exists(INVENTORY_PATH)) {
+    if (!hasReplica(backup.dataDisk) || !hasReplica(other)) {
       return backup;
     }
     cluster
@@ -62,6 +61,11 @@ final class Backups {
     return new Backup(
         LiveBackup.replaceFiles(backup.dataDisk, other, path -> path.startsWith(prefix)),
         new SimulatedDisk(/* seed= */ 0));
+  }
+
+  /** A node refuses a directory that mixes files from before and after it has joined a cluster. */
+  private static boolean hasReplica(SimulatedDisk disk) {
+    return disk.listAllFiles().stream().anyMatch(path -> path.endsWith(".manifest"));
   }
 
   private List<Backup> listBackups(SimulatedNode node) {
