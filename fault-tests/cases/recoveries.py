@@ -163,9 +163,9 @@ def test_unreachable_majority(cluster):
     def try_recovery():
         cluster.require_admin("/v1/recovery", {"group": 2, "accept_data_loss": True}, 1)
         wait_until(
+            "the recovery ends",
             lambda: not cluster.require_admin("/v1/recovery", node_id=1)["running"],
             30,
-            "the recovery ends",
         )
         return True
 
