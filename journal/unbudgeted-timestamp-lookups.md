@@ -10,6 +10,10 @@ threads in an unbounded queue.
 also if the connection closes. `MemoryBudget` was not used, because each event loop has its own, and each can be
 exceeded by one request.
 
+The first version reserved again for each query. Under 1,000 connections the requests then took turns, which delays all of
+them to the end of the burst, past any client's timeout. A request now keeps its reservations until it has no query left.
+
 **Cost.** One query runs per 64 MiB of heap. Lookups that wait for a stalled disk or peer delay the node's other lookups.
 
-**Tests.** `RequestMemoryTest.timestampLookupsOfAllConnectionsShareOneBudget`; the case `memory_limits.timestamp_lookups`.
+**Tests.** `RequestMemoryTest.timestampLookupsOfAllConnectionsShareOneBudget` and
+`.startedTimestampLookupEndsBeforeALaterOneStarts`; the case `memory_limits.timestamp_lookups`.

@@ -108,6 +108,7 @@ final class InMemoryCluster implements TopicService {
   volatile LogError readError = LogError.NONE;
   volatile boolean holdAppends;
   volatile boolean holdTimestampLookups;
+  final AtomicInteger timestampLookupCount = new AtomicInteger();
   volatile boolean catalogAvailable = true;
   volatile boolean catalogSilent;
   volatile boolean ownersAnswerFirst;
@@ -401,6 +402,7 @@ final class InMemoryCluster implements TopicService {
               () -> findBatch(partitionId, expectedLeaderEpoch, timestamp, parser, callback));
           return;
         }
+        timestampLookupCount.incrementAndGet();
         LogError error = checkRead(nodeId, partitionId, expectedLeaderEpoch);
         callback.accept(
             new FoundBatch(

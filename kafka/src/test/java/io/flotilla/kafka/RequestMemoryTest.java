@@ -84,6 +84,19 @@ class RequestMemoryTest {
   }
 
   @Test
+  void startedTimestampLookupEndsBeforeALaterOneStarts() throws IOException {
+    cluster.holdTimestampLookups = true;
+    RawClient first = startClients(1, createWideListOffsets(0), 7).getFirst();
+    await().atMost(TIMEOUT).until(() -> cluster.getHeldAppendCount() > 0);
+    RawClient second = startClients(1, TestRequests.createListOffsets("auth", 0), 7).getFirst();
+
+    cluster.releaseAppends();
+    second.receiveResponse(ListOffsetsResponseData.class);
+    assertThat(cluster.timestampLookupCount).hasValue(PARTITION_COUNT + 1);
+    first.receiveResponse(ListOffsetsResponseData.class);
+  }
+
+  @Test
   void largeRequestWaitsUnparsedAndDelaysNoOtherKind() throws IOException {
     cluster.holdTimestampLookups = true;
     RawClient holder = startClients(1, createWideListOffsets(0), 7).getFirst();

@@ -2,6 +2,7 @@ package io.flotilla.server;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.common.security.AccessPolicy;
@@ -66,6 +67,11 @@ public final class Server implements AutoCloseable {
     @Override
     public @Nullable AccessPolicy findAccessPolicy() {
       return node.getClusterView().findAccessPolicy();
+    }
+
+    @Override
+    public ClusterView findClusterView() {
+      return node.getClusterView();
     }
 
     @Override

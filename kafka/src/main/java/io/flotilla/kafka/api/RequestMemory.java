@@ -93,12 +93,6 @@ final class RequestMemory {
                     })));
   }
 
-  /** Ends one reservation before the request does. */
-  void releaseReservation(Reservation reservation) {
-    reservations.remove(reservation);
-    reservation.release();
-  }
-
   /** Runs {@code step} once a response of about {@code sizeBytes} may be encoded. */
   void reserveResponse(long sizeBytes, Runnable step) {
     if (sizeBytes <= UNBUDGETED_RESPONSE_BYTES || responseReservation != null) {

@@ -5,6 +5,7 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.kafka.batch.BatchValidator;
 import io.flotilla.kafka.batch.InvalidBatchException;
 import io.flotilla.kafka.batch.TimestampSearch;
+import io.flotilla.kafka.network.SharedBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
@@ -56,36 +57,44 @@ final class TimestampLookup {
     }
     Iterator<Query> remaining = queries.iterator();
     var pendingCount = new AtomicInteger(queries.size());
-    for (int i = 0; i < MAX_CONCURRENT_QUERIES; i++) {
-      startNextQuery(
-          request,
-          remaining,
-          () -> {
-            if (pendingCount.decrementAndGet() == 0) {
-              onComplete.run();
-            }
-          });
+    Runnable onAnswer =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            onComplete.run();
+          }
+        };
+    SharedBudget budget = request.getConnection().getSharedBudgets().timestampBatches();
+    for (int i = 0; i < Math.min(MAX_CONCURRENT_QUERIES, queries.size()); i++) {
+      request
+          .client()
+          .memory
+          .reserveBytes(
+              budget,
+              QUERY_BYTES,
+              reservation -> startNextQuery(request, remaining, reservation, onAnswer));
     }
   }
 
-  private void startNextQuery(Request request, Iterator<Query> remaining, Runnable onAnswer) {
+  /**
+   * The request keeps {@code reservation} for its further queries. If requests took turns, all
+   * would end at about the same time, and under overload after their clients' timeouts.
+   */
+  private void startNextQuery(
+      Request request,
+      Iterator<Query> remaining,
+      SharedBudget.Reservation reservation,
+      Runnable onAnswer) {
     if (!remaining.hasNext()) {
+      reservation.release();
       return;
     }
-    Query query = remaining.next();
-    RequestMemory memory = request.client().memory;
-    memory.reserveBytes(
-        request.getConnection().getSharedBudgets().timestampBatches(),
-        QUERY_BYTES,
-        reservation ->
-            runQuery(
-                request,
-                query,
-                () -> {
-                  memory.releaseReservation(reservation);
-                  onAnswer.run();
-                  startNextQuery(request, remaining, onAnswer);
-                }));
+    runQuery(
+        request,
+        remaining.next(),
+        () -> {
+          onAnswer.run();
+          startNextQuery(request, remaining, reservation, onAnswer);
+        });
   }
 
   private void runQuery(Request request, Query query, Runnable onAnswer) {

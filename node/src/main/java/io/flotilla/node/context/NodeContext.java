@@ -51,6 +51,7 @@ public final class NodeContext {
   private final Cluster cluster;
   private final SegmentStore store;
   private final SegmentTransfer transfer;
+  private final RemoteReadQueue remoteReads;
   private final AgeClock ageClock;
   private final long steadyClockOriginMillis;
   private final NodeMetrics metrics = new NodeMetrics();
@@ -71,6 +72,7 @@ public final class NodeContext {
     this.cluster = cluster;
     this.store = store;
     producerBudget = new ProducerBudget(tuning.maxProducerRows());
+    remoteReads = new RemoteReadQueue(runtime.getScheduler());
     transfer =
         new SegmentTransfer(
             runtime,
@@ -157,6 +159,10 @@ public final class NodeContext {
 
   public ProducerBudget getProducerBudget() {
     return producerBudget;
+  }
+
+  public RemoteReadQueue getRemoteReads() {
+    return remoteReads;
   }
 
   public SegmentTransfer getTransfer() {

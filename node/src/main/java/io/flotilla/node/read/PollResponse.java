@@ -2,6 +2,7 @@ package io.flotilla.node.read;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
@@ -25,6 +26,9 @@ final class PollResponse {
 
   /** The size of the completed reads plus an estimate for the pending ones. */
   private long reservedBytes;
+
+  /** The size of the batches in {@code partitions}. */
+  private long heldBytes;
 
   private int pendingReadCount;
   private boolean failed;
@@ -94,7 +98,7 @@ final class PollResponse {
           // After a failed local read, a peer also returns the batches that were applied meanwhile.
           long endOffset =
               found ? Math.max(bounds.endOffset(), result.nextOffset()) : bounds.endOffset();
-          partitions.set(
+          setResult(
               index,
               new PartitionData(
                   cursor.partitionId,
@@ -109,6 +113,18 @@ final class PollResponse {
         });
   }
 
+  /**
+   * Each read returns a whole batch, however small its estimate was, so the batches that cannot be
+   * sent are dropped before the last read ends.
+   */
+  void setResult(int index, PartitionData data) {
+    partitions.set(index, data);
+    heldBytes += data.batches().length;
+    if (heldBytes > (long) maxBytes + RecordBatches.MAX_BATCH_BYTES) {
+      removeExcessBatches();
+    }
+  }
+
   void awaitReads(Runnable callback) {
     if (pendingReadCount == 0) {
       callback.run();
@@ -119,10 +135,15 @@ final class PollResponse {
 
   /** Returns the partitions. Only the first one with records may exceed a byte limit. */
   List<PartitionData> collectPartitions() {
+    cursors.forEach(cursor -> cursor.reported = true);
+    removeExcessBatches();
+    return partitions;
+  }
+
+  private void removeExcessBatches() {
     long totalBytes = 0;
     for (int i = 0; i < partitions.size(); i++) {
       Cursor cursor = cursors.get(i);
-      cursor.reported = true;
       int sizeBytes = partitions.get(i).batches().length;
       if (totalBytes > 0
           && sizeBytes > 0
@@ -133,7 +154,7 @@ final class PollResponse {
         totalBytes += sizeBytes;
       }
     }
-    return partitions;
+    heldBytes = totalBytes;
   }
 
   /** Returns the cursors whose records {@link #collectPartitions} has left out. */

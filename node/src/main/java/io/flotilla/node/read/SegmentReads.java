@@ -70,7 +70,17 @@ final class SegmentReads {
               listSources(context, replica, location == null ? null : location.holderGroupId);
           SegmentExtent extent =
               location == null ? requireNonNull(active).capture() : location.segment;
-          context.getTransfer().readRemoteBatches(extent, offset, maxBytes, sources, callback);
+          context
+              .getRemoteReads()
+              .submitRead(
+                  Math.clamp(
+                      extent.sizeBytes(), 1, Math.max(maxBytes, RecordBatches.MAX_BATCH_BYTES)),
+                  sources,
+                  finish ->
+                      context
+                          .getTransfer()
+                          .readRemoteBatches(extent, offset, maxBytes, sources, finish),
+                  callback);
         };
     if (location == null) {
       context.getStore().readBatches(requireNonNull(active), offset, maxBytes, localCallback);

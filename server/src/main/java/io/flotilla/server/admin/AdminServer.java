@@ -2,9 +2,11 @@ package io.flotilla.server.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.kafka.network.SharedBudget;
 import io.flotilla.kafka.network.StallDetector;
 import io.flotilla.security.NodeTls;
 import io.flotilla.security.UnauthenticatedChannels;
@@ -60,6 +62,11 @@ public final class AdminServer implements AutoCloseable {
 
     /** Returns null until the node has received the users from the catalog. */
     default @Nullable AccessPolicy findAccessPolicy() {
+      return null;
+    }
+
+    /** Returns the view from which the sizes of responses are estimated, if there is one. */
+    default @Nullable ClusterView findClusterView() {
       return null;
     }
 
@@ -119,6 +126,7 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
+    private final SharedBudget responseBudget = AdminResponseLimits.createBudget();
     private final Backend backend;
     private final StallDetector stalls;
     private final AdminRequestParser parser = new AdminRequestParser();
@@ -153,6 +161,7 @@ public final class AdminServer implements AutoCloseable {
           new AdminRequestLimits(bodyBudget),
           new AdminBodyAggregator(),
           new AdminAuditHandler(),
+          new AdminResponseLimits(responseBudget, backend::findClusterView),
           new AdminHandler(backend, parser, stalls));
     }
   }
