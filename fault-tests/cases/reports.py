@@ -2,13 +2,14 @@
 
 import os
 import re
+import subprocess
 import time
 
 from harness import network
 from harness.file_systems import FaultyFileSystem, evict_from_page_cache
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import check_condition, poll_until
+from harness.support import LAUNCHER, check_condition, poll_until
 
 
 def test_scrub_of_cached_segment(cluster):
@@ -86,3 +87,10 @@ def test_comment_after_setting(cluster):
     path.write_text(f"node-id=1\ndata-directory=/srv/d{' ' * cluster.is_control}# main disk\n")
     result = cluster.try_command(f"server --config {path} --check-config")
     check_equal(f"exit_status={result.returncode}", "exit_status=2")
+
+
+def test_documented_java_option(cluster):
+    options = "" if cluster.is_control else "-XX:-AOTCompileEagerly"
+    environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": options}
+    exit_status = subprocess.run([LAUNCHER, "--version"], env=environment).returncode
+    check_equal(f"{exit_status=}", "exit_status=0")

@@ -22,7 +22,7 @@ final class ConfigFile {
   private static final long MAX_FILE_BYTES = 1 << 20;
 
   /** A properties file has neither quoting nor comments after a value, so both would be data. */
-  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("^$|^[\"'“‘]|(^|\\s)#");
+  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("^$|^[\"'“‘]|(^|\\s)[#;]|#.*\\s");
 
   private ConfigFile() {}
 
@@ -49,7 +49,7 @@ final class ConfigFile {
 
   private static Map<String, String> readSettings(Path file) throws IOException {
     if (Files.isDirectory(file) || !Files.isReadable(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new CommandException(
+      throw CommandException.createUsageError(
           "--config %s: expected a readable file of at most %d bytes"
               .formatted(file, MAX_FILE_BYTES));
     }
@@ -66,7 +66,9 @@ final class ConfigFile {
             return null;
           }
         };
-    parser.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
+    // Text that is pasted from a web page can have no-break spaces.
+    String text = Files.readString(file).replaceFirst("^\\uFEFF", "").replaceAll("\\p{Zs}", " ");
+    parser.load(new StringReader(text));
     return settings;
   }
 

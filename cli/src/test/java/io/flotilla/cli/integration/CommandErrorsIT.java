@@ -35,7 +35,7 @@ class CommandErrorsIT {
           append auth:first                                  | 2 | auth:first
           local start --directory c --nodes 0 --groups 1     | 2 | --nodes
           server --node-id 1 --data-directory d --listen-host 0.0.0.0 | 2 | --insecure
-          server --config missing.properties                 | 1 | missing.properties
+          server --config missing.properties                 | 2 | missing.properties
           local status --directory missing                   | 1 | missing
           status                                             | 1 | --admin
           """)

@@ -66,10 +66,25 @@ class ServerFlagsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/data # the fast disk", "\"/data\"", "'/data'", ""})
+  @ValueSource(
+      strings = {
+        "/data # the fast disk",
+        "/data# the fast disk",
+        "/data#fast disk",
+        "/data ; fast",
+        "\"/data\"",
+        "'/data'",
+        ""
+      })
   void rejectsValueThatWouldNameAnotherDirectory(String value) {
     assertThatThrownBy(() -> parseOptions("node-id=1\ndata-directory=" + value))
         .hasMessageContainingAll("data-directory", "'" + value + "'");
+  }
+
+  @Test
+  void ignoresNoBreakSpacesAndKeepsANumberSignInAName() throws IOException {
+    assertThat(parseOptions("\u00a0node-id\u00a0= 1\n\u00a0\ndata-directory=\u00a0/disk#1\u202f"))
+        .isEqualTo(parseOptions("", "--node-id=1", "--data-directory=/disk#1"));
   }
 
   @Test
