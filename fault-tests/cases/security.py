@@ -63,7 +63,8 @@ def test_resumption_with_expired_certificate(cluster):
             context.wrap_socket(connect_to_admin_port(node), **options) as connection,
         ):
             connection.sendall(request.encode())
-            return connection.session if b" 200 " in connection.recv(4096) else None
+            with connection.makefile("rb") as response:
+                return connection.session if b" 200 " in response.readline() else None
 
     start_secure_cluster(cluster)
     node, expiry_time, sessions = cluster.nodes[1], time.time() + 15, {}
