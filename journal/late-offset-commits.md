@@ -14,4 +14,9 @@ is answered with `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry.
 probe's role, so commits in quick succession do not wait. A commit whose sender closes the connection without waiting for the answer
 can be dropped.
 
-Test: `LateGroupRequestTest`.
+**A regression of the first version,** found by a model-made test of the fix. Each commit waited for the acknowledgment of the previous
+response, which the client's kernel delays until its next send. A consumer that committed each record asynchronously got one answer per send,
+accumulated 17,000 commits and lost its assignment after 58 s. One acknowledgment now serves the commits of the next 250 ms, while the
+connection stays established. That is well below any request timeout, after which a client would give up the connection.
+
+Tests: `LateGroupRequestTest`, and the cases of `frequent_commits`.

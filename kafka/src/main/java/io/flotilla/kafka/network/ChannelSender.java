@@ -37,6 +37,21 @@ public final class ChannelSender implements RequestSender {
    */
   public record PendingResponse(byte firstByte, BooleanSupplier isNext, boolean needsProbe) {}
 
+  /** The last acknowledgment that the checks of a connection have awaited. Event loop only. */
+  static final class RecentAcknowledgment {
+    private static final long VALIDITY_NANOS = MILLISECONDS.toNanos(250);
+
+    private long expiryNanos = System.nanoTime();
+
+    private boolean isValid() {
+      return System.nanoTime() - expiryNanos < 0;
+    }
+
+    private void renew() {
+      expiryNanos = System.nanoTime() + VALIDITY_NANOS;
+    }
+  }
+
   private final EpollSocketChannel channel;
   private final PendingResponse response;
   private final StallDetector stalls;
@@ -44,6 +59,7 @@ public final class ChannelSender implements RequestSender {
   private final long arrivalNanos;
   private final long timeoutNanos;
   private @Nullable ConnectionProbe probe;
+  private @Nullable RecentAcknowledgment acknowledgment;
 
   /** They share one series of polls, because a request can name thousands of groups. */
   private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
@@ -72,6 +88,15 @@ public final class ChannelSender implements RequestSender {
             timeoutMillis <= 0
                 ? MAX_TIMEOUT_MILLIS
                 : Math.clamp(timeoutMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS));
+  }
+
+  /**
+   * Lets one acknowledgment serve the requests that follow it closely. A client delays each
+   * acknowledgment until its next send, so it would otherwise get only one answer per send.
+   */
+  ChannelSender shareAcknowledgment(RecentAcknowledgment shared) {
+    acknowledgment = shared;
+    return this;
   }
 
   @Override
@@ -106,7 +131,12 @@ public final class ChannelSender implements RequestSender {
     EpollTcpInfo socket = channel.isActive() ? channel.tcpInfo() : null;
     if (socket == null || socket.state() != TCP_ESTABLISHED) {
       completeChecks(false);
+    } else if (probe == null && acknowledgment != null && acknowledgment.isValid()) {
+      completeChecks(true);
     } else if (isNext && (probe == null || probe.isWritten()) && socket.unacked() == 0) {
+      if (acknowledgment != null) {
+        acknowledgment.renew();
+      }
       completeChecks(true);
     } else {
       Runnable poll =

@@ -30,6 +30,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final FrameBuffer input;
   private final ResponseQueue responses;
   private final RequestProcessor processor;
+  private final ChannelSender.RecentAcknowledgment recentAcknowledgment =
+      new ChannelSender.RecentAcknowledgment();
   private final Runnable serviceTask = this::service;
 
   private int suspensionCount;
@@ -162,7 +164,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return createSender(timeoutMillis, /* needsProbe= */ true);
   }
 
-  private RequestSender createSender(int timeoutMillis, boolean needsProbe) {
+  private ChannelSender createSender(int timeoutMillis, boolean needsProbe) {
     // The length of a response below 16 MiB begins with 0.
     var response =
         new ChannelSender.PendingResponse(
@@ -178,7 +180,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public RequestSender createFrequentSender() {
     boolean hasRecentResponse =
         responses.hasFlushedSince(System.nanoTime() - RECENT_RESPONSE_NANOS);
-    return createSender(/* timeoutMillis= */ 0, /* needsProbe= */ !hasRecentResponse);
+    return createSender(/* timeoutMillis= */ 0, /* needsProbe= */ !hasRecentResponse)
+        .shareAcknowledgment(recentAcknowledgment);
   }
 
   /** Can be called on any thread. */
