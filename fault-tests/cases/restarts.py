@@ -3,6 +3,7 @@
 import os
 import socket
 import struct
+import threading
 import time
 
 from harness.file_systems import FaultyFileSystem, evict_from_page_cache
@@ -48,7 +49,7 @@ def test_replay_of_large_records(cluster):
     """All nodes are killed when a WAL has half the heap, in entries of half a collector region."""
 
     def append_large_records():
-        while cluster.list_running_ids():
+        while not stop_requested.is_set():
             large.try_appends(20_000_000 // record_bytes, 10)
 
     def is_wal_long():
@@ -59,12 +60,16 @@ def test_replay_of_large_records(cluster):
     cluster.initialize(3, 1)
     cluster.create_topic("small", 1000)
     cluster.run_command("topic create large --retention-bytes 64M")
-    RecordingProducer(cluster, "small", range(1000), 200).append_records(1000).start_load(1000)
+    small = RecordingProducer(cluster, "small", range(1000), 200).append_records(1000)
+    small.start_load(1000)
     settings = {"batch.size": record_bytes, "message.max.bytes": 2_000_000}
     large = RecordingProducer(cluster, "large", record_bytes=record_bytes, settings=settings)
+    stop_requested = threading.Event()
     start_thread(append_large_records)
     wait_until("a WAL has 64 MiB", is_wal_long, 180)
+    stop_requested.set()
     cluster.kill_nodes([1, 2, 3])
+    small.stop_load(0)
     check_start(cluster, [1, 2, 3], 90)
 
 
