@@ -6,9 +6,12 @@ public enum DiskStatus {
   CURRENT,
   /**
    * The evidence that the state is current predates a reboot, which can have rolled back both. The
-   * replica waits for the other voters for up to {@link RaftOptions#rebootTimeoutNanos}.
+   * replica waits for each silent voter until that is reported as lost or as absent.
    */
   REBOOTED,
-  /** The state can be a backup. The replica waits for the other voters without a timeout. */
+  /**
+   * The state can be a backup. The replica waits for each silent voter, also for a lost one, until
+   * that is reported as absent.
+   */
   UNKNOWN_AGE
 }

@@ -7,7 +7,6 @@ package io.flotilla.raft;
  * @param diskStallTimeoutNanos the age of a pending write at which a leader transfers leadership
  * @param maxPromotionLagNanos the highest lag at which a member counts as keeping up
  * @param promotionIntervalNanos how long a learner must keep up before its promotion
- * @param rebootTimeoutNanos how long a replica waits for silent voters after a reboot
  * @param maxMessageBytes the limit of one append request; a larger entry travels alone
  * @param maxInFlightBytes the limit of entries that a member has been sent but has not fsynced
  */
@@ -19,7 +18,6 @@ public record RaftOptions(
     long diskStallTimeoutNanos,
     long maxPromotionLagNanos,
     long promotionIntervalNanos,
-    long rebootTimeoutNanos,
     int maxMessageBytes,
     int maxInFlightBytes) {
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -32,7 +30,6 @@ public record RaftOptions(
     requireAbove("diskStallTimeoutNanos", diskStallTimeoutNanos, 0);
     requireAbove("maxPromotionLagNanos", maxPromotionLagNanos, 0);
     requireAbove("promotionIntervalNanos", promotionIntervalNanos, 0);
-    requireAbove("rebootTimeoutNanos", rebootTimeoutNanos, minElectionTimeoutNanos);
     requireAbove("maxMessageBytes", maxMessageBytes, 0);
     requireAbove("maxInFlightBytes", maxInFlightBytes, 0);
   }
@@ -46,21 +43,11 @@ public record RaftOptions(
         1_000 * MILLISECOND_NANOS,
         300 * MILLISECOND_NANOS,
         1_000 * MILLISECOND_NANOS,
-        300_000 * MILLISECOND_NANOS,
         256 << 10,
         4 << 20);
   }
 
   public RaftOptions withByteLimits(int maxMessageBytes, int maxInFlightBytes) {
-    return withLimits(rebootTimeoutNanos, maxMessageBytes, maxInFlightBytes);
-  }
-
-  public RaftOptions withRebootTimeout(long rebootTimeoutNanos) {
-    return withLimits(rebootTimeoutNanos, maxMessageBytes, maxInFlightBytes);
-  }
-
-  private RaftOptions withLimits(
-      long rebootTimeoutNanos, int maxMessageBytes, int maxInFlightBytes) {
     return new RaftOptions(
         heartbeatIntervalNanos,
         minElectionTimeoutNanos,
@@ -69,7 +56,6 @@ public record RaftOptions(
         diskStallTimeoutNanos,
         maxPromotionLagNanos,
         promotionIntervalNanos,
-        rebootTimeoutNanos,
         maxMessageBytes,
         maxInFlightBytes);
   }

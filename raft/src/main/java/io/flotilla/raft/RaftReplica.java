@@ -79,6 +79,11 @@ public final class RaftReplica {
     roles.getGuard().handleVoterLoss(voter);
   }
 
+  /** Reports that {@code voter} cannot rely on any write that this replica's disk may have lost. */
+  public void handleVoterAbsence(Member voter) {
+    roles.getGuard().handleVoterAbsence(voter);
+  }
+
   /** Continues as after a start with {@link DiskStatus#UNKNOWN_AGE}. */
   public void handleDiskRollback() {
     roles.handleDiskRollback();
@@ -235,9 +240,9 @@ public final class RaftReplica {
     return roles.getGuard().isCaughtUp();
   }
 
-  /** Returns the silent voters that a {@link DiskStatus#REBOOTED} replica waits for. */
-  public List<Member> listVotersAwaitedAfterReboot() {
-    return roles.getGuard().listVotersAwaitedAfterReboot();
+  /** Returns the silent voters that this replica waits for, because its disk can be outdated. */
+  public List<Member> listAwaitedVoters() {
+    return roles.getGuard().listAwaitedVoters();
   }
 
   /** Returns the configuration in effect, which is the last one in the log. */

@@ -8,23 +8,30 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Protects against a disk that has lost votes or entries, which the disk itself cannot show. After
  * each start the replica asks the voters for their positions. It stays passive until their answers
- * cover every quorum that it could have been part of, or until the timeout of its {@link
- * DiskStatus}. It then casts no vote in a term that it heard of, and none for a log behind one that
- * it heard of.
+ * cover every quorum that it could have been part of, or, if its disk is current, for one election
+ * timeout. It then casts no vote in a term that it heard of, and none for a log behind one that it
+ * heard of.
  */
 final class StartupGuard {
-  private record Answer(StateResponse response, long arrivalNanos) {}
+  /**
+   * @param requiredEntry the lowest position that the voter has reported. Its later entries cannot
+   *     depend on a write from before this start.
+   */
+  private record Answer(StateResponse response, EntryId requiredEntry, long arrivalNanos) {}
 
   private final ReplicaContext context;
   private final DiskStatus diskStatus;
   private final long startId;
   private final Map<Member, Answer> answers = new LinkedHashMap<>();
-  private final Set<Member> lostVoters = new LinkedHashSet<>();
+
+  /** The voters that the replica does not wait for. */
+  private final Set<Member> excusedVoters = new LinkedHashSet<>();
 
   /** Candidates and starting replicas, which can be voters of a later configuration. */
   private final Set<Member> requesters = new LinkedHashSet<>();
@@ -81,16 +88,24 @@ final class StartupGuard {
     if (highestCommittedEntry.isBehind(response.committedEntry())) {
       highestCommittedEntry = response.committedEntry();
     }
-    answers.put(sender, new Answer(response, context.getNowNanos()));
+    Answer previous = answers.get(sender);
+    EntryId requiredEntry =
+        previous != null && previous.requiredEntry.isBehind(response.lastEntry())
+            ? previous.requiredEntry
+            : response.lastEntry();
+    answers.put(sender, new Answer(response, requiredEntry, context.getNowNanos()));
     return true;
   }
 
-  /** Returns the silent voters whose answer would end the wait for the reboot timeout. */
-  List<Member> listVotersAwaitedAfterReboot() {
-    return active || diskStatus != DiskStatus.REBOOTED
+  /** Returns the silent voters that can keep this replica from voting. */
+  List<Member> listAwaitedVoters() {
+    return caughtUp
         ? List.of()
-        : findLatestConfiguration().listVoters().stream()
-            .filter(voter -> isSilentPeer(voter) && !lostVoters.contains(voter))
+        : Stream.concat(findLatestConfiguration().listVoters().stream(), answers.keySet().stream())
+            .distinct()
+            .filter(
+                voter ->
+                    !voter.equals(context.self()) && !isExcused(voter) && !hasRecentAnswer(voter))
             .toList();
   }
 
@@ -102,7 +117,13 @@ final class StartupGuard {
   }
 
   void handleVoterLoss(Member voter) {
-    lostVoters.add(voter);
+    if (diskStatus == DiskStatus.REBOOTED) {
+      excusedVoters.add(voter);
+    }
+  }
+
+  void handleVoterAbsence(Member voter) {
+    excusedVoters.add(voter);
   }
 
   void advance(@Nullable Member leader) {
@@ -116,9 +137,9 @@ final class StartupGuard {
     }
     long timeoutNanos = context.options().minElectionTimeoutNanos();
     active = active || hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos);
-    if (active && isDiskTrusted()) {
+    if (active) {
       // The uncommitted tail of a voter that has since failed must not block every election.
-      answers.values().removeIf(answer -> nowNanos - answer.arrivalNanos > timeoutNanos);
+      answers.keySet().removeIf(voter -> isExcused(voter) && !hasRecentAnswer(voter));
     }
     EntryId durableEntry = context.log().getEntryId(context.writer().getDurableIndex());
     caughtUp =
@@ -151,26 +172,27 @@ final class StartupGuard {
             && !hasSilentMajority(configuration.outgoingVoters());
     // A silent voter may be a leader or candidate that still counts a lost response of this
     // replica. It gives up within the timeout, and a current disk has lost no response.
-    if (!timedOut) {
-      return isDiskTrusted() && intersectsQuorums;
+    if (diskStatus == DiskStatus.CURRENT) {
+      return timedOut || intersectsQuorums;
     }
-    return intersectsQuorums
-        || isDiskTrusted()
-        || (diskStatus == DiskStatus.REBOOTED && isOnlyLostMinoritySilent(configuration));
+    return timedOut && (intersectsQuorums || isOnlyExcusedMinoritySilent(configuration));
   }
 
-  /** If a majority is lost, {@code configuration} can be outdated, and its successor intact. */
-  private boolean isOnlyLostMinoritySilent(Configuration configuration) {
-    return listVotersAwaitedAfterReboot().isEmpty()
+  /** If a majority is silent, {@code configuration} can be outdated, and its successor intact. */
+  private boolean isOnlyExcusedMinoritySilent(Configuration configuration) {
+    return configuration.listVoters().stream().filter(this::isSilentPeer).allMatch(this::isExcused)
         && configuration.hasQuorum(voter -> !isSilentPeer(voter));
   }
 
-  private boolean isDiskTrusted() {
-    return switch (diskStatus) {
-      case CURRENT -> true;
-      case REBOOTED -> context.getNowNanos() - startNanos >= context.options().rebootTimeoutNanos();
-      case UNKNOWN_AGE -> false;
-    };
+  private boolean isExcused(Member voter) {
+    return diskStatus == DiskStatus.CURRENT || excusedVoters.contains(voter);
+  }
+
+  private boolean hasRecentAnswer(Member voter) {
+    Answer answer = answers.get(voter);
+    return answer != null
+        && context.getNowNanos() - answer.arrivalNanos
+            <= context.options().minElectionTimeoutNanos();
   }
 
   private boolean isSilentPeer(Member voter) {
@@ -190,10 +212,10 @@ final class StartupGuard {
   }
 
   private EntryId findHighestEntry() {
-    StateResponse latest = findLatestResponse();
-    return latest != null && highestCommittedEntry.isBehind(latest.lastEntry())
-        ? latest.lastEntry()
-        : highestCommittedEntry;
+    return Stream.concat(
+            Stream.of(highestCommittedEntry), answers.values().stream().map(Answer::requiredEntry))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   private @Nullable StateResponse findLatestResponse() {

@@ -13,7 +13,6 @@ import java.util.random.RandomGenerator;
 /** One seeded run: proposals, reads and replacements under random faults, then a liveness phase. */
 final class FaultSimulation {
   private static final int FAULT_PHASE_MILLIS = 30_000;
-  private static final long REBOOT_TIMEOUT_NANOS = 10_000_000_000L;
 
   private final TestGroup group;
   private final RandomGenerator random;
@@ -28,8 +27,7 @@ final class FaultSimulation {
     var setup = new SplittableRandom(seed);
     RaftOptions options =
         RaftOptions.createDefault()
-            .withByteLimits(setup.nextInt(1, 1_000), setup.nextInt(500, 20_000))
-            .withRebootTimeout(REBOOT_TIMEOUT_NANOS);
+            .withByteLimits(setup.nextInt(1, 1_000), setup.nextInt(500, 20_000));
     group = new TestGroup(setup.nextLong(), setup.nextInt(4) == 0 ? 5 : 3, options);
     random = group.random;
   }

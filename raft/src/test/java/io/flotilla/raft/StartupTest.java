@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class StartupTest extends ScenarioBase {
+  private static final int LONG_OUTAGE_MILLIS = 310_000;
+
   @Test
   void majorityServesAfterPowerFailureWithoutThirdVoter() {
     group.commitCommand(leader);
@@ -22,12 +24,32 @@ final class StartupTest extends ScenarioBase {
   }
 
   @Test
-  void rebootedMajorityServesWithoutThirdVoterOnlyAfterRebootTimeout() {
+  void rebootedMajorityServesWithoutThirdVoterOnlyAfterReportOfItsAbsence() {
     rebootMajorityWithoutLeader();
-
-    group.runFor(Math.toIntExact(group.options.rebootTimeoutNanos() / 1_000_000) - 10);
-
+    group.runFor(LONG_OUTAGE_MILLIS);
     assertThat(group.findLeader()).isNull();
+
+    follower.replica.handleVoterAbsence(leader.member);
+    otherFollower.replica.handleVoterAbsence(leader.member);
+    assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
+  }
+
+  @Test
+  void rebootedReplicaNeedsNoEntryThatLeaderAppendedAfterItsFirstAnswer() {
+    network.dropRules.add(packet -> packet.message() instanceof AppendRequest);
+    leader.propose();
+    follower.diskStatus = DiskStatus.REBOOTED;
+    follower.restart();
+    group.runFor(10);
+    network.heal();
+    network.dropAppendsTo(follower);
+    group.commitCommand(leader);
+    network.dropAppendsTo(otherFollower);
+    leader.propose();
+    group.runFor(200);
+    leader.crash();
+    network.heal();
+
     assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
   }
 
@@ -58,7 +80,7 @@ final class StartupTest extends ScenarioBase {
     promoted.restart();
     follower.restartFromBackup(backup);
     otherFollower.start();
-    group.runFor(Math.toIntExact(group.options.rebootTimeoutNanos() / 1_000_000) + 3_000);
+    group.runFor(LONG_OUTAGE_MILLIS);
 
     assertThat(group.findLeader()).isNull();
     leader.start();

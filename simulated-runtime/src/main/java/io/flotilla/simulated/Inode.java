@@ -29,6 +29,15 @@ final class Inode {
 
   private int size;
   private final BitSet unreadableBlocks = new BitSet();
+  private long changeTime;
+
+  long getChangeTime() {
+    return changeTime;
+  }
+
+  void setChangeTime(long changeTime) {
+    this.changeTime = changeTime;
+  }
 
   int getSize() {
     return size;
@@ -91,6 +100,7 @@ final class Inode {
     Inode copy = new Inode();
     copy.sectors = sectors.clone();
     copy.size = size;
+    copy.changeTime = changeTime;
     return copy;
   }
 

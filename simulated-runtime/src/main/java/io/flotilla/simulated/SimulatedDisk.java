@@ -3,6 +3,7 @@ package io.flotilla.simulated;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
@@ -131,6 +132,12 @@ public final class SimulatedDisk implements Disk {
     return namespace.getFile(path).getSize();
   }
 
+  /** Changes only by {@link #restoreFilesFrom}. */
+  @Override
+  public long getChangeTime(String path) throws IOException {
+    return namespace.getFile(path).getChangeTime();
+  }
+
   /** Excludes trailing zeros, so that a fault at a random position hits stored data. */
   public long getSizeWithoutPadding(String path) throws IOException {
     return namespace.getFile(path).getSizeWithoutTrailingZeros();
@@ -219,6 +226,21 @@ public final class SimulatedDisk implements Disk {
     closeFiles();
     namespace = source.namespace.copy();
     damaged = true;
+  }
+
+  /**
+   * Like {@link #restoreFrom}, by copying files instead of blocks, so their change times differ.
+   */
+  public void restoreFilesFrom(SimulatedDisk source) {
+    restoreFrom(source);
+    long changeTime = random.nextLong();
+    try {
+      for (String path : listAllFiles()) {
+        namespace.getFile(path).setChangeTime(changeTime);
+      }
+    } catch (NoSuchFileException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

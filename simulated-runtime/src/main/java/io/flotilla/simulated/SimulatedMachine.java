@@ -10,6 +10,7 @@ public final class SimulatedMachine {
   private final SplittableRandom random;
   private final SimulatedDisk dataDisk;
   private final SimulatedDisk stateDisk;
+  private final SimulatedDisk volatileFiles = new SimulatedDisk(/* seed= */ 0);
   private @Nullable SimulatedProcess process;
   private boolean poweredOn = true;
   private int powerLossCount;
@@ -56,6 +57,7 @@ public final class SimulatedMachine {
       process = null;
       dataDisk.closeFiles();
       stateDisk.closeFiles();
+      volatileFiles.closeFiles();
       simulation.getNetwork().resetConnections(this);
     }
   }
@@ -67,6 +69,12 @@ public final class SimulatedMachine {
     crashProcess();
     dataDisk.losePower();
     stateDisk.losePower();
+    volatileFiles.erase();
+  }
+
+  /** Returns the files that last until the next power loss. */
+  public SimulatedDisk getVolatileFiles() {
+    return volatileFiles;
   }
 
   String getBootId() {

@@ -1,5 +1,6 @@
 package io.flotilla.simulated;
 
+import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor.IoTask;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.NodeRuntime;
@@ -146,6 +147,11 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   @Override
   public String getBootId() {
     return machine.getBootId();
+  }
+
+  @Override
+  public DiskFile openVolatileFile(String name, int sizeBytes) throws IOException {
+    return machine.getVolatileFiles().openMapped(name, sizeBytes);
   }
 
   @Override

@@ -100,14 +100,25 @@ public final class ProblemCollector {
 
   private void addLeaderlessGroup(int groupId, List<Integer> voterIds) {
     List<Integer> downIds = voterIds.stream().filter(downNodeIds::contains).toList();
-    String cause =
-        2 * downIds.size() >= voterIds.size()
-            ? "nodes %s are down. Start them; recover only if their disks are lost for good"
-                .formatted(Names.formatList(downIds))
-            : "an election is running, or most of nodes %s are unreachable or have lost their data"
-                    .formatted(Names.formatList(voterIds))
-                + ". After a reboot, a majority waits up to 5 minutes for an unresponsive voter,"
-                + " and the group then serves by itself. Do not recover it before that timeout";
+    String cause;
+    if (2 * downIds.size() >= voterIds.size()) {
+      cause =
+          "nodes %s are down. Start them; recover only if their disks are lost for good"
+              .formatted(Names.formatList(downIds));
+    } else if (!downIds.isEmpty()) {
+      cause =
+          ("an election is running, or a voter waits without a timeout for nodes %s, because its own"
+                  + " disk can be outdated after a reboot or a restore. Start them, with empty"
+                  + " directories if their disks are lost for good. Recover only if the group has no"
+                  + " leader even then")
+              .formatted(Names.formatList(downIds));
+    } else {
+      cause =
+          ("an election is running, or most of nodes %s are unreachable, have lost their data, or"
+                  + " have a disk of unknown age after a restore or the loss of a state directory."
+                  + " If they reach each other and this lasts, only a recovery ends it")
+              .formatted(Names.formatList(voterIds));
+    }
     addProblem(
         AdminResponse.ProblemKind.NO_LEADER,
         "No leader in %s: %s".formatted(Names.formatGroup(groupId), cause),

@@ -59,6 +59,12 @@ public interface Disk {
   /** Returns the size of a file, which must exist. */
   long getFileSize(String path) throws IOException;
 
+  /**
+   * Returns a value that changes when the existing file is overwritten or replaced by a copy,
+   * whatever attributes the copy preserves. It survives a reboot.
+   */
+  long getChangeTime(String path) throws IOException;
+
   /** Returns the sorted names in {@code directory}; "" is the root. */
   List<String> list(String directory) throws IOException;
 

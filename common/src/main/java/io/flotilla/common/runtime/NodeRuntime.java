@@ -20,6 +20,12 @@ public interface NodeRuntime {
   /** Returns an ID that changes when the machine reboots, and so loses its page cache. */
   String getBootId() throws IOException;
 
+  /**
+   * Opens or creates a zero-filled file in memory, which outlives the process but not the boot. No
+   * access to it blocks. All processes of the machine share the names.
+   */
+  DiskFile openVolatileFile(String name, int sizeBytes) throws IOException;
+
   /** Starts an executor with its own thread. */
   IoExecutor createIoExecutor(String name);
 }

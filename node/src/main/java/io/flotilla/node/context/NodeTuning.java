@@ -95,8 +95,6 @@ public record NodeTuning(
   public static NodeTuning createSmall(RandomGenerator random, int initialFormatVersion) {
     return new NodeTuning(
         RaftOptions.createDefault()
-            // Exceeds the fault phase of a run, so that a late start is within the failure model.
-            .withRebootTimeout(SECONDS.toNanos(50))
             .withByteLimits(512 << random.nextInt(5), 8192 << random.nextInt(4)),
         WalOptions.createSmall(),
         SegmentStoreOptions.createSmall(random),

@@ -10,6 +10,8 @@ import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.Member;
+import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,12 @@ import org.slf4j.LoggerFactory;
 public final class DiskVerifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
+  private static final long WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** Below the election timeout, after which a current replica votes. */
+  private static final long FIRST_WITNESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
   private static final long CATALOG_RETRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
@@ -27,16 +35,21 @@ public final class DiskVerifier {
   private final VerificationFiles files;
   private final IoExecutor executor;
   private final LostVoterDetector lostVoterDetector;
+  private final RunReporter reporter;
   private VerificationState state;
+  private RunHistory history;
+  private boolean historyWritePending;
   private int pendingWriteCount;
 
   DiskVerifier(NodeContext context, ReplicaHost host, RecoveredStorage storage) {
     this.context = context;
     this.host = host;
-    lostVoterDetector = new LostVoterDetector(context, host, storage.lostReplicaIds.values());
+    lostVoterDetector = new LostVoterDetector(context, host);
     files = storage.verificationFiles;
     state = storage.verificationState;
     executor = context.getRuntime().createIoExecutor("verification");
+    history = files.getHistory();
+    reporter = new RunReporter(context, host, history.getLastStartId());
   }
 
   /** {@code host} has started. */
@@ -46,7 +59,19 @@ public final class DiskVerifier {
         .getScheduler()
         .scheduleRepeatedly(
             CATALOG_RETRY_INTERVAL_NANOS, () -> requestGroupIdLimit(cluster, catalog));
+    context.getScheduler().scheduleRepeatedly(WARNING_INTERVAL_NANOS, this::logAwaitedNodes);
     lostVoterDetector.start();
+    new Witness(context).start();
+    reporter.start(this::saveContacts);
+    host.getLog()
+        .setDurableListener(
+            sequence -> {
+              files.getVolatileMarker().recordSequence(sequence);
+              reporter.handleDurableWrite();
+            });
+    if (files.isComparableWithWitnesses()) {
+      context.getScheduler().execute(this::detectRollback);
+    }
   }
 
   /** Returns whether a restart of the process would find the present status of each replica. */
@@ -65,6 +90,14 @@ public final class DiskVerifier {
         && host.getLog().getWal().isMarkerConfirmed();
   }
 
+  /** Returns the silent voters that the replica of {@code groupId} waits for without a timeout. */
+  public List<Integer> listAwaitedNodes(int groupId) {
+    Replica replica = host.findReplica(groupId);
+    return replica == null
+        ? List.of()
+        : replica.getRaft().listAwaitedVoters().stream().map(Member::nodeId).toList();
+  }
+
   DiskStatus getStatus(int groupId, Member member) {
     return state.getStatus(groupId, member.replicaId());
   }
@@ -78,11 +111,115 @@ public final class DiskVerifier {
         "The data directory was rolled back, so its replicas vote only after they have caught up"
             + " with the other voters: regressedGroupId={}",
         regressed.getGroupId());
+    handleRollback();
+  }
+
+  private void handleRollback() {
+    history = history.withAttestableReplicas(List.of());
+    writeHistory(() -> {});
     for (Replica replica : host.listReplicas()) {
       replica.getRaft().handleDiskRollback();
       replica.requestFlush();
     }
     saveState(VerificationState.UNKNOWN_AGE);
+  }
+
+  private void logAwaitedNodes() {
+    for (Replica replica : host.listReplicas()) {
+      List<Integer> nodeIds = listAwaitedNodes(replica.getGroupId());
+      if (!nodeIds.isEmpty()) {
+        LOGGER.warn(
+            "A replica waits for silent voters, because its disk can be outdated: groupId={} diskStatus={} awaitedNodeIds={}",
+            replica.getGroupId(),
+            getStatus(replica.getGroupId(), replica.getMember()),
+            nodeIds);
+      }
+    }
+  }
+
+  private void detectRollback() {
+    queryWitnesses(FIRST_WITNESS_TIMEOUT_NANOS, _ -> requestAttestation());
+  }
+
+  /** Repeats the query until the attestable replicas have caught up. */
+  private void requestAttestation() {
+    if (!listAttestableReplicas().isEmpty()) {
+      queryWitnesses(WITNESS_TIMEOUT_NANOS, this::applyAttestation);
+    }
+  }
+
+  private void applyAttestation(Attestation attestation) {
+    for (Replica replica : listAttestableReplicas()) {
+      for (Member voter : replica.getRaft().listAwaitedVoters()) {
+        if (attestation.excludesNode(voter.nodeId())) {
+          LOGGER.info(
+              "A witness confirms that the disk has all that a silent voter relies on: groupId={} voter={}",
+              replica.getGroupId(),
+              voter);
+          replica.getRaft().handleVoterAbsence(voter);
+        }
+      }
+    }
+    context.getScheduler().schedule(WITNESS_TIMEOUT_NANOS, this::requestAttestation);
+  }
+
+  private List<Replica> listAttestableReplicas() {
+    return host.listReplicas().stream()
+        .filter(
+            replica ->
+                history.attestableReplicaIds().contains(replica.getMember().replicaId())
+                    && !replica.getRaft().isCaughtUpSinceStart())
+        .toList();
+  }
+
+  /** {@code callback} does not run if a witness exposes a rollback. */
+  private void queryWitnesses(long timeoutNanos, Consumer<Attestation> callback) {
+    context
+        .getMessenger()
+        .callAll(
+            reporter.listWitnesses(),
+            Witness.GET_OBSERVATIONS,
+            new Witness.Query(context.getNodeInfo().directoryId()),
+            timeoutNanos,
+            observations -> {
+              var attestation = new Attestation(history, observations);
+              if (attestation.exposesRollback()) {
+                LOGGER.warn(
+                    "A witness knows of writes that the data directory lacks, so its replicas vote"
+                        + " only after they have caught up with the other voters: nodeId={}",
+                    context.getNodeId());
+                handleRollback();
+              } else {
+                callback.accept(attestation);
+              }
+            });
+  }
+
+  /** The changes during one write share the next one. */
+  private void saveContacts(List<Integer> nodeIds) {
+    history = history.withContacts(nodeIds);
+    if (!historyWritePending) {
+      historyWritePending = true;
+      writeHistory(
+          () -> {
+            historyWritePending = false;
+            List<Integer> latestNodeIds = history.runs().getLast().contactNodeIds();
+            if (!latestNodeIds.equals(nodeIds)) {
+              saveContacts(latestNodeIds);
+            }
+          });
+    }
+  }
+
+  private void writeHistory(Runnable callback) {
+    RunHistory updated = history;
+    long clusterId = context.getMessenger().getClusterId();
+    executor.submit(
+        () -> {
+          files.writeHistory(clusterId, updated);
+          return true;
+        },
+        _ -> callback.run());
   }
 
   private void recordVerifiedReplicas() {

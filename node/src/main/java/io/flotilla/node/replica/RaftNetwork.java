@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Carries Raft messages. Those of one burst to one node share a frame per lane, over all groups.
@@ -38,12 +39,19 @@ final class RaftNetwork {
   private final Int2ObjectMap<List<Envelope>> replicationByNode =
       new Int2ObjectLinkedOpenHashMap<>();
 
+  private IntConsumer frameListener = _ -> {};
+
   RaftNetwork(NodeContext context, Consumer<Envelope> receiver) {
     this.context = context;
     this.receiver = receiver;
     messenger = context.getMessenger();
     messenger.serve(CONTROL, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
     messenger.serve(REPLICATION, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
+  }
+
+  /** {@code listener} gets the sender's node ID before a frame is delivered. */
+  void setFrameListener(IntConsumer listener) {
+    frameListener = listener;
   }
 
   /** Returns whether the disk of {@code nodeId} was full when its last frame was sent. */
@@ -69,6 +77,7 @@ final class RaftNetwork {
   }
 
   private void receiveFrame(int nodeId, Frame frame) {
+    frameListener.accept(nodeId);
     if (frame.senderDiskFull) {
       fullNodeIds.add(nodeId);
     } else {

@@ -77,13 +77,14 @@ public final class RecoveredStorage {
           List<Manifest> manifests = replay.buildManifests();
           VerificationState state =
               verificationFiles.recoverState(
-                  cluster.getLocalNode().directoryId(), opened.markerMatches());
+                  cluster.getLocalNode().directoryId(), opened, manifests);
           if (state.equals(VerificationState.UNKNOWN_AGE)) {
             segments.setAsideSurplus(manifests, contents.registry());
           }
           store.deleteUnlistedFiles();
           FileRepair.restoreOpenSegments(store, manifests);
-          verificationFiles.recordStart(getWalIdentity(cluster), state);
+          verificationFiles.recordStart(
+              getWalIdentity(cluster), opened.wal().getDurableSequence(), state);
           return new RecoveredStorage(
               files,
               opened,
@@ -112,7 +113,8 @@ public final class RecoveredStorage {
     if (!(created instanceof WalRecovery.Opened opened)) {
       throw new IOException("The data directory does not retain a new WAL: " + created);
     }
-    verificationFiles.recordStart(getWalIdentity(cluster), VerificationState.CURRENT);
+    verificationFiles.recordStart(
+        getWalIdentity(cluster), opened.wal().getDurableSequence(), VerificationState.CURRENT);
     return new RecoveredStorage(
         files, opened, List.of(), registry, Map.of(), verificationFiles, VerificationState.CURRENT);
   }

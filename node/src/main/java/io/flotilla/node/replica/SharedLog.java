@@ -2,6 +2,7 @@ package io.flotilla.node.replica;
 
 import io.flotilla.storage.wal.Wal;
 import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
 
 /** The node's WAL as its replicas use it: typed records, and callbacks on their durability. */
 final class SharedLog {
@@ -9,6 +10,7 @@ final class SharedLog {
 
   private final Wal wal;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private LongConsumer durableListener = _ -> {};
   private long appendedBytes;
 
   private SharedLog(Wal wal) {
@@ -17,8 +19,17 @@ final class SharedLog {
 
   static SharedLog create(Wal wal) {
     SharedLog log = new SharedLog(wal);
-    wal.setDurableListener(_ -> log.runWaiters());
+    wal.setDurableListener(
+        sequence -> {
+          log.durableListener.accept(sequence);
+          log.runWaiters();
+        });
     return log;
+  }
+
+  /** {@code listener} gets each durable sequence number before any callback that waits for it. */
+  void setDurableListener(LongConsumer listener) {
+    durableListener = listener;
   }
 
   Wal getWal() {

@@ -3,6 +3,7 @@ package io.flotilla.server.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.DiskFile;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,6 +123,11 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public long getFileSize(String path) throws IOException {
     return Files.size(root.resolve(path));
+  }
+
+  @Override
+  public long getChangeTime(String path) throws IOException {
+    return ((FileTime) Files.getAttribute(root.resolve(path), "unix:ctime")).to(NANOSECONDS);
   }
 
   /** Unlike {@link Files#exists}, does not report an I/O error as an absent file. */

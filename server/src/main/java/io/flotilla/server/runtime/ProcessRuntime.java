@@ -1,10 +1,12 @@
 package io.flotilla.server.runtime;
 
 import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.Transport;
+import io.flotilla.server.disk.SharedMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +64,11 @@ public final class ProcessRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public String getBootId() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+  }
+
+  @Override
+  public DiskFile openVolatileFile(String name, int sizeBytes) throws IOException {
+    return SharedMemory.openFile(getBootId() + "/" + name, sizeBytes);
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class SimulatedNode {
   private long lastSyncNanos;
   private boolean decommissioned;
   private boolean lost;
+  private boolean replaced;
   private String zone = "";
 
   SimulatedNode(SimulatedCluster cluster, int nodeId) {
@@ -151,6 +152,22 @@ public final class SimulatedNode {
   public void decommission() {
     decommissioned = true;
     machine.losePower();
+  }
+
+  /** Starts a decommissioned node again, with empty directories. */
+  public void replaceMachine() {
+    decommissioned = false;
+    lost = false;
+    replaced = true;
+    machine.getDataDisk().erase();
+    machine.getStateDisk().erase();
+    start();
+  }
+
+  /** Returns whether the member of {@code groupId} on this node is gone with its machine. */
+  public boolean hasLostMember(int groupId) {
+    return isDecommissioned()
+        || (replaced && findNode() != null && !getReplicaStatuses().containsKey(groupId));
   }
 
   /** Starts a process unless one is running or the machine is decommissioned. */

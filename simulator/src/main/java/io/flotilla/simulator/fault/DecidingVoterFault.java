@@ -1,7 +1,5 @@
 package io.flotilla.simulator.fault;
 
-import io.flotilla.node.Node;
-import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -14,9 +12,6 @@ import java.util.List;
  * the committed entries, and the restored one restarts repeatedly meanwhile.
  */
 final class DecidingVoterFault implements Fault {
-  /** Below the election timeout, after which a replica with a matching marker votes. */
-  private static final int MAX_DETECTION_MILLIS = 250;
-
   private record Roles(SimulatedNode leader, SimulatedNode restored, Runnable healFollower) {}
 
   private final SimulatedCluster cluster;
@@ -63,7 +58,7 @@ final class DecidingVoterFault implements Fault {
 
   private void rollBackDisk(Roles roles, Backup recent) {
     switch (cluster.getRandom().nextInt(5)) {
-      case 0 -> restoreBothDirectories(roles, recent);
+      case 0 -> restoreBackup(roles, Restore.VOLUME_SNAPSHOT, recent);
       case 1 ->
           restoreBackup(roles, Restore.WITH_ERASED_STATE, backups.getOldestBackup(roles.restored));
       case 2 ->
@@ -83,42 +78,6 @@ final class DecidingVoterFault implements Fault {
     recordRollback(roles, restore.name());
     restore.restoreBackup(roles.restored.getMachine(), backup);
     removeLeader(roles);
-  }
-
-  /**
-   * Without a reboot only a leader's heartbeat exposes this rollback, so it is within the failure
-   * model only once a replica has detected it. Until then the node sends nothing, and if no replica
-   * detects it, the state directory is erased.
-   */
-  private void restoreBothDirectories(Roles roles, Backup backup) {
-    SimulatedNode restored = roles.restored;
-    recordRollback(roles, "BOTH_DIRECTORIES");
-    Restore.AFTER_CRASH.restoreBackup(restored.getMachine(), backup);
-    restored.getMachine().getStateDisk().restoreFrom(backup.stateDisk());
-    Runnable unblock = network.blockOutgoingFrames(restored);
-    restored.start();
-    cluster.scheduleWithin(
-        MAX_DETECTION_MILLIS / 2,
-        MAX_DETECTION_MILLIS,
-        () -> {
-          boolean detected = hasRecordedRegression(restored);
-          restored.getMachine().crashProcess();
-          if (detected) {
-            cluster.getLog().recordEvent("Rare state - restart of a regressed replica");
-          } else {
-            restored.getMachine().getStateDisk().erase();
-          }
-          unblock.run();
-          removeLeader(roles);
-        });
-  }
-
-  private static boolean hasRecordedRegression(SimulatedNode restored) {
-    Node node = restored.findNode();
-    return node != null
-        && node.getDiskVerifier().isStateDurable()
-        && restored.getReplicaStatuses().values().stream()
-            .anyMatch(status -> status.lifecycle() == Lifecycle.REGRESSED);
   }
 
   private void recordRollback(Roles roles, String kind) {

@@ -59,6 +59,7 @@ public final class FaultInjector {
     all.addAll(new ProcessFaults(cluster, targets).listFaults());
     all.addAll(new ElectionFaults(cluster, targets, networkFaults).listFaults());
     this.lossGate = LossGate.install(cluster);
+    MachineReplacement.install(cluster);
     Backups backups = Backups.install(cluster);
     this.fileRepairs = new FileRepairs(cluster, lossGate);
     all.addAll(new FileFaults(cluster, targets, lossGate, fileRepairs).listFaults());

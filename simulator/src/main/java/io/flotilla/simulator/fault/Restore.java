@@ -11,20 +11,29 @@ enum Restore {
   AFTER_POWER_LOSS,
   WITH_ERASED_STATE,
   /** The machine boots from a snapshot of both directories. */
-  MACHINE_SNAPSHOT;
+  MACHINE_SNAPSHOT,
+  /** Both directories return to a block-level snapshot, without a reboot. */
+  VOLUME_SNAPSHOT,
+  /** The files of both directories are copied back, and the machine reboots. */
+  COPIED_FILES;
 
   /** Stops the process of {@code machine}, if any, and replaces the contents of its disks. */
   void restoreBackup(SimulatedMachine machine, Backup backup) {
-    if (this == AFTER_CRASH) {
+    if (this == AFTER_CRASH || this == VOLUME_SNAPSHOT) {
       machine.crashProcess();
     } else {
       machine.losePower();
     }
     machine.getDataDisk().restoreFrom(backup.dataDisk());
-    if (this == WITH_ERASED_STATE) {
-      machine.getStateDisk().erase();
-    } else if (this == MACHINE_SNAPSHOT) {
-      machine.getStateDisk().restoreFrom(backup.stateDisk());
+    switch (this) {
+      case AFTER_CRASH, AFTER_POWER_LOSS -> {}
+      case WITH_ERASED_STATE -> machine.getStateDisk().erase();
+      case MACHINE_SNAPSHOT, VOLUME_SNAPSHOT ->
+          machine.getStateDisk().restoreFrom(backup.stateDisk());
+      case COPIED_FILES -> {
+        machine.getDataDisk().restoreFilesFrom(backup.dataDisk());
+        machine.getStateDisk().restoreFilesFrom(backup.stateDisk());
+      }
     }
   }
 }

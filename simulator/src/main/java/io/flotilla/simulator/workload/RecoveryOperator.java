@@ -57,7 +57,7 @@ public final class RecoveryOperator {
       if (!hasLeader(group.id())) {
         pendingWork = "Recovery: no leader in group=" + group;
         if (lacksMajority(group.id())
-            || 2 * group.voters().stream().filter(this::isPresent).count()
+            || 2 * group.voters().stream().filter(nodeId -> isPresent(group.id(), nodeId)).count()
                 <= group.voters().size()) {
           recoverGroup(group.id(), requestListener);
         }
@@ -94,7 +94,8 @@ public final class RecoveryOperator {
             .executeAndWait(new AdminRequest.GetStatus(), AdminResponse.Status.class)
             .nodes()
             .stream()
-            .filter(node -> !isPresent(node.id()) && node.replicaCount() > 0)
+            .filter(
+                node -> cluster.getNode(node.id()).isDecommissioned() && node.replicaCount() > 0)
             .map(AdminResponse.NodeStatus::id)
             .toList();
     if (!nodeIds.isEmpty() && (retirement == null || retirement.isFinished())) {
@@ -158,11 +159,14 @@ public final class RecoveryOperator {
   }
 
   private boolean hasMajority(Replica replica) {
-    return replica.getStatus().configuration().hasQuorum(voter -> isPresent(voter.nodeId()));
+    return replica
+        .getStatus()
+        .configuration()
+        .hasQuorum(voter -> isPresent(replica.getGroupId(), voter.nodeId()));
   }
 
-  private boolean isPresent(int nodeId) {
-    return !cluster.getNode(nodeId).isDecommissioned();
+  private boolean isPresent(int groupId, int nodeId) {
+    return !cluster.getNode(nodeId).hasLostMember(groupId);
   }
 
   private Stream<Replica> streamReplicas(int groupId) {

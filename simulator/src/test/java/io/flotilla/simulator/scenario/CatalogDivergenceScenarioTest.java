@@ -8,12 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,11 +25,7 @@ final class CatalogDivergenceScenarioTest {
     List<SimulatedNode> voters = cluster.listVoters(CATALOG);
     SimulatedNode intactNode = voters.getFirst();
     List<SimulatedNode> restoredNodes = voters.subList(1, 3);
-    Map<SimulatedDisk, SimulatedDisk> backups = new LinkedHashMap<>();
-    for (SimulatedNode node : restoredNodes) {
-      List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
-          .forEach(disk -> backups.put(disk, disk.copy()));
-    }
+    var snapshots = new MemorySnapshots(restoredNodes);
     List<String> expectedNames = new ArrayList<>(List.of(TOPIC_NAME, "later"));
     for (int index = 0; index < lostTopicCount; index++) {
       expectedNames.add("lost-" + index);
@@ -40,9 +33,7 @@ final class CatalogDivergenceScenarioTest {
     }
     cluster.runFor(ofSeconds(1));
     cluster.isolateNode(intactNode);
-    restoredNodes.forEach(node -> node.getMachine().crashProcess());
-    backups.forEach(SimulatedDisk::restoreFrom);
-    restoredNodes.forEach(cluster::startNode);
+    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
     cluster.setAdminNode(restoredNodes.getFirst());
     cluster.runFor(ofSeconds(10));
     if (restarted) {

@@ -7,17 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
-import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two voters of the catalog return to a backup, while the source and the destination do not. */
 final class CatalogRollbackScenarioTest extends ScenarioBase {
-  private final Map<SimulatedDisk, SimulatedDisk> backups = new LinkedHashMap<>();
+  private MemorySnapshots snapshots;
   private List<SimulatedNode> restoredNodes;
 
   @BeforeEach
@@ -28,10 +25,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
 
   private void copyDisks() {
     restoredNodes = List.of(cluster.getNode(1), cluster.getNode(2));
-    for (SimulatedNode node : restoredNodes) {
-      List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
-          .forEach(disk -> backups.put(disk, disk.copy()));
-    }
+    snapshots = new MemorySnapshots(restoredNodes);
     cluster.setAdminNode(restoredNodes.getFirst());
   }
 
@@ -199,9 +193,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
   private void restoreBackups() {
     cluster.runFor(ofSeconds(1));
     cluster.isolateNode(cluster.getNode(3));
-    restoredNodes.forEach(node -> node.getMachine().crashProcess());
-    backups.forEach(SimulatedDisk::restoreFrom);
-    restoredNodes.forEach(cluster::startNode);
+    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
     cluster.runFor(ofSeconds(10));
   }
 

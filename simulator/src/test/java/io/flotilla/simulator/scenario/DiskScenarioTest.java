@@ -40,9 +40,8 @@ final class DiskScenarioTest extends ScenarioBase {
     assertThat(cluster.waitForResult(result).error()).isEqualTo(LogError.NONE);
     cluster.listNodes().forEach(node -> node.getMachine().losePower());
     // The only copy among the returning voters is on one follower.
-    cluster.listNodes().stream()
-        .filter(node -> !node.equals(voters.getFirst()))
-        .forEach(SimulatedNode::start);
+    voters.getFirst().getMachine().getDataDisk().erase();
+    cluster.listNodes().forEach(SimulatedNode::start);
     assertThat(client.getOffsets(cluster.waitForLeader(SOURCE)).endOffset())
         .isEqualTo(client.getEndOffset());
   }

@@ -17,9 +17,7 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -37,7 +35,7 @@ class DivergenceScenarioTest {
 
   @Parameter long seed;
 
-  private final Map<SimulatedDisk, SimulatedDisk> backups = new LinkedHashMap<>();
+  private MemorySnapshots snapshots;
   private final List<Integer> lostChecksums = new ArrayList<>();
   private ScenarioCluster cluster;
   private ScenarioClient client;
@@ -57,10 +55,7 @@ class DivergenceScenarioTest {
     List<SimulatedNode> voters = cluster.listVoters(GROUP_ID);
     intactNode = voters.getFirst();
     restoredNodes = voters.subList(1, 3);
-    for (SimulatedNode node : restoredNodes) {
-      List.of(node.getMachine().getDataDisk(), node.getMachine().getStateDisk())
-          .forEach(disk -> backups.put(disk, disk.copy()));
-    }
+    snapshots = new MemorySnapshots(restoredNodes);
     long backupEndOffset = client.getEndOffset();
     for (int i = 0; i < 10; i++) {
       ProducedBatch batch = client.createBatch();
@@ -185,9 +180,7 @@ class DivergenceScenarioTest {
   }
 
   private void restoreMajority() {
-    restoredNodes.forEach(node -> node.getMachine().crashProcess());
-    backups.forEach(SimulatedDisk::restoreFrom);
-    restoredNodes.forEach(cluster::startNode);
+    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
     cluster.waitUntil(
         () ->
             restoredNodes.stream()

@@ -172,6 +172,8 @@ final class MembershipScenarioTest extends ScenarioBase {
     // From here on, nothing commits without the lagging voter.
     cluster.listVoters(SOURCE).get(1).getMachine().losePower();
     client.appendBatches(5);
+    // After a power loss that it shares with the third voter, the follower would wait for that one.
+    cluster.runFor(ofSeconds(3));
     cluster.restartAfterPowerLoss(List.of(follower));
     client.appendBatches(5);
 

@@ -5,9 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.raft.Lifecycle;
-import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,21 +24,18 @@ final class RepeatedRestoreTest {
     SimulatedMachine machine = node.getMachine();
     machine.crashProcess();
     machine.getStateDisk().erase();
+    machine.getVolatileFiles().erase();
     cluster.getClient(0).appendBytes(2 * cluster.getTuning().logTailBytes());
     cluster.runFor(ofSeconds(1));
     // Only the catalog's replica catches up before the backup.
     frames.dropFrames(frame -> frame.hasEndpoint("capture-snapshot"));
     cluster.startNode(node);
     cluster.runFor(ofSeconds(3));
-    SimulatedDisk dataBackup = machine.getDataDisk().copy();
-    SimulatedDisk stateBackup = machine.getStateDisk().copy();
+    var snapshots = new MemorySnapshots(List.of(node));
     frames.stopDropping();
     cluster.waitForFullReplication();
 
-    machine.crashProcess();
-    machine.getDataDisk().restoreFrom(dataBackup);
-    machine.getStateDisk().restoreFrom(stateBackup);
-    cluster.startNode(node);
+    snapshots.restoreNodes(cluster, frames);
     cluster.waitUntil(
         () -> node.getReplicaStatuses().get(GROUP_ID).lifecycle() == Lifecycle.REGRESSED);
     cluster.isolateNode(node);

@@ -11,7 +11,6 @@ import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,13 +86,18 @@ final class RestoredDiskTest {
   void detectedRegressionSurvivesRestart(boolean rebooted) {
     SimulatedDisk dataBackup = dataDisk.copy();
     SimulatedDisk stateBackup = stateDisk.copy();
+    SimulatedDisk memoryBackup = restored.getMachine().getVolatileFiles().copy();
     PeerFrames frames = PeerFrames.install(cluster.getNetwork());
     frames.dropFrames(
-        frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(laggingFollower));
+        frame ->
+            frame.hasEndpoint("get-run-observations")
+                || (frame.hasEndpoint("raft-replication") && frame.isAddressedTo(laggingFollower)));
     client.appendBatches(3);
     restored.getMachine().crashProcess();
     if (rebooted) {
       restored.getMachine().losePower();
+    } else {
+      restored.getMachine().getVolatileFiles().restoreFrom(memoryBackup);
     }
     dataDisk.restoreFrom(dataBackup);
     stateDisk.restoreFrom(stateBackup);
@@ -170,13 +174,17 @@ final class RestoredDiskTest {
   }
 
   @Test
-  void rebootedMajorityServesWithoutThirdVoterAfterRebootTimeout() {
+  void rebootedMajorityWaitsForVoterThatLostPowerWithIt() {
     leader.getMachine().losePower();
     cluster.restartAfterPowerLoss(List.of(restored, laggingFollower));
-    Duration timeout = Duration.ofNanos(cluster.getTuning().raft().rebootTimeoutNanos());
+    cluster.runFor(ofSeconds(60));
+    assertThat(cluster.findLeader(GROUP_ID)).isNull();
 
+    leader.getMachine().getDataDisk().erase();
+    leader.getMachine().getStateDisk().erase();
+    cluster.startNode(leader);
     assertThat(cluster.measureDuration(() -> cluster.waitForLeader(GROUP_ID)))
-        .isBetween(timeout, timeout.plusSeconds(2));
+        .isLessThan(ofSeconds(3));
     client.assertCompleteLog(client::findLeader);
   }
 

@@ -81,6 +81,11 @@ record ReservingDisk(Disk disk, SpaceReserve reserve) implements Disk {
   }
 
   @Override
+  public long getChangeTime(String path) throws IOException {
+    return disk.getChangeTime(path);
+  }
+
+  @Override
   public List<String> list(String directory) throws IOException {
     return disk.list(directory);
   }

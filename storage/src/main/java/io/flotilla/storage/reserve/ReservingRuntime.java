@@ -3,6 +3,7 @@ package io.flotilla.storage.reserve;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.runtime.Disk;
+import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
@@ -61,6 +62,11 @@ public final class ReservingRuntime implements NodeRuntime {
   @Override
   public String getBootId() throws IOException {
     return runtime.getBootId();
+  }
+
+  @Override
+  public DiskFile openVolatileFile(String name, int sizeBytes) throws IOException {
+    return runtime.openVolatileFile(name, sizeBytes);
   }
 
   @Override

@@ -1,0 +1,78 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.node.replica.RunHistory.Run;
+import io.flotilla.node.replica.Witness.Observation;
+import io.flotilla.node.replica.Witness.Observations;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the earlier runs that a data directory knows with what its witnesses have observed.
+ *
+ * @param history ends with the present run
+ * @param observationsByWitness the answers of one query, by node ID
+ */
+record Attestation(RunHistory history, Map<Integer, Observations> observationsByWitness) {
+  /** Returns whether a witness knows of a run or of a write that the directory lacks. */
+  boolean exposesRollback() {
+    return observationsByWitness.values().stream().anyMatch(this::contradictsHistory);
+  }
+
+  /**
+   * Returns whether {@code nodeId} cannot rely on any write that the directory may have lost.
+   * Requires that no rollback is exposed.
+   */
+  boolean excludesNode(int nodeId) {
+    List<Run> runs = history.listUnconfirmedRuns();
+    return !runs.isEmpty() && runs.stream().allMatch(run -> isAbsenceConfirmed(run, nodeId));
+  }
+
+  /** A rollback before the previous run, or the first unconfirmed one, has been handled. */
+  private boolean contradictsHistory(Observations observations) {
+    List<Run> unconfirmedRuns = history.listUnconfirmedRuns();
+    int firstIndex =
+        unconfirmedRuns.isEmpty()
+            ? history.runs().size() - 2
+            : history.findRunIndex(unconfirmedRuns.getFirst().startId());
+    for (Observation observation : observations.runs()) {
+      int index = history.findRunIndex(observation.lastReport().startId());
+      if (index < 0
+          || (index >= firstIndex
+              && observation.lastReport().durableSequence()
+                  > history.runs().get(index).lastSequence())) {
+        return true;
+      }
+      if (index <= firstIndex) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Only the latest report counts, and only from a witness that the directory lists as a contact:
+   * any other one had stopped getting the reports.
+   */
+  private boolean isAbsenceConfirmed(Run run, int nodeId) {
+    long lastReportNumber =
+        listObservations(run, List.copyOf(observationsByWitness.keySet())).stream()
+            .mapToLong(observation -> observation.lastReport().reportNumber())
+            .max()
+            .orElse(0);
+    return listObservations(run, run.contactNodeIds()).stream()
+        .filter(observation -> observation.lastReport().reportNumber() == lastReportNumber)
+        .anyMatch(
+            observation ->
+                observation.exitedNodeIds().contains(nodeId)
+                    || !(observation.lastReport().contactNodeIds().contains(nodeId)
+                        || run.contactNodeIds().contains(nodeId)));
+  }
+
+  private List<Observation> listObservations(Run run, List<Integer> witnessIds) {
+    return observationsByWitness.entrySet().stream()
+        .filter(entry -> witnessIds.contains(entry.getKey()))
+        .flatMap(entry -> entry.getValue().runs().stream())
+        .filter(observation -> observation.lastReport().startId() == run.startId())
+        .toList();
+  }
+}
