@@ -2,6 +2,7 @@ package io.flotilla.simulator.scenario;
 
 import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +10,10 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.assertj.core.api.ThrowingConsumer;
@@ -72,6 +75,66 @@ class LostWritesTest {
     cluster.waitUntil(
         () -> Collections.disjoint(cluster.getClient(0).listSegmentFiles(1), oldFiles));
     assertThat(cluster.getNode(1).getReplicaStatuses()).containsKeys(1, 2);
+  }
+
+  @ParameterizedTest(name = "laterAppendCount={0}")
+  @ValueSource(ints = {0, 3})
+  void keepsReplicasIfManifestsCoverDamagedWalRecords(int laterAppendCount) {
+    cluster = ScenarioCluster.createWithTopic(9, 3, 1);
+    cluster.getClient(0).appendBatches(5);
+    cluster.runFor(CHECKPOINT_DURATION.multipliedBy(2));
+    List<Member> expected = cluster.listVoterMembers(1);
+    SimulatedDisk checkpointed = cluster.getDisk(1).copy();
+    cluster.getClient(0).appendBatches(laterAppendCount);
+    cluster.runFor(ofMillis(100));
+    damageDisk(
+        1,
+        disk -> {
+          for (String path : checkpointed.listAllFiles()) {
+            if (path.endsWith(".wal")
+                && Arrays.equals(
+                    checkpointed.copyRange(path, 0, 64), disk.copyRange(path, 0, 64))) {
+              disk.flipBit(path, 10, 0);
+            }
+          }
+        });
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.restartAfterPowerLoss(List.of(cluster.getNode(1)));
+      cluster.getClient(0).appendBatches(1);
+      cluster.waitForFullReplication();
+    }
+
+    assertThat(cluster.getEventCount(LOST_WRITES)).isZero();
+    assertThat(cluster.listVoterMembers(1)).isEqualTo(expected);
+    cluster.transferLeadership(1, cluster.getNode(1));
+    cluster.getClient(0).assertCompleteLog(() -> cluster.getNode(1));
+  }
+
+  @ParameterizedTest(name = "rebooted={0}")
+  @ValueSource(booleans = {false, true})
+  void majorityServesAfterOneStartWithoutItsDataDisks(boolean rebooted) {
+    cluster = ScenarioCluster.createWithTopic(10, 3, 1);
+    cluster.getClient(0).appendBatches(5);
+    List<SimulatedNode> nodes = List.of(cluster.getNode(2), cluster.getNode(3));
+    nodes.forEach(node -> node.getMachine().crashProcess());
+    List<SimulatedDisk> disks = List.of(cluster.getDisk(2).copy(), cluster.getDisk(3).copy());
+    nodes.forEach(node -> node.getMachine().getDataDisk().erase());
+    nodes.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    for (SimulatedNode node : nodes) {
+      node.getMachine().crashProcess();
+      if (rebooted) {
+        node.getMachine().losePower();
+      }
+      node.getMachine().getDataDisk().restoreFrom(disks.get(nodes.indexOf(node)));
+    }
+    nodes.forEach(cluster::startNode);
+
+    cluster.getClient(0).appendBatches(1);
+    cluster.waitForFullReplication();
+    cluster.getClient(0).assertCompleteLog(cluster.getClient(0)::findLeader);
   }
 
   @Test

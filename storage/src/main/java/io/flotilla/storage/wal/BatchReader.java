@@ -59,17 +59,18 @@ final class BatchReader {
   }
 
   /**
-   * Returns whether a batch follows that of {@code sequence} at {@code position}. A torn batch can
-   * contain a copy of this very file, whose headers have lower sequence numbers.
+   * Returns the position of a batch that follows that of {@code sequence} at {@code position}, or
+   * -1. A torn batch can contain a copy of this very file, whose headers have lower sequence
+   * numbers.
    */
-  boolean hasHeaderAfter(long position, long sequence) throws IOException {
+  long findHeaderAfter(long position, long sequence) throws IOException {
     for (long next = position + BLOCK_BYTES; next < sizeBytes; next += BLOCK_BYTES) {
       BatchHeader header = readHeader(next);
       if (header != null && header.firstSequence() > sequence) {
-        return true;
+        return next;
       }
     }
-    return false;
+    return -1;
   }
 
   private void readBytes(long position, byte[] target) throws IOException {

@@ -21,10 +21,14 @@ final class Marker implements Closeable {
   private static final String SYNCED_PATH = "wal-marker";
   private static final String MAPPED_PATH = "wal-marker.mapped";
 
+  private static final String REPLACED_INFIX = ".replaced-";
+
+  private final Disk stateDisk;
   private final MarkerFile syncedFile;
   private final MarkerFile mappedFile;
 
-  private Marker(MarkerFile syncedFile, MarkerFile mappedFile) {
+  private Marker(Disk stateDisk, MarkerFile syncedFile, MarkerFile mappedFile) {
+    this.stateDisk = stateDisk;
     this.syncedFile = syncedFile;
     this.mappedFile = mappedFile;
   }
@@ -38,6 +42,7 @@ final class Marker implements Closeable {
     deleteIfUnreadable(stateDisk, MAPPED_PATH);
     Marker marker =
         new Marker(
+            stateDisk,
             new MarkerFile(stateDisk.open(SYNCED_PATH), SYNCED_PATH),
             new MarkerFile(stateDisk.openMapped(MAPPED_PATH, MarkerFile.FILE_BYTES), MAPPED_PATH));
     // The previous process may have left an unsynced slot, which the next write must not rely on.
@@ -48,18 +53,42 @@ final class Marker implements Closeable {
 
   /** Atomically replaces the marker by that of an empty log. */
   static void create(Disk stateDisk, WalIdentity identity) throws IOException {
-    try (Marker oldMarker = open(stateDisk)) {
-      checkNodeId(oldMarker.syncedFile.readValue(_ -> true), identity);
+    replaceValue(stateDisk, new Value(identity, 0, true));
+  }
+
+  /** Keeps the replaced value, in case its directory was only missing and returns. */
+  static void replaceValue(Disk stateDisk, Value value) throws IOException {
+    Value current = readCurrentValue(stateDisk, value.identity());
+    if (current != null) {
+      writeFile(stateDisk, getReplacedPath(current.identity()), current);
     }
+    writeFile(stateDisk, SYNCED_PATH, value);
+    stateDisk.delete(MAPPED_PATH);
+    stateDisk.syncDirectory("");
+  }
+
+  /** Returns the marker of whichever directory of the node {@code identity} it names. */
+  private static @Nullable Value readCurrentValue(Disk stateDisk, WalIdentity identity)
+      throws IOException {
+    try (Marker marker = open(stateDisk)) {
+      Value synced = marker.syncedFile.readValue(_ -> true);
+      checkNodeId(synced, identity);
+      return synced == null ? null : marker.addMappedValue(synced);
+    }
+  }
+
+  private static String getReplacedPath(WalIdentity identity) {
+    return SYNCED_PATH + REPLACED_INFIX + Long.toHexString(identity.directoryId());
+  }
+
+  private static void writeFile(Disk stateDisk, String path, Value value) throws IOException {
     String temporaryPath = SYNCED_PATH + ".tmp";
     try (MarkerFile file = new MarkerFile(stateDisk.open(temporaryPath), temporaryPath)) {
-      Value value = new Value(identity, 0, true);
       file.writeValue(value);
       file.writeValue(value);
       file.sync();
     }
-    stateDisk.rename(temporaryPath, SYNCED_PATH);
-    stateDisk.delete(MAPPED_PATH);
+    stateDisk.rename(temporaryPath, path);
     stateDisk.syncDirectory("");
   }
 
@@ -68,17 +97,42 @@ final class Marker implements Closeable {
     Value synced = syncedFile.readValue(_ -> true);
     checkNodeId(synced, identity);
     if (synced != null && synced.identity().directoryId() != identity.directoryId()) {
+      Value replaced = readReplacedValue(identity);
+      if (replaced != null) {
+        // The other directory can have taken over since.
+        return new Value(identity, replaced.durableSequence(), false);
+      }
       throw new LostWritesException(
           "The marker names another data directory: markerDirectoryId=%d directoryId=%d"
               .formatted(synced.identity().directoryId(), identity.directoryId()));
     }
-    Value mapped =
-        mappedFile.readValue(value -> value.identity().directoryId() == identity.directoryId());
-    long durableSequence =
-        Math.max(
-            synced == null ? 0 : synced.durableSequence(),
-            mapped == null ? 0 : mapped.durableSequence());
-    return new Value(identity, durableSequence, synced != null && synced.confirmed());
+    return addMappedValue(
+        synced == null
+            ? new Value(identity, 0, false)
+            : new Value(identity, synced.durableSequence(), synced.confirmed()));
+  }
+
+  boolean namesOtherDirectory(WalIdentity identity) throws IOException {
+    Value synced = syncedFile.readValue(_ -> true);
+    return synced != null && synced.identity().directoryId() != identity.directoryId();
+  }
+
+  private @Nullable Value readReplacedValue(WalIdentity identity) throws IOException {
+    String path = getReplacedPath(identity);
+    if (!stateDisk.exists(path)) {
+      return null;
+    }
+    try (MarkerFile file = new MarkerFile(stateDisk.open(path), path)) {
+      return file.readValue(_ -> true);
+    }
+  }
+
+  private Value addMappedValue(Value synced) throws IOException {
+    long directoryId = synced.identity().directoryId();
+    Value mapped = mappedFile.readValue(value -> value.identity().directoryId() == directoryId);
+    return mapped != null && mapped.durableSequence() > synced.durableSequence()
+        ? new Value(synced.identity(), mapped.durableSequence(), synced.confirmed())
+        : synced;
   }
 
   /** Records {@code durableSequence} without a system call. Used only by the WAL thread. */

@@ -111,7 +111,8 @@ public final class Wal {
 
   /**
    * Also reports lost writes if the log cannot be replayed from each of {@code replaySequences},
-   * because it ends earlier or has released that record.
+   * because it ends earlier or has released that record. Damage to the records below all of them is
+   * skipped.
    */
   public static WalRecovery open(
       NodeRuntime runtime,

@@ -35,17 +35,28 @@ final class WalOpener {
     try {
       MarkerFile.Value oldValue = marker.readValue(identity);
       checkRange(replaySequences, directory.readHead().firstSequence(), Long.MAX_VALUE);
+      long firstNeededSequence = replaySequences.stream().min(Long::compare).orElse(0L);
       WalReplay.Result replay =
-          new WalReplay(directory, identity.directoryId(), buffer, consumer).replayLog();
+          new WalReplay(directory, identity.directoryId(), buffer, consumer)
+              .replayLog(firstNeededSequence);
       long durableSequence = replay.nextSequence() - 1;
+      // The end of the log may be missing if the marker shows that no needed record followed it.
+      if (oldValue.confirmed() && oldValue.durableSequence() == firstNeededSequence - 1) {
+        durableSequence = Math.max(durableSequence, oldValue.durableSequence());
+      }
       if (durableSequence < oldValue.durableSequence()) {
         throw new LostWritesException(
             "The WAL is behind its marker: lastSequence=%d markerSequence=%d"
                 .formatted(durableSequence, oldValue.durableSequence()));
       }
-      checkRange(replaySequences, 0, replay.nextSequence());
+      checkRange(replaySequences, 0, durableSequence + 1);
       syncLastFile(directory, replay.usedFiles());
       var value = new MarkerFile.Value(identity, durableSequence, oldValue.confirmed());
+      if (marker.namesOtherDirectory(identity)) {
+        marker.close();
+        Marker.replaceValue(runtime.getStateDisk(), value);
+        marker = Marker.open(runtime.getStateDisk());
+      }
       marker.writeSynced(value);
       List<SpareFile> spareFiles = prepareSpareFiles(directory, options, replay);
       return new OpenLog(directory, marker, value, replay.usedFiles(), spareFiles, buffer);

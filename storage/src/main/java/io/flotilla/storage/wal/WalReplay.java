@@ -1,14 +1,20 @@
 package io.flotilla.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.common.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replays the log, and distinguishes a torn last batch from damage to synced batches. */
 final class WalReplay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WalReplay.class);
+
   /**
    * The files and the end of an intact log.
    *
@@ -29,12 +35,23 @@ final class WalReplay {
   private final List<Long> unusedFileNumbers = new ArrayList<>();
   private long nextSequence;
 
+  /** The records below it may be missing. */
+  private long firstNeededSequence;
+
   WalReplay(
       WalDirectory directory, long directoryId, ByteBuffer buffer, Wal.RecordConsumer consumer) {
     this.directory = directory;
     this.directoryId = directoryId;
     this.buffer = buffer;
     this.consumer = consumer;
+  }
+
+  /**
+   * Like {@link #replayLog()}, but skips damage to the records below {@code firstNeededSequence}.
+   */
+  Result replayLog(long firstNeededSequence) throws IOException, LostWritesException {
+    this.firstNeededSequence = firstNeededSequence;
+    return replayLog();
   }
 
   Result replayLog() throws IOException, LostWritesException {
@@ -55,7 +72,7 @@ final class WalReplay {
         nextFileNumber = fileNumber + 1;
       }
     }
-    if (usedFiles.isEmpty() && nextSequence > 1) {
+    if (usedFiles.isEmpty() && nextSequence > 1 && nextSequence >= firstNeededSequence) {
       // The head only ever advances to a file that holds a synced batch.
       throw new LostWritesException(
           "The first WAL file is missing or damaged: path="
@@ -94,14 +111,21 @@ final class WalReplay {
     try (DiskFile file = directory.openFile(fileNumber)) {
       BatchReader reader = new BatchReader(file, fileNumber, directoryId, buffer);
       long firstSequence = nextSequence;
-      long endPosition = replayBatches(reader);
-      boolean used = endPosition > 0;
+      long endPosition = replayBatches(reader, 0);
       // Files are written in order, so the spare files after the first one need no full scan.
-      if ((used || previousFileUsed) && reader.hasHeaderAfter(endPosition, nextSequence)) {
-        throw new LostWritesException(
-            "A synced WAL batch is damaged: path=%s position=%d sequence=%d"
-                .formatted(WalDirectory.getPath(fileNumber), endPosition, nextSequence));
+      while (endPosition > 0 || previousFileUsed || nextSequence < firstNeededSequence) {
+        long position = reader.findHeaderAfter(endPosition, nextSequence);
+        if (position < 0) {
+          break;
+        }
+        if (!skipRecords(requireNonNull(reader.readHeader(position)))) {
+          throw new LostWritesException(
+              "A synced WAL batch is damaged: path=%s position=%d sequence=%d"
+                  .formatted(WalDirectory.getPath(fileNumber), endPosition, nextSequence));
+        }
+        endPosition = replayBatches(reader, position);
       }
+      boolean used = endPosition > 0;
       if (used) {
         usedFiles.add(new UsedFile(fileNumber, firstSequence, reader.getSizeBytes(), endPosition));
       } else {
@@ -111,15 +135,31 @@ final class WalReplay {
     }
   }
 
+  /**
+   * Continues with the batch of {@code header}, and returns true, if no needed record precedes it.
+   */
+  private boolean skipRecords(BatchHeader header) {
+    if (header.firstSequence() < nextSequence || header.firstSequence() > firstNeededSequence) {
+      return false;
+    }
+    LOGGER.warn(
+        "Skipped damaged WAL records that a checkpoint covers: firstSequence={} nextSequence={}",
+        nextSequence,
+        header.firstSequence());
+    nextSequence = header.firstSequence();
+    return true;
+  }
+
   /** Returns the position after the last complete batch. */
-  private long replayBatches(BatchReader reader) throws IOException, LostWritesException {
-    long position = 0;
+  private long replayBatches(BatchReader reader, long firstPosition)
+      throws IOException, LostWritesException {
+    long position = firstPosition;
     while (true) {
       BatchHeader header = reader.readHeader(position);
       if (header == null) {
         return position;
       }
-      if (header.firstSequence() != nextSequence) {
+      if (header.firstSequence() != nextSequence && !skipRecords(header)) {
         throw new LostWritesException(
             "Synced WAL records are missing: path=%s firstSequence=%d expectedSequence=%d"
                 .formatted(

@@ -48,10 +48,20 @@ final class WalFixture {
 
   /** Opens the log in a new process. Returns null if a fault interrupted the recovery. */
   WalRecovery openLog(WalIdentity identity) {
+    return openLog(identity, List.of());
+  }
+
+  WalRecovery openLog(WalIdentity identity, List<Long> replaySequences) {
     restartProcess();
     replayedRecords.clear();
     return process.runBlocking(
-        () -> Wal.open(process, WalOptions.createSmall(), identity, replayedRecords::put));
+        () ->
+            Wal.open(
+                process,
+                WalOptions.createSmall(),
+                identity,
+                replaySequences,
+                replayedRecords::put));
   }
 
   /**

@@ -85,6 +85,50 @@ class WalLostWritesTest {
   }
 
   @Test
+  void skipsOnlyDamageThatPrecedesEveryNeededRecord() throws IOException {
+    int batchCount = 11;
+    commitSingleBlockBatches(batchCount);
+    List<String> paths = fixture.listLogFiles();
+    SimulatedDisk intact = dataDisk.copy();
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      for (int positionInBatch : new int[] {5, 100}) {
+        dataDisk.restoreFrom(intact);
+        dataDisk.flipBit(
+            paths.get(batchIndex / BATCHES_PER_FILE),
+            batchIndex % BATCHES_PER_FILE * DiskFile.BLOCK_BYTES + positionInBatch,
+            3);
+        long damagedSequence = batchIndex + 1;
+
+        assertThat(
+                fixture.openLog(WalFixture.IDENTITY, List.of(damagedSequence, damagedSequence + 1)))
+            .isInstanceOf(WalRecovery.LostSyncedWrites.class);
+        assertThat(fixture.openLog(WalFixture.IDENTITY, List.of(damagedSequence + 1)))
+            .isInstanceOfSatisfying(
+                WalRecovery.Opened.class,
+                opened -> assertThat(opened.wal().getDurableSequence()).isEqualTo(batchCount));
+        assertThat(fixture.getReplayedCount()).isEqualTo(batchCount - 1);
+      }
+    }
+  }
+
+  @Test
+  void acceptsReturningDirectoryOnlyIfItHasReachedItsFormerMarker() {
+    SimulatedDisk backup = dataDisk.copy();
+    fixture.commitRecords(5, 100);
+    SimulatedDisk unmounted = dataDisk.copy();
+    dataDisk.erase();
+    fixture.createLog(new WalIdentity(7, 1, 200));
+
+    dataDisk.restoreFrom(backup);
+    assertLostWrites("lastSequence=0 markerSequence=5");
+    dataDisk.restoreFrom(unmounted);
+    assertThat(fixture.restartAndVerify().markerMatches()).isFalse();
+    fixture.commitRecords(1, 100);
+    dataDisk.restoreFrom(unmounted);
+    assertLostWrites("lastSequence=5 markerSequence=6");
+  }
+
+  @Test
   void acceptsOutdatedMarker() {
     SimulatedDisk oldState = stateDisk.copy();
     fixture.runWorkload(100);
