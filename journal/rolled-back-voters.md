@@ -49,6 +49,10 @@ that knows of more. Case 2 also needs the disk's own list of contacts to lack H.
 | A damaged last WAL batch, or a disk that loses synced writes | The markers are ahead | The batch is taken for a torn one. If H was a contact, R waits, since a power loss refuses no connection. If it was not, H does not rely on the batch |
 | The directory has run on another machine since | A witness exposes it, if one answers within 200 ms | As a snapshot |
 
+With five voters, R needs no answer of one silent voter, since any quorum has another member that answers. That member could still
+acknowledge a delayed entry afterwards, to a leader that was paused with R's lost acknowledgment. So unless the leader has answered, R moves
+the voters to the next term and asks again. This costs one round trip, and no election that was not due.
+
 ### What no protocol can tell apart
 
 H is down, R is in contact with L, and a block-level snapshot of R is taken. From then on no witness hears R. H returns and

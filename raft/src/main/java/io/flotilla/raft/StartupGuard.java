@@ -1,5 +1,6 @@
 package io.flotilla.raft;
 
+import io.flotilla.raft.RaftMessage.StaleTermNotice;
 import io.flotilla.raft.RaftMessage.StateRequest;
 import io.flotilla.raft.RaftMessage.StateResponse;
 import java.util.Comparator;
@@ -42,6 +43,9 @@ final class StartupGuard {
   private EntryId highestCommittedEntry = EntryId.NONE;
   private boolean active;
 
+  /** Answers of a lower term are ignored; see {@link #fenceSilentLeader}. */
+  private long fenceTerm;
+
   /**
    * Whether the own log has reached every position that was heard, so that it is the only floor.
    */
@@ -74,7 +78,7 @@ final class StartupGuard {
 
   /** Records {@code response}, and returns false if it is obsolete. */
   boolean handleResponse(Member sender, StateResponse response) {
-    if (caughtUp || response.startId() != startId) {
+    if (caughtUp || response.startId() != startId || response.term() < fenceTerm) {
       return false;
     }
     // A learner is never elected, so its uncommitted entries would block every election.
@@ -136,7 +140,10 @@ final class StartupGuard {
       return;
     }
     long timeoutNanos = context.options().minElectionTimeoutNanos();
-    active = active || hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos);
+    active =
+        active
+            || (hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos)
+                && !fenceSilentLeader(leader));
     if (active) {
       // The uncommitted tail of a voter that has since failed must not block every election.
       answers.keySet().removeIf(voter -> isExcused(voter) && !hasRecentAnswer(voter));
@@ -159,7 +166,30 @@ final class StartupGuard {
       recipients.add(leader);
     }
     recipients.remove(context.self());
-    recipients.forEach(member -> context.outbox().addMessage(member, new StateRequest(startId)));
+    for (Member member : recipients) {
+      if (fenceTerm > 0) {
+        context.outbox().addMessage(member, new StaleTermNotice(fenceTerm));
+      }
+      context.outbox().addMessage(member, new StateRequest(startId));
+    }
+  }
+
+  /**
+   * With more than three voters, a silent leader can hold a lost acknowledgment of this replica,
+   * and complete a quorum with a voter that has already answered. Unless the leader has answered,
+   * this moves the voters to the next term, asks them again, and returns true.
+   */
+  private boolean fenceSilentLeader(@Nullable Member leader) {
+    Configuration configuration = findLatestConfiguration();
+    if (fenceTerm > 0
+        || !configuration.isVoter(context.self())
+        || (leader != null && answers.containsKey(leader))
+        || areSilentVotersExcused(configuration)) {
+      return false;
+    }
+    fenceTerm = highestTerm + 1;
+    answers.clear();
+    return true;
   }
 
   private boolean hasEnoughAnswers(boolean timedOut) {
@@ -171,7 +201,7 @@ final class StartupGuard {
         !hasSilentMajority(configuration.voters())
             && !hasSilentMajority(configuration.outgoingVoters());
     // A silent voter may be a leader or candidate that still counts a lost response of this
-    // replica. It gives up within the timeout, and a current disk has lost no response.
+    // replica. Unless it is paused, it gives up within the timeout.
     if (diskStatus == DiskStatus.CURRENT) {
       return timedOut || intersectsQuorums;
     }
@@ -180,8 +210,12 @@ final class StartupGuard {
 
   /** If a majority is silent, {@code configuration} can be outdated, and its successor intact. */
   private boolean isOnlyExcusedMinoritySilent(Configuration configuration) {
-    return configuration.listVoters().stream().filter(this::isSilentPeer).allMatch(this::isExcused)
+    return areSilentVotersExcused(configuration)
         && configuration.hasQuorum(voter -> !isSilentPeer(voter));
+  }
+
+  private boolean areSilentVotersExcused(Configuration configuration) {
+    return configuration.listVoters().stream().filter(this::isSilentPeer).allMatch(this::isExcused);
   }
 
   private boolean isExcused(Member voter) {

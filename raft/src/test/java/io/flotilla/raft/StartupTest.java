@@ -167,6 +167,39 @@ final class StartupTest extends ScenarioBase {
     assertThat(leader.replica.getCommitIndex()).isLessThan(index);
   }
 
+  @Test
+  void pausedLeaderOfFiveCannotCommitWithLostAcknowledgment() {
+    TestGroup five = TestGroup.createSettled(5);
+    TestHost paused = five.findLeader();
+    TestHost restored = five.listFollowers().get(0);
+    TestHost delayed = five.listFollowers().get(1);
+    RaftState backup = restored.disk.getDurableState();
+    var appends =
+        five.network.capturePackets(
+            true,
+            packet ->
+                packet.message() instanceof AppendRequest && !packet.recipient().equals(restored));
+    long index = paused.propose();
+    five.runFor(20);
+    paused.paused = true;
+    restored.diskStatus = DiskStatus.UNKNOWN_AGE;
+    restored.restartFromBackup(backup);
+    five.network.dropRules.add(
+        packet -> packet.message() instanceof VoteRequest || packet.recipient().equals(paused));
+    five.runUntil(() -> restored.getStatus().lifecycle() == Lifecycle.ACTIVE);
+
+    five.network.heal();
+    five.network.isolateHosts(paused, delayed);
+    appends.stream()
+        .filter(packet -> packet.recipient().equals(delayed))
+        .forEach(packet -> five.network.enqueuePacket(packet, 1));
+    paused.paused = false;
+    five.runFor(100);
+
+    assertThat(paused.replica.getCommitIndex()).isLessThan(index);
+    five.commitCommand(five.waitForLeaderOtherThan(paused));
+  }
+
   private void rebootMajorityWithoutLeader() {
     group.commitCommand(leader);
     for (TestHost host : group.hosts) {
