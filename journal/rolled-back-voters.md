@@ -100,3 +100,5 @@ more per idle period. A change of contacts writes two small files. The effect on
 
 `DiskEvidenceTest` has the rollbacks and the outages above, and `StartupTest` the rules of one replica. Random seeds roll back
 both directories with and without a reboot, as blocks and as files, and no longer erase the state directory if that goes undetected.
+The next loss no longer waits until a restored node has reached the catalog, unless a group was created meanwhile: the node cannot
+tell that group from one that its backup lacks, so a second loss there needs a recovery, which `status` now says.

@@ -79,15 +79,14 @@ public final class DiskVerifier {
     return pendingWriteCount == 0;
   }
 
-  /**
-   * Returns whether a restart of the process would find every local replica current, and would not
-   * treat the replicas of future groups as of unknown age.
-   */
+  /** Returns whether a restart of the process would find every local replica current. */
   public boolean isDiskVerified() {
-    return isStateDurable()
-        && state.unknownAge().hasGroupIdLimit()
-        && areReplicasCurrent()
-        && host.getLog().getWal().isMarkerConfirmed();
+    return isStateDurable() && areReplicasCurrent() && host.getLog().getWal().isMarkerConfirmed();
+  }
+
+  /** Returns whether even the replica of a new group would be of unknown age. */
+  public boolean awaitsGroupIdLimit() {
+    return !state.unknownAge().hasGroupIdLimit();
   }
 
   /** Returns the silent voters that the replica of {@code groupId} waits for without a timeout. */

@@ -1,8 +1,12 @@
 package io.flotilla.simulator.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the loss of synced data within the failure model: a loss begins only after the previous one
@@ -18,6 +22,12 @@ final class LossGate {
   private long earliestRepairNanos;
   private boolean repaired;
 
+  /**
+   * The groups at the end of the repair, while a restored node has not reached the catalog. Its
+   * replica of any later group is of unknown age, so that group has a loss to repair.
+   */
+  private @Nullable Set<Integer> repairedGroupIds;
+
   private LossGate(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -30,7 +40,7 @@ final class LossGate {
 
   /** Returns whether {@code node} may lose synced data now. If so, the caller injects the loss. */
   boolean tryBeginLoss(SimulatedNode node) {
-    if (!repaired || node.isDecommissioned()) {
+    if (!repaired || hasUnrepairedGroup() || node.isDecommissioned()) {
       return false;
     }
     if (!cluster.isFullyReplicated()) {
@@ -56,12 +66,23 @@ final class LossGate {
     return earliestRepairNanos == Long.MAX_VALUE;
   }
 
+  private boolean hasUnrepairedGroup() {
+    return repairedGroupIds != null
+        && !repairedGroupIds.containsAll(cluster.getGroupStatuses().keySet());
+  }
+
   private void pollRepair() {
-    repaired =
-        repaired
-            || (cluster.getNanoTime() >= earliestRepairNanos
-                && cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
-                && cluster.isFullyReplicated());
+    if ((!repaired || repairedGroupIds != null)
+        && cluster.getNanoTime() >= earliestRepairNanos
+        && cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
+        && cluster.isFullyReplicated()) {
+      repaired = true;
+      boolean awaitsCatalog =
+          cluster.listNodes().stream()
+              .anyMatch(
+                  node -> requireNonNull(node.findNode()).getDiskVerifier().awaitsGroupIdLimit());
+      repairedGroupIds = awaitsCatalog ? cluster.getGroupStatuses().keySet() : null;
+    }
     cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, this::pollRepair);
   }
 }

@@ -97,7 +97,7 @@ class WalLostWritesTest {
             paths.get(batchIndex / BATCHES_PER_FILE),
             batchIndex % BATCHES_PER_FILE * DiskFile.BLOCK_BYTES + positionInBatch,
             3);
-        long damagedSequence = batchIndex + 1;
+        long damagedSequence = batchIndex + 1L;
 
         assertThat(
                 fixture.openLog(WalFixture.IDENTITY, List.of(damagedSequence, damagedSequence + 1)))
