@@ -70,7 +70,10 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
   void namesGroupWhoseRestoredVotersWaitForLostOne() {
     List<SimulatedNode> voters = cluster.listVoters(CATALOG);
     crashNodes(voters);
-    voters.forEach(voter -> voter.getMachine().getStateDisk().erase());
+    for (SimulatedNode voter : voters) {
+      voter.getMachine().getStateDisk().erase();
+      voter.getMachine().getDataDisk().restoreFilesFrom(voter.getMachine().getDataDisk());
+    }
     voters.subList(0, 2).forEach(cluster::startNode);
     cluster.runFor(ofSeconds(3));
     requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
