@@ -102,7 +102,16 @@ record ControllerContext(
   }
 
   ReplicaPlacer createPlacer() {
-    return ReplicaPlacer.create(state, nodes::isServing, List.of());
+    return ReplicaPlacer.create(state, this::canHostNewReplica, List.of());
+  }
+
+  boolean canHostNewReplica(int nodeId) {
+    return nodes.isServing(nodeId) && !hasOutdatedRelease(nodeId);
+  }
+
+  @Override
+  public boolean hasOutdatedRelease(int nodeId) {
+    return nodes.hasOutdatedRelease(nodeId, steps.getMessenger().getFormatVersion());
   }
 
   @Override

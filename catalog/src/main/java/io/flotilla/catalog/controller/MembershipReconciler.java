@@ -102,7 +102,8 @@ final class MembershipReconciler {
     }
     try {
       List<Integer> nodeIds =
-          ReplicaPlacer.create(context.state(), nodes::isServing, List.of(group.groupId()))
+          ReplicaPlacer.create(
+                  context.state(), context::canHostNewReplica, List.of(group.groupId()))
               .placeGroup(group.initialVoters().size());
       steps.propose(
           List.of("recreate"), new CatalogCommand.RecreateGroup(group.groupId(), nodeIds));
@@ -210,8 +211,11 @@ final class MembershipReconciler {
             .hasQuorum(voter -> !voter.equals(outgoing) && leader.isCurrent(voter))) {
       return;
     }
-    steps.deleteReplica(
+    // Release 0.1 does not answer. It would obey its own request also after the voter has caught
+    // up.
+    steps.callNode(
         outgoing.nodeId(),
+        ControlEndpoints.DELETE_REPLICA,
         new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId(), leader.term()));
   }
 

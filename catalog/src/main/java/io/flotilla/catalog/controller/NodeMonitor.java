@@ -174,14 +174,20 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().release() : null;
   }
 
-  /** Returns whether the node keeps reporting at format version 1 after the upgrade. */
-  boolean hasOutdatedRelease(int nodeId) {
+  /**
+   * Returns whether the node runs a release that does not support {@code formatVersion}. Release
+   * 0.1 names none in its reports.
+   */
+  boolean hasOutdatedRelease(int nodeId, int formatVersion) {
+    Release release = findRelease(nodeId);
+    if (release != null) {
+      return release.formatVersion() < formatVersion;
+    }
     if (!isUp(nodeId) || firstReleaseNanos == null) {
       return false;
     }
     Contact contact = contacts.get(nodeId);
-    return contact.report().release() == null
-        && contact.receivedNanos() - firstReleaseNanos >= downTimeoutNanos
+    return contact.receivedNanos() - firstReleaseNanos >= downTimeoutNanos
         && contact.receivedNanos() - contact.upSinceNanos() >= downTimeoutNanos;
   }
 

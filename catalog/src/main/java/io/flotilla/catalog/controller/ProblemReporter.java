@@ -140,7 +140,7 @@ final class ProblemReporter {
   }
 
   private void addOutdatedRelease(ProblemCollector problems, CatalogNode node) {
-    if (!node.retired() && context.nodes().hasOutdatedRelease(node.getNodeId())) {
+    if (!node.retired() && context.hasOutdatedRelease(node.getNodeId())) {
       problems.addProblem(
           AdminResponse.ProblemKind.UPGRADE_PENDING,
           "Node %d runs a release that cannot read messages of format version %d. Restart it with the new release"

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 public interface Measurements {
   boolean isUp(int nodeId);
 
+  /** Returns whether the node runs a release that cannot read the cluster's messages. */
+  default boolean hasOutdatedRelease(int nodeId) {
+    return false;
+  }
+
   long getFreeDiskBytes(int nodeId);
 
   default long getMaxHeapBytes(int nodeId) {

@@ -253,7 +253,12 @@ public final class Planner {
 
   private ReplicaPlacer createPlacer(List<Integer> retiredIds, List<Integer> droppedIds) {
     return ReplicaPlacer.create(
-        state, id -> measurements.isUp(id) && !retiredIds.contains(id), droppedIds);
+        state,
+        id ->
+            measurements.isUp(id)
+                && !measurements.hasOutdatedRelease(id)
+                && !retiredIds.contains(id),
+        droppedIds);
   }
 
   private List<Integer> listDataGroupIds() {

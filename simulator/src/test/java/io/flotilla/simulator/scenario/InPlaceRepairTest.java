@@ -37,6 +37,10 @@ final class InPlaceRepairTest extends ScenarioBase {
                     || frame.hasEndpoint(ControlEndpoints.LEGACY_DELETE_REPLICA.name()));
     rollBackDisk(restored);
     cluster.waitUntil(() -> !deletions.isEmpty());
+    cluster.runFor(ofMillis(100));
+    assertThat(deletions)
+        .noneMatch(frame -> frame.hasEndpoint(ControlEndpoints.LEGACY_DELETE_REPLICA.name()));
+    Member regressed = ScenarioCluster.findReplica(restored, SOURCE).getMember();
     restored.getMachine().crashProcess();
     leader.getMachine().crashProcess();
     cluster.startNode(leader);
@@ -50,6 +54,7 @@ final class InPlaceRepairTest extends ScenarioBase {
 
     frames.stopDropping();
     frames.replayFrames(deletions);
+    sendLegacyDeletion(restored, regressed);
     cluster.runFor(ofSeconds(10));
 
     assertThat(cluster.getConfiguration(SOURCE).listMembers()).isEqualTo(expected);
@@ -62,6 +67,8 @@ final class InPlaceRepairTest extends ScenarioBase {
     frames.dropFrames(frame -> frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name()));
 
     rollBackDisk(restored);
+    cluster.runFor(ofSeconds(1));
+    sendLegacyDeletion(restored, regressed);
 
     cluster.waitUntil(() -> !cluster.listVoterMembers(SOURCE).contains(regressed));
     assertThat(cluster.listVoters(SOURCE)).contains(restored);
@@ -108,6 +115,14 @@ final class InPlaceRepairTest extends ScenarioBase {
     cluster.waitUntil(() -> !leader.getAppliedConfiguration().learners().isEmpty());
     frames.stopDropping();
     return lateNode;
+  }
+
+  /** Sends the request of a controller that runs release 0.1. */
+  private void sendLegacyDeletion(SimulatedNode node, Member member) {
+    cluster.callNode(
+        node,
+        ControlEndpoints.LEGACY_DELETE_REPLICA,
+        new ControlEndpoints.LegacyDeleteReplica(SOURCE, member.replicaId()));
   }
 
   private void rollBackDisk(SimulatedNode node) {

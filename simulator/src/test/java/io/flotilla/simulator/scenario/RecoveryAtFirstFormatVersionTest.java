@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.schema.FormatVersion;
@@ -142,6 +143,21 @@ class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
     frames.stopDropping();
     cluster.runFor(ofSeconds(10));
     assertThat(listProblemCauses()).isEmpty();
+  }
+
+  @Test
+  void placesNoReplicaOnNodeWithPreviousRelease() {
+    SimulatedNode outdated = cluster.addNodes(1).getFirst();
+    finishUpgradeWithout(List.of(outdated));
+    cluster.startNode(outdated);
+    cluster.runFor(ofSeconds(10));
+
+    cluster.waitForSuccess(
+        cluster.submitOperation(
+            new OperationSpec.RetireNodes(List.of(cluster.listVoterNodeIds(SOURCE).getFirst()))));
+
+    assertThat(cluster.listVoterNodeIds(SOURCE)).doesNotContain(outdated.getNodeId());
+    frames.stopDropping();
   }
 
   @Test
