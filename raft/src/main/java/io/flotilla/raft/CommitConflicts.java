@@ -15,16 +15,16 @@ final class CommitConflicts {
     EntryId nearest = request.previousEntry();
     int entryCount =
         Math.clamp(log.getCommitIndex() - nearest.index(), 0, request.entries().size());
-    if (entryCount > 0) {
-      Entry entry = request.entries().get(entryCount - 1);
-      nearest = new EntryId(entry.term(), entry.index());
+    for (Entry entry : request.entries().subList(0, entryCount)) {
+      nearest = nearest.getSuccessorId(entry);
     }
     long localIndex = Math.clamp(nearest.index(), log.getBaseIndex(), log.getCommitIndex());
     long localTerm = log.getTerm(localIndex);
     // Terms never decrease along a log.
     boolean conflicting =
         (nearest.index() <= localIndex && nearest.term() > localTerm)
-            || (nearest.index() >= localIndex && nearest.term() < localTerm);
+            || (nearest.index() >= localIndex && nearest.term() < localTerm)
+            || nearest.reusesTermOf(log.getEntryId(localIndex));
     return conflicting ? nearest : null;
   }
 }

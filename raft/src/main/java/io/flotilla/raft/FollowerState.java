@@ -5,7 +5,6 @@ import io.flotilla.raft.RaftMessage.AppendRequest;
 import io.flotilla.raft.RaftMessage.AppendResponse;
 import io.flotilla.raft.RaftMessage.Heartbeat;
 import io.flotilla.raft.RaftMessage.HeartbeatResponse;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A follower or learner in one term. It accepts entries without consulting its configuration. */
@@ -88,7 +87,7 @@ final class FollowerState implements RoleState {
     RaftLog log = context.log();
     if (log.isEmpty() || (active && !log.containsEntry(request.previousEntry()))) {
       rejectAppend(sender, request);
-    } else if (active && appendEntries(request.entries())) {
+    } else if (active && appendEntries(request)) {
       long endIndex = request.previousEntry().index() + request.entries().size();
       advanceCommitIndex(endIndex, request.commitIndex());
       responseDue |= request.entries().isEmpty() || request.readRound() > readRound;
@@ -149,12 +148,14 @@ final class FollowerState implements RoleState {
    * Truncates only at a conflicting entry. Returns false for a conflict with the snapshot, which
    * can come from any replica and so from a later term than that of a deposed leader.
    */
-  private boolean appendEntries(List<Entry> entries) {
+  private boolean appendEntries(AppendRequest request) {
     RaftLog log = context.log();
-    for (Entry entry : entries) {
+    EntryId entryId = request.previousEntry();
+    for (Entry entry : request.entries()) {
+      entryId = entryId.getSuccessorId(entry);
       if (entry.index() > log.getLastIndex()) {
         log.appendEntry(entry);
-      } else if (!log.containsEntry(new EntryId(entry.term(), entry.index()))) {
+      } else if (!log.containsEntry(entryId)) {
         if (entry.index() == log.getBaseIndex()) {
           return false;
         }

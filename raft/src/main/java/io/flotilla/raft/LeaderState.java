@@ -23,7 +23,11 @@ final class LeaderState implements RoleState {
   LeaderState(ReplicaContext context) {
     this.context = context;
     this.replicator = new Replicator(context);
-    this.firstIndex = context.appendPayload(new Payload.NoOp());
+    long leadershipId =
+        context.output().canEncodeLeadershipId()
+            ? context.random().nextLong(1, Long.MAX_VALUE)
+            : EntryId.NO_LEADERSHIP_ID;
+    this.firstIndex = context.appendPayload(new Payload.NoOp(leadershipId));
     this.lastVoterNanos = context.getNowNanos();
     this.membership =
         new MembershipChanger(context, replicator, () -> hasCommittedInTerm() && transfer == null);

@@ -1,12 +1,17 @@
 package io.flotilla.raft;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 
 /** The content of a log entry. */
 public sealed interface Payload {
-  /** The first entry of each leader's term. */
+  /** The first entry of each leader's term. {@code leadershipId} is random; see {@link EntryId}. */
   @Tag(0x00251fa2)
-  record NoOp() implements Payload {}
+  record NoOp(@Since(3) long leadershipId) implements Payload {
+    public NoOp() {
+      this(EntryId.NO_LEADERSHIP_ID);
+    }
+  }
 
   /** Input of the state machine. Nobody modifies {@code data}. */
   @Tag(0x9bde772b)

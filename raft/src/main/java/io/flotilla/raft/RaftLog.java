@@ -23,6 +23,9 @@ final class RaftLog {
   /** The recovered commands that {@link #entries} has only as empty ones, by index. */
   private final NavigableMap<Long, ByteBuffer> offHeapCommands = new TreeMap<>();
 
+  /** The base, then each later no-op: the entries that determine a leadership ID. */
+  private final List<EntryId> termStarts = new ArrayList<>();
+
   // Ring buffers with a power-of-two capacity. An end position is the running total of entry sizes.
   private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
   private long[] endPositions = new long[INITIAL_CAPACITY];
@@ -37,6 +40,7 @@ final class RaftLog {
     baseIndex = lastIndex = commitIndex = appliedIndex = state.snapshotIndex();
     baseTerm = state.snapshotTerm();
     configurations.add(state.configuration());
+    termStarts.add(state.getSnapshotEntry());
     if (state.entries() instanceof OffHeapEntries recovered) {
       offHeapCommands.putAll(recovered.getCommandsByIndex());
       recovered.getStoredEntries().forEach(this::appendEntry);
@@ -88,7 +92,14 @@ final class RaftLog {
   }
 
   EntryId getEntryId(long index) {
-    return new EntryId(getTerm(index), index);
+    int position = termStarts.size() - 1;
+    while (position > 0 && termStarts.get(position).index() > index) {
+      position--;
+    }
+    EntryId start = termStarts.get(position);
+    long term = getTerm(index);
+    return new EntryId(
+        term, index, start.term() == term ? start.leadershipId() : EntryId.NO_LEADERSHIP_ID);
   }
 
   EntryId getLastEntryId() {
@@ -99,13 +110,17 @@ final class RaftLog {
    * Returns whether the log has {@code id}. Entries before the base are committed, so they match.
    */
   boolean containsEntry(EntryId id) {
-    return id.index() < baseIndex || (id.index() <= lastIndex && getTerm(id.index()) == id.term());
+    return id.index() < baseIndex
+        || (id.index() <= lastIndex
+            && getTerm(id.index()) == id.term()
+            && !getEntryId(id.index()).reusesTermOf(id));
   }
 
   /** Returns the highest index at which a log that contains {@code id} can match this one. */
   long findPossibleMatch(EntryId id) {
     long index = Math.min(id.index(), lastIndex);
-    while (index >= baseIndex && getTerm(index) > id.term()) {
+    while (index >= baseIndex
+        && (getTerm(index) > id.term() || getEntryId(index).reusesTermOf(id))) {
       index--;
     }
     return index;
@@ -158,6 +173,8 @@ final class RaftLog {
     lastIndex++;
     if (entry.payload() instanceof Payload.ConfigurationChange change) {
       configurations.add(change.configuration());
+    } else if (entry.payload() instanceof Payload.NoOp noOp) {
+      termStarts.add(new EntryId(entry.term(), entry.index(), noOp.leadershipId()));
     }
   }
 
@@ -171,6 +188,7 @@ final class RaftLog {
     }
     offHeapCommands.tailMap(index + 1).clear();
     configurations.removeIf(configuration -> configuration.index() > index);
+    termStarts.removeIf(start -> start.index() > index);
   }
 
   void advanceCommitIndex(long index) {
@@ -200,6 +218,7 @@ final class RaftLog {
       dropFirstEntry();
     }
     configurations.set(0, configuration);
+    termStarts.set(0, snapshot);
     baseIndex = commitIndex = appliedIndex = snapshot.index();
     baseTerm = snapshot.term();
     lastIndex = Math.max(lastIndex, baseIndex);
@@ -216,6 +235,8 @@ final class RaftLog {
     baseTerm = entry.term();
     if (entry.payload() instanceof Payload.ConfigurationChange) {
       configurations.removeFirst();
+    } else if (entry.payload() instanceof Payload.NoOp) {
+      termStarts.removeFirst();
     }
   }
 

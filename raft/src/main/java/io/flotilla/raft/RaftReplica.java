@@ -169,8 +169,8 @@ public final class RaftReplica {
    * machine and persists {@link #captureState}; until that is durable it must not call {@link
    * #flush}.
    */
-  public boolean installSnapshot(long index, long term, Configuration configuration) {
-    return roles.installSnapshot(new EntryId(term, index), configuration);
+  public boolean installSnapshot(EntryId lastEntry, Configuration configuration) {
+    return roles.installSnapshot(lastEntry, configuration);
   }
 
   /**
@@ -184,7 +184,8 @@ public final class RaftReplica {
         appliedIndex,
         log.getTerm(appliedIndex),
         log.getConfigurationAt(appliedIndex),
-        listUnappliedEntries());
+        listUnappliedEntries(),
+        getAppliedEntry().leadershipId());
   }
 
   /** Drops the oldest applied and durable entries until the log has at most {@code maxBytes}. */
@@ -270,6 +271,10 @@ public final class RaftReplica {
   /** Returns the index of the last entry that was passed to {@link RaftOutput#applyEntry}. */
   public long getAppliedIndex() {
     return log.getAppliedIndex();
+  }
+
+  public EntryId getAppliedEntry() {
+    return log.getEntryId(log.getAppliedIndex());
   }
 
   public long getAppliedTerm() {

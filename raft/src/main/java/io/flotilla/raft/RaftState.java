@@ -1,5 +1,6 @@
 package io.flotilla.raft;
 
+import io.flotilla.schema.Since;
 import java.util.List;
 
 /**
@@ -14,9 +15,23 @@ public record RaftState(
     long snapshotIndex,
     long snapshotTerm,
     Configuration configuration,
-    List<Entry> entries) {
+    List<Entry> entries,
+    @Since(3) long snapshotLeadershipId) {
   public RaftState {
     entries = entries instanceof OffHeapEntries ? entries : List.copyOf(entries);
+  }
+
+  public RaftState(
+      HardState hardState,
+      long snapshotIndex,
+      long snapshotTerm,
+      Configuration configuration,
+      List<Entry> entries) {
+    this(hardState, snapshotIndex, snapshotTerm, configuration, entries, EntryId.NO_LEADERSHIP_ID);
+  }
+
+  public EntryId getSnapshotEntry() {
+    return new EntryId(snapshotTerm, snapshotIndex, snapshotLeadershipId);
   }
 
   /** Returns the state of a new learner, which can start only from a snapshot. */

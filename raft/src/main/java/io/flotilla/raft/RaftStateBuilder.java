@@ -58,6 +58,7 @@ public final class RaftStateBuilder {
         captured.snapshotIndex(),
         captured.snapshotTerm(),
         captured.configuration(),
-        OffHeapEntries.createList(entries, offHeapCommands));
+        OffHeapEntries.createList(entries, offHeapCommands),
+        captured.snapshotLeadershipId());
   }
 }

@@ -261,6 +261,9 @@ final class RoleMachine {
                 && (votedFor == HardState.NO_VOTE || votedFor == candidate.replicaId());
     return voteAvailable
         && !request.lastEntry().isBehind(findEntryRequiredForVote())
+        && !request
+            .lastEntry()
+            .reusesTermOf(context.log().getEntryId(context.log().getCommitIndex()))
         && guard.permitsVote(request.term(), request.lastEntry());
   }
 
@@ -359,6 +362,14 @@ final class RoleMachine {
 
   void stopReplica(Lifecycle lifecycle) {
     finalLifecycle = lifecycle;
+    if (lifecycle == Lifecycle.DIVERGED) {
+      // If the group has reused this term, routes to its former leader last until the next one.
+      context.getConfiguration().listVoters().stream()
+          .filter(voter -> !voter.equals(context.self()))
+          .forEach(
+              voter ->
+                  context.outbox().addMessage(voter, new StaleTermNotice(context.getTerm() + 1)));
+    }
     becomeFollower();
   }
 

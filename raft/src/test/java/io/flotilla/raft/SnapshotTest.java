@@ -59,7 +59,7 @@ final class SnapshotTest extends ScenarioBase {
     group.runFor(5);
     assertThat(
             follower.replica.installSnapshot(
-                snapshotIndex, initialTerm, leader.replica.getConfiguration()))
+                new EntryId(initialTerm, snapshotIndex), leader.replica.getConfiguration()))
         .isTrue();
     assertThat(follower.replica.getLastIndex()).isEqualTo(lastIndex);
   }

@@ -123,8 +123,7 @@ final class TestHost implements RaftOutput {
   boolean installSnapshotOf(TestHost source) {
     RaftState snapshot = source.replica.captureState();
     boolean accepted =
-        replica.installSnapshot(
-            snapshot.snapshotIndex(), snapshot.snapshotTerm(), snapshot.configuration());
+        replica.installSnapshot(snapshot.getSnapshotEntry(), snapshot.configuration());
     if (accepted) {
       disk.writeManifest(replica.captureState());
     }

@@ -72,7 +72,7 @@ public final class Replica implements ReplicatedLog {
     groupId = manifest.groupId();
     member = manifest.member();
     RaftState state = manifest.raftState();
-    appliedEntry = new EntryId(state.snapshotTerm(), state.snapshotIndex());
+    appliedEntry = state.getSnapshotEntry();
     appliedConfiguration = state.configuration();
     term = state.hardState().term();
     raft =
@@ -314,7 +314,7 @@ public final class Replica implements ReplicatedLog {
 
   /** Returns whether Raft accepted the snapshot, which then is the applied state. */
   boolean installSnapshot(EntryId lastEntry, Configuration configuration, byte[] snapshot) {
-    if (!raft.installSnapshot(lastEntry.index(), lastEntry.term(), configuration)) {
+    if (!raft.installSnapshot(lastEntry, configuration)) {
       return false;
     }
     stopLeading();
@@ -403,7 +403,7 @@ public final class Replica implements ReplicatedLog {
       if (entry.term() != appliedEntry.term()) {
         commits.addTermEnd(appliedEntry);
       }
-      appliedEntry = new EntryId(entry.term(), entry.index());
+      appliedEntry = raft.getAppliedEntry();
       switch (entry.payload()) {
         case Payload.NoOp _ -> {}
         case Payload.Command command ->
@@ -465,6 +465,11 @@ public final class Replica implements ReplicatedLog {
     @Override
     public boolean canAppendConfiguration() {
       return leading && getGroup().getLastAdoptionIndex() <= appliedEntry.index();
+    }
+
+    @Override
+    public boolean canEncodeLeadershipId() {
+      return context.getMessenger().getFormatVersion() >= 3;
     }
 
     @Override

@@ -32,6 +32,9 @@ record TermHistory(List<EntryId> termEnds, EntryId lastEntry) {
 
   /** Returns whether neither this log nor any continuation of it can contain {@code entry}. */
   boolean excludesEntry(EntryId entry) {
+    if (entry.reusesTermOf(lastEntry) || termEnds.stream().anyMatch(entry::reusesTermOf)) {
+      return true;
+    }
     if (entry.term() >= lastEntry.term()) {
       return entry.term() > lastEntry.term() && entry.index() <= lastEntry.index();
     }

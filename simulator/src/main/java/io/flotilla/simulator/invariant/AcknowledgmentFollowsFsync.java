@@ -1,7 +1,6 @@
 package io.flotilla.simulator.invariant;
 
 import io.flotilla.raft.Entry;
-import io.flotilla.raft.EntryId;
 import io.flotilla.raft.RaftMessage;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SentMessage;
@@ -15,7 +14,7 @@ import java.util.function.LongSupplier;
  * sent.
  */
 final class AcknowledgmentFollowsFsync implements Invariant {
-  private record GroupEntry(int groupId, EntryId entryId) {}
+  private record GroupEntry(int groupId, long term, long index) {}
 
   private final LongSupplier clock;
   private final Map<GroupEntry, Long> firstSendNanos = new HashMap<>();
@@ -29,12 +28,14 @@ final class AcknowledgmentFollowsFsync implements Invariant {
     if (sent.message() instanceof RaftMessage.AppendRequest request) {
       for (Entry entry : request.entries()) {
         firstSendNanos.putIfAbsent(
-            new GroupEntry(sent.groupId(), new EntryId(entry.term(), entry.index())),
-            clock.getAsLong());
+            new GroupEntry(sent.groupId(), entry.term(), entry.index()), clock.getAsLong());
       }
     } else if (sent.message() instanceof RaftMessage.AppendResponse response) {
       long sendNanos =
-          firstSendNanos.getOrDefault(new GroupEntry(sent.groupId(), response.durableEntry()), 0L);
+          firstSendNanos.getOrDefault(
+              new GroupEntry(
+                  sent.groupId(), response.durableEntry().term(), response.durableEntry().index()),
+              0L);
       if (node.getLastSyncNanos() < sendNanos) {
         throw new PromiseViolation(
             "Acknowledgment precedes the fsync",

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.checker.ProducedBatch;
@@ -37,6 +38,7 @@ class DivergenceScenarioTest {
 
   private MemorySnapshots snapshots;
   private final List<Integer> lostChecksums = new ArrayList<>();
+  private long lostTerm;
   private ScenarioCluster cluster;
   private ScenarioClient client;
   private SimulatedNode intactNode;
@@ -53,9 +55,13 @@ class DivergenceScenarioTest {
     client.appendBatches(5);
     cluster.runFor(ofSeconds(3));
     List<SimulatedNode> voters = cluster.listVoters(GROUP_ID);
-    intactNode = voters.getFirst();
-    restoredNodes = voters.subList(1, 3);
+    intactNode = isTermReused() ? voters.getLast() : voters.getFirst();
+    restoredNodes = voters.stream().filter(node -> !node.equals(intactNode)).toList();
     snapshots = new MemorySnapshots(restoredNodes);
+    if (isTermReused()) {
+      cluster.transferLeadership(GROUP_ID, intactNode);
+    }
+    lostTerm = ScenarioCluster.findReplica(intactNode, GROUP_ID).getTerm();
     long backupEndOffset = client.getEndOffset();
     for (int i = 0; i < 10; i++) {
       ProducedBatch batch = client.createBatch();
@@ -63,6 +69,11 @@ class DivergenceScenarioTest {
       lostChecksums.add(RecordBatches.getCrc(batch.bytes(), 0));
     }
     client.forgetBatchesFrom(backupEndOffset);
+  }
+
+  /** Returns whether the lost appends have a term that began after the snapshots. */
+  boolean isTermReused() {
+    return false;
   }
 
   @Test
@@ -105,7 +116,10 @@ class DivergenceScenarioTest {
     cluster.runFor(ofMillis(300));
     intactNode.getMachine().losePower();
     restoreMajority();
-    client.appendBatches(20);
+    appendToRestoredLeader(20);
+    restoredNodes.forEach(node -> node.getMachine().crashProcess());
+    restoredNodes.forEach(cluster::startNode);
+    client.appendBatches(1);
     client.appendBytes(2 * cluster.getTuning().logTailBytes());
     cluster.runFor(CHECKPOINT_DURATION);
     restoredNodes.forEach(node -> node.getMachine().crashProcess());
@@ -181,12 +195,27 @@ class DivergenceScenarioTest {
 
   private void restoreMajority() {
     snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
-    cluster.waitUntil(
-        () ->
-            restoredNodes.stream()
-                .anyMatch(node -> ScenarioCluster.findReplica(node, GROUP_ID).isLeading()));
+    cluster.waitUntil(() -> findRestoredLeader() != null);
+    assertThat(ScenarioCluster.findReplica(findRestoredLeader(), GROUP_ID).getTerm() == lostTerm)
+        .as("term is reused")
+        .isEqualTo(isTermReused());
     cluster.runFor(ofSeconds(1));
-    client.appendBatches(3);
+    appendToRestoredLeader(3);
+  }
+
+  /** In a reused term, the routes still name the former leader. */
+  private void appendToRestoredLeader(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      var result = client.sendAppend(findRestoredLeader(), client.createBatch());
+      assertThat(cluster.waitForResult(result).error()).isEqualTo(LogError.NONE);
+    }
+  }
+
+  private SimulatedNode findRestoredLeader() {
+    return restoredNodes.stream()
+        .filter(node -> ScenarioCluster.findReplica(node, GROUP_ID).isLeading())
+        .findFirst()
+        .orElse(null);
   }
 
   private void assertLostAppendsAreKept() throws IOException {
