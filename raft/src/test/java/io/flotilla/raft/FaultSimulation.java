@@ -256,10 +256,14 @@ final class FaultSimulation {
     return status.regressed() || group.getHost(status.member()).destroyed;
   }
 
-  /** Ends the wait of rebooted replicas for a destroyed or regressed one, as their hosts do. */
+  /**
+   * Ends the wait of rebooted replicas for a destroyed, regressed or empty one, as their hosts do.
+   */
   private void reportLostVoters() {
     for (TestHost lost : group.hosts) {
-      if (lost.destroyed || lost.getStatus().lifecycle() == Lifecycle.REGRESSED) {
+      if (lost.destroyed
+          || lost.getStatus().lifecycle() == Lifecycle.REGRESSED
+          || lost.replica.getLastIndex() == 0) {
         group.hosts.stream()
             .filter(TestHost::isRunning)
             .forEach(host -> host.replica.handleVoterLoss(lost.member));

@@ -77,7 +77,8 @@ final class ReplicationTest extends ScenarioBase {
     follower.diskStalled = true;
     var responses =
         network.capturePackets(true, packet -> packet.message() instanceof AppendResponse);
-    EntryId previous = new EntryId(initialTerm, base);
+    EntryId previous = follower.replica.getCommittedEntry();
+    assertThat(previous.index()).isEqualTo(base);
     deliverAppend(9, previous, 0);
     follower.replica.handleWriteDurable(follower.disk.completeWrite(Long.MAX_VALUE));
     // The entries of term 9 are overwritten by term 10, whose write then stays pending.
