@@ -19,4 +19,7 @@ response, which the client's kernel delays until its next send. A consumer that 
 accumulated 17,000 commits and lost its assignment after 58 s. One acknowledgment now serves the commits of the next 250 ms, while the
 connection stays established. That is well below any request timeout, after which a client would give up the connection.
 
-Tests: `LateGroupRequestTest`, and the cases of `frequent_commits`.
+The same test found that the commits of 16 unreachable consumers held the node's request budget for 30 s, and with it the larger requests of
+all other clients. The wait for an acknowledgment now fails after 2 s.
+
+Tests: `LateGroupRequestTest`, the cases of `frequent_commits`, and `shared_budgets.commits_of_unreachable_consumers`.

@@ -24,6 +24,9 @@ public final class ChannelSender implements RequestSender {
   /** The default request timeout of most Kafka clients. */
   private static final int MAX_TIMEOUT_MILLIS = 30_000;
 
+  /** The request holds its share of the node's memory budget meanwhile. */
+  private static final long MAX_CHECK_NANOS = MILLISECONDS.toNanos(2_000);
+
   private static final long MAX_POLL_INTERVAL_MILLIS = 8;
 
   /** From Linux's tcp_states.h. */
@@ -58,6 +61,7 @@ public final class ChannelSender implements RequestSender {
   private final Executor nodeThread;
   private final long arrivalNanos;
   private final long timeoutNanos;
+  private long checkStartNanos;
   private @Nullable ConnectionProbe probe;
   private @Nullable RecentAcknowledgment acknowledgment;
 
@@ -111,6 +115,7 @@ public final class ChannelSender implements RequestSender {
         () -> {
           callbacks.add(callback);
           if (callbacks.size() == 1) {
+            checkStartNanos = System.nanoTime();
             pollConnection(/* nextIntervalMillis= */ 1);
           }
         });
@@ -138,7 +143,12 @@ public final class ChannelSender implements RequestSender {
         acknowledgment.renew();
       }
       completeChecks(true);
+    } else if (isNext && System.nanoTime() - checkStartNanos >= MAX_CHECK_NANOS) {
+      completeChecks(false);
     } else {
+      if (!isNext) {
+        checkStartNanos = System.nanoTime();
+      }
       Runnable poll =
           () -> pollConnection(Math.min(2 * nextIntervalMillis, MAX_POLL_INTERVAL_MILLIS));
       var _ = channel.eventLoop().schedule(poll, nextIntervalMillis, MILLISECONDS);
