@@ -5,8 +5,8 @@ import time
 
 from harness import network, wire
 from harness.librdkafka import RecordingProducer, read_partitions
-from harness.promise import check_equal, mark_slow
-from harness.support import check_condition, start_thread, wait_until
+from harness.promise import check_equal, check_promise, mark_slow
+from harness.support import check_condition, poll_until, start_thread, wait_until
 
 
 def check_uncommitted_creation(cluster, later_topic_count):
@@ -109,6 +109,34 @@ def test_copy_on_down_voter(cluster):
     cluster.try_command("partition resume --all")
     output = cluster.try_command(f"read auth:{partition}", timeout_seconds=60).stdout
     check_equal(f"record_count={output.count('history-')}", "record_count=1000")
+
+
+@mark_slow
+def test_paused_survivor(cluster):
+    """The only survivor is paused until the recovery has begun or has been refused."""
+    partition = cluster.create_separate_partition()
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("payment", 500, 1000))
+    check_condition(acknowledged, "The append was not acknowledged")
+    time.sleep(2)
+    cluster.kill_nodes([5, 6])
+    time.sleep(10)
+    plan = cluster.run_command("group recover 2 --dry-run", node_ids=[1])
+    check_condition("continues on node 4" in plan, plan)
+    if not cluster.is_control:
+        cluster.nodes[4].pause_process()
+    command = cluster.start_command("group recover 2 --accept-data-loss", [1])
+    poll_until(
+        lambda: command.poll() is not None or cluster.call_admin("/v1/recovery").get("running"), 20
+    )
+    cluster.nodes[4].resume_process()
+    output, _ = command.communicate(timeout=120)
+    if command.returncode:
+        time.sleep(5)
+        cluster.recover_group(2)
+    cluster.run_command("partition resume --all")
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
+    is_empty_restart = "EMPTY" in output
+    check_promise(lost_count == 0, "lost_count=0", f"{lost_count=} {is_empty_restart=}")
 
 
 @mark_slow

@@ -82,6 +82,26 @@ def test_new_age_limit(cluster):
     )
 
 
+@mark_slow
+def test_hung_state_disk(cluster):
+    """Each sync of the leader's marker blocks while a topic that keeps 1 MB receives 400 MB."""
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create auth --retention-bytes 1M")
+    producer = RecordingProducer(cluster, "auth", record_bytes=100_000).append_records(1)
+    node = cluster.get_leader()
+    if not cluster.is_control:
+        marker_path = node.state_directory / "wal-marker"
+        delay = node.inject_delay("wal", "fsync,fdatasync", "delay_enter=600s", marker_path)
+        cluster.before_kill.callback(delay.kill)
+    time.sleep(3)
+    for _ in range(8):
+        producer.append_records(500)
+        time.sleep(1)
+    wal_mib = sum(map(os.path.getsize, node.data_directory.glob("wal/*.wal"))) >> 20
+    problems = cluster.require_admin("/v1/problems")["problems"]
+    check_promise(wal_mib < 300 or problems, "wal_mib<300, or a problem", f"{wal_mib=} {problems=}")
+
+
 def test_comment_after_setting(cluster):
     path = cluster.directory / "server.properties"
     path.write_text(f"node-id=1\ndata-directory=/srv/d{' ' * cluster.is_control}# main disk\n")

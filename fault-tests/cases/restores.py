@@ -2,14 +2,16 @@
 
 import concurrent.futures
 import os
+import shutil
 import subprocess
 import tarfile
 import time
 
+from harness import wire
 from harness.file_systems import copy_directory
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_promise
-from harness.support import check_condition, poll_until
+from harness.promise import check_equal, check_promise, mark_slow
+from harness.support import check_condition, poll_until, wait_until
 
 NODE_IDS = [1, 2, 3]
 PARTITIONS = range(4)
@@ -142,3 +144,62 @@ def test_missing_backup(cluster):
             "the groups continue, or the recovery of the catalog succeeds",
             f"exit_status={result.returncode} {cluster.call_admin('/v1/recovery')}",
         )
+
+
+def check_restore_of_one_group(cluster, allows_recovery):
+    """Group 2 returns to the term of its backups. A control run also restarts the other nodes."""
+    member_ids, partition = [4, 5, 6], cluster.create_separate_partition()
+    producer = RecordingProducer(cluster, "auth", [partition]).append_records(100)
+    cluster.stop_nodes(member_ids)
+    for node in map(cluster.get_node, member_ids):
+        copy_directory(node.data_directory, node.directory / "backup")
+    cluster.add_nodes(member_ids)
+    for _ in range(4):  # Each restart of the leader raises the term.
+        leader_ids = [cluster.get_leader(2).node_id]
+        cluster.stop_nodes(leader_ids)
+        cluster.add_nodes(leader_ids)
+    restarted_ids = NODE_IDS if cluster.is_control else []
+    cluster.kill_nodes(member_ids + restarted_ids)
+    restore_nodes(cluster, member_ids, "state")
+    cluster.start_nodes(restarted_ids)
+    if not poll_until(cluster.is_healthy, 30) and allows_recovery:
+        cluster.try_command("group recover 2 --accept-data-loss")
+        cluster.try_command("partition resume --all")
+    append_count = RecordingProducer(cluster, "auth", [partition]).try_appends(100, 15)
+    check_equal(
+        (cluster.is_healthy(), append_count, producer.find_violations(10, allows_gaps=True)),
+        (True, 100, []),
+    )
+
+
+@mark_slow
+def test_group_beside_running_catalog(cluster):
+    check_restore_of_one_group(cluster, allows_recovery=False)
+
+
+@mark_slow
+def test_recovery_beside_running_catalog(cluster):
+    check_restore_of_one_group(cluster, allows_recovery=True)
+
+
+@mark_slow
+def test_backup_of_hard_links(cluster):
+    """The backup is a hard link to a closed segment, or in a control run a copy of it."""
+
+    def is_segment_deleted():
+        wire.append_values(cluster, 0, wire.create_values("other", 9, 100_000), topic="other")
+        return not segment_path.exists()
+
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create auth other")
+    RecordingProducer(cluster, "auth", record_bytes=100_000).append_records(900)
+    time.sleep(3)
+    cluster.stop_nodes([1])
+    segment_path = max(cluster.nodes[1].list_segment_files(), key=os.path.getsize)
+    backup_path = cluster.nodes[1].directory / "backup.segment"
+    (shutil.copy if cluster.is_control else os.link)(segment_path, backup_path)
+    size_bytes = os.path.getsize(backup_path)
+    cluster.start_nodes([1])
+    cluster.run_command("topic delete auth --yes")
+    wait_until("the segment file is deleted", is_segment_deleted, 90)
+    check_equal(f"size_bytes={os.path.getsize(backup_path)}", f"{size_bytes=}")

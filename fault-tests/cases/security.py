@@ -9,8 +9,8 @@ import subprocess
 import time
 
 from harness import users, wire
-from harness.promise import check_equal
-from harness.support import check_condition, start_thread
+from harness.promise import check_equal, mark_slow
+from harness.support import check_condition, poll_until, start_thread, wait_until
 
 AUTHORITY_CONFIGURATION = """[ca]
 default_ca=authority
@@ -35,6 +35,10 @@ def start_secure_cluster(cluster, node_count=3):
 
 def connect_to_admin_port(node):
     return socket.create_connection((node.host, node.ports["admin"]), timeout=5)
+
+
+def create_basic_headers(user, password):
+    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
 
 
 def issue_operator_certificate(directory, name, expiry_time):
@@ -121,9 +125,28 @@ def test_deletion_survives_kill(cluster):
     delay.wait()
     check_condition(not unconfirmed_ids, f"unconfirmed_nodes={unconfirmed_ids}")
     cluster.start_nodes([4])
-    headers = {"Authorization": "Basic " + base64.b64encode(f"former:{password}".encode()).decode()}
+    headers = create_basic_headers("former", password)
     http_status, _ = node.call_admin("/metrics", None, 30, cluster.create_tls_context(), headers)
     check_equal(f"http_status={http_status}", "http_status=401")
+
+
+@mark_slow
+def test_deleted_user_on_cut_off_node(cluster):
+    """Node 4 reaches no peer from before the deletion until 60 s after it."""
+
+    def get_http_status():
+        return node.call_admin("/metrics", None, 30, cluster.create_tls_context(), headers)[0]
+
+    start_secure_cluster(cluster, 4)
+    node, password = cluster.nodes[4], "correct-horse-battery"
+    headers = create_basic_headers("former", password)
+    cluster.require_admin("/v1/users", users.encode_creation("former", "operator", password))
+    wait_until("node 4 accepts the user", lambda: get_http_status() == 200, 30)
+    if not cluster.is_control:
+        cluster.cut_links([4])
+    cluster.require_admin("/v1/users", {"change": {"type": "delete_user", "user": "former"}})
+    poll_until(lambda: get_http_status() == 401, 60, 1)
+    check_equal(f"http_status={get_http_status()}", "http_status=401")
 
 
 def test_bodies_without_credentials(cluster):

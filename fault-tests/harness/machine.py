@@ -103,10 +103,14 @@ class Machine(Node):
         lines = self.call_admin("/metrics", timeout_seconds=10)[1].splitlines()
         return next((float(line.split()[1]) for line in lines if line.startswith(series + " ")), 0)
 
-    def inject_delay(self, thread_prefixes, system_calls, delay):
-        """Delays those calls of the matching threads until the returned strace process ends."""
+    def inject_delay(self, thread_prefixes, system_calls, delay, file_path=None):
+        """Delays those calls of the matching threads until the returned strace process ends.
+
+        With file_path, it delays only the calls that access that file.
+        """
         command = ["strace", "--quiet=all", "--output=/dev/null", f"--trace={system_calls}"]
         command += [f"--inject={system_calls}:{delay}"]
+        command += [f"--trace-path={file_path}"] if file_path else []
         for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
             with contextlib.suppress(FileNotFoundError):
                 if path.read_text().startswith(thread_prefixes):
