@@ -6,7 +6,6 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentStore;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
@@ -53,9 +52,6 @@ public final class GroupState {
   private long lastWallClockMillis;
   private long nextProducerNumber;
   private int firstLeaderEpoch;
-
-  /** Log entries are immutable, so offsets are written into a copy of each batch. */
-  private byte[] batchCopy = new byte[0];
 
   /** Restores a snapshot, or creates the state of a new group if {@code snapshot} is empty. */
   public GroupState(int groupId, SegmentStore store, byte[] snapshot) {
@@ -253,9 +249,8 @@ public final class GroupState {
     for (int batchIndex = 0; source.hasRemaining(); batchIndex++) {
       OwnedPartition partition = partitions.get(source.getInt());
       int sizeBytes = RecordBatches.getSizeBytes(payload, source.position());
-      if (batchCopy.length < sizeBytes) {
-        batchCopy = new byte[HashCommon.nextPowerOfTwo(sizeBytes)];
-      }
+      // Log entries are immutable, so offsets are written into a copy of each batch.
+      byte[] batchCopy = store.getScratchArray(sizeBytes);
       source.get(batchCopy, 0, sizeBytes);
       if (partition == null) {
         listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);

@@ -28,6 +28,7 @@ final class DelayMonitor {
     final DelaySignal fsyncLatency = new DelaySignal(Long.MAX_VALUE);
     long lastChunkNanos;
     boolean probing;
+    boolean slowNetwork;
     @Nullable Limit congestion;
   }
 
@@ -81,6 +82,11 @@ final class DelayMonitor {
     return peer == null ? null : peer.congestion;
   }
 
+  boolean isNetworkCongested(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && peer.congestion != null && peer.slowNetwork;
+  }
+
   /** Takes the next samples. */
   void probeDelays() {
     long nowNanos = scheduler.getNanoTime();
@@ -117,10 +123,10 @@ final class DelayMonitor {
   private void handleProbeResponse(
       Peer peer, long roundTripNanos, @Nullable ProbeResponse response) {
     peer.probing = false;
-    boolean slowNetwork = sampleDelay(peer.roundTrip, roundTripNanos);
+    peer.slowNetwork = sampleDelay(peer.roundTrip, roundTripNanos);
     boolean slowDisk =
         response != null && sampleDelay(peer.fsyncLatency, response.fsyncLatencyNanos());
-    peer.congestion = slowDisk ? Limit.SOURCE_DISK : slowNetwork ? Limit.NETWORK : null;
+    peer.congestion = slowDisk ? Limit.SOURCE_DISK : peer.slowNetwork ? Limit.NETWORK : null;
   }
 
   /** A delay of 0 means that there is no foreground work to protect. */

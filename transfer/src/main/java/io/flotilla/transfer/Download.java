@@ -5,7 +5,10 @@ public interface Download {
   /** Stops the download; its callback does not run. Segment bytes that were stored remain. */
   void cancel();
 
-  /** Returns the bytes that are not stored yet. They reach 0 before they are durable. */
+  /**
+   * Returns the bytes that are not received yet. They reach 0 when all are stored, which is before
+   * they are durable.
+   */
   long getRemainingBytes();
 
   /**

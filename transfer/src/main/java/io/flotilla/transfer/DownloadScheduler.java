@@ -17,6 +17,9 @@ final class DownloadScheduler {
   /** Bounds the node thread's work per event when thousands of downloads wait for one source. */
   private static final int MAX_REFUSALS_PER_SCAN = 16;
 
+  /** The memory budget has one window in flight, and one that is being verified and written. */
+  private static final int WINDOWS_PER_MEMORY_BUDGET = 2;
+
   private final Scheduler scheduler;
   private final Messenger messenger;
   private final TransferOptions options;
@@ -27,6 +30,7 @@ final class DownloadScheduler {
       Arrays.stream(Priority.values()).map(_ -> new ArrayDeque<PacedDownload>()).toList();
   private final Int2LongOpenHashMap inFlightBytesByNode = new Int2LongOpenHashMap();
   private long inFlightBytes;
+  private long chargedBytes;
   private long receivedBytes;
   private boolean ticking;
 
@@ -76,6 +80,16 @@ final class DownloadScheduler {
 
   void addReceivedBytes(long byteCount) {
     receivedBytes += byteCount;
+  }
+
+  /** Returns whether a download may begin another chunk. Those that have begun always continue. */
+  boolean hasFreeMemory() {
+    return chargedBytes < WINDOWS_PER_MEMORY_BUDGET * options.maxWindowBytes();
+  }
+
+  /** Charges bytes of segments to the node's memory budget, or releases a negative amount. */
+  void chargeMemory(long deltaBytes) {
+    chargedBytes += deltaBytes;
   }
 
   /** The window is per source, so that a silent one does not block the downloads from others. */

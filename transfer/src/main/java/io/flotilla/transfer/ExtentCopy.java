@@ -80,6 +80,10 @@ final class ExtentCopy {
     return writtenBytes;
   }
 
+  long getHeldBytes() {
+    return heldChunks.values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+
   /** Returns whether so much is requested beyond a missing chunk that no more should be. */
   boolean isAheadBy(long byteCount) {
     return requestedLength - sink.getLength(extent.id()) >= byteCount;

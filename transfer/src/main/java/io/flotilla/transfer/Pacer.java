@@ -37,6 +37,7 @@ final class Pacer {
   private AdaptiveRate receiverRate;
   private double maxBacklogRate;
   private double guaranteedRate;
+  private long expeditedUntilNanos;
   private boolean paused;
 
   Pacer(
@@ -52,6 +53,7 @@ final class Pacer {
       limitedNanos.put(limit, 0L);
     }
     setMaxBytesPerSecond(options.maxBytesPerSecond());
+    expeditedUntilNanos = scheduler.getNanoTime();
     guaranteedSchedule = new RequestSchedule(scheduler);
     guaranteedRate = getMinBacklogRate();
     receiverRate = createRate();
@@ -59,10 +61,18 @@ final class Pacer {
 
   /** Caps the rate above the live append rate. A value of 0 or less removes the cap. */
   void setMaxBytesPerSecond(long maxBytesPerSecond) {
-    maxBacklogRate =
-        maxBytesPerSecond > 0
-            ? (double) maxBytesPerSecond
-            : options.maxWindowBytes() * NANOS_PER_SECOND / RequestSchedule.BURST_NANOS;
+    maxBacklogRate = maxBytesPerSecond > 0 ? (double) maxBytesPerSecond : getUncappedRate();
+  }
+
+  /** The network's delay still limits the rate, because heartbeats would be delayed too. */
+  void expediteDownloads(long durationNanos) {
+    boolean wasExpedited = isExpedited();
+    expeditedUntilNanos = scheduler.getNanoTime() + durationNanos;
+    if (!wasExpedited) {
+      // New rates grow faster, and owe no wait for a request at the capped rate.
+      receiverRate = createRate();
+      sourceRates.clear();
+    }
   }
 
   /** Called once per probe interval while there are downloads. */
@@ -71,7 +81,8 @@ final class Pacer {
     paused = monitor.isPaused();
     long liveRate = liveBytesPerSecond.getAsLong();
     guaranteedRate = getMinBacklogRate() + liveRate;
-    double maxRate = maxBacklogRate + liveRate;
+    boolean expedited = isExpedited();
+    double maxRate = getMaxBacklogRate() + liveRate;
     if (isExpired(receiverRate)) {
       receiverRate = createRate();
     }
@@ -82,13 +93,19 @@ final class Pacer {
       sourceRates.values().forEach(AdaptiveRate::skipInterval);
       return;
     }
-    receiverRate.adjustRate(monitor.isLocalDiskCongested(), guaranteedRate, 0, maxRate);
+    receiverRate.adjustRate(
+        !expedited && monitor.isLocalDiskCongested(), guaranteedRate, 0, maxRate);
     double fairRate = receiverRate.getUsedBytesPerSecond() / Math.max(1, sourceRates.size());
     double minSourceRate = getMinBacklogRate() / SOURCES_PER_MIN_RATE;
     sourceRates.forEach(
         (nodeId, rate) ->
             rate.adjustRate(
-                monitor.findCongestion(nodeId) != null, minSourceRate, fairRate, maxRate));
+                expedited
+                    ? monitor.isNetworkCongested(nodeId)
+                    : monitor.findCongestion(nodeId) != null,
+                minSourceRate,
+                fairRate,
+                maxRate));
   }
 
   TransferStatus createStatus(long receivedBytes, boolean downloading) {
@@ -173,7 +190,7 @@ final class Pacer {
   }
 
   private AdaptiveRate createRate() {
-    double initialRate = Math.min(INITIAL_RATE_FACTOR * getMinBacklogRate(), maxBacklogRate);
+    double initialRate = Math.min(INITIAL_RATE_FACTOR * getMinBacklogRate(), getMaxBacklogRate());
     return new AdaptiveRate(scheduler, Math.max(guaranteedRate, initialRate));
   }
 
@@ -181,7 +198,19 @@ final class Pacer {
     return rate.getIdleNanos() > options.baselineIntervalNanos();
   }
 
+  private boolean isExpedited() {
+    return expeditedUntilNanos - scheduler.getNanoTime() > 0;
+  }
+
+  private double getMaxBacklogRate() {
+    return isExpedited() ? Math.max(maxBacklogRate, getUncappedRate()) : maxBacklogRate;
+  }
+
+  private double getUncappedRate() {
+    return options.maxWindowBytes() * NANOS_PER_SECOND / RequestSchedule.BURST_NANOS;
+  }
+
   private double getMinBacklogRate() {
-    return Math.min((double) options.minBytesPerSecond(), maxBacklogRate);
+    return Math.min((double) options.minBytesPerSecond(), getMaxBacklogRate());
   }
 }

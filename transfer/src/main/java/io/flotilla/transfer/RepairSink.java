@@ -12,12 +12,15 @@ import java.util.List;
 final class RepairSink implements SegmentSink {
   private static final int MAX_PENDING_WRITES = 4;
 
+  private final TransferContext context;
   private final SegmentStore store;
   private final SegmentExtent extent;
   private long repairedLength;
   private int pendingWriteCount;
 
-  RepairSink(SegmentStore store, SegmentExtent extent, long startPosition) {
+  RepairSink(
+      TransferContext context, SegmentStore store, SegmentExtent extent, long startPosition) {
+    this.context = context;
     this.store = store;
     this.extent = extent;
     repairedLength = startPosition;
@@ -33,7 +36,17 @@ final class RepairSink implements SegmentSink {
   public void write(SegmentId id, long position, byte[] bytes) {
     repairedLength = Math.max(repairedLength, position + bytes.length);
     pendingWriteCount++;
-    store.overwrite(id, position, bytes, () -> pendingWriteCount--);
+    // Each overwrite has its own fsync, so a small one is charged as a whole chunk.
+    int chargedBytes = Math.max(bytes.length, context.options().chunkBytes());
+    context.downloads().chargeMemory(chargedBytes);
+    store.overwrite(
+        id,
+        position,
+        bytes,
+        () -> {
+          pendingWriteCount--;
+          context.downloads().chargeMemory(-chargedBytes);
+        });
   }
 
   @Override

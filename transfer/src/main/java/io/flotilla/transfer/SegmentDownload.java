@@ -46,6 +46,9 @@ final class SegmentDownload implements PacedDownload {
     /** One source delivers an extent, so that it reads sequentially and waits for no other. */
     int sourceNodeId = NO_SOURCE;
 
+    /** The chunks that wait for an earlier one, as charged to the node's memory budget. */
+    long chargedHeldBytes;
+
     int pendingChunkCount;
     boolean queued = true;
     boolean ended;
@@ -82,7 +85,6 @@ final class SegmentDownload implements PacedDownload {
   private final Set<SegmentId> unsyncedIds = new LinkedHashSet<>();
   private int incompleteExtentCount;
   private long unsyncedBytes;
-  private long verifyingBytes;
   private boolean syncing;
   private boolean finished;
 
@@ -107,12 +109,16 @@ final class SegmentDownload implements PacedDownload {
   @Override
   public void cancel() {
     finished = true;
+    List.copyOf(splitReads).forEach(SplitRead::failRead);
     context.downloads().removeDownload(this);
   }
 
   @Override
   public long getRemainingBytes() {
-    return extents.stream().mapToLong(this::getMissingBytes).sum();
+    long missingBytes = extents.stream().mapToLong(this::getMissingBytes).sum();
+    // One block can take longer than a caller waits for progress.
+    long splitBytes = splitReads.stream().mapToLong(SplitRead::getReceivedBytes).sum();
+    return missingBytes == 0 ? 0 : Math.max(1, missingBytes - splitBytes);
   }
 
   @Override
@@ -123,7 +129,8 @@ final class SegmentDownload implements PacedDownload {
 
   @Override
   public boolean hasUnrequestedBytes() {
-    return !attempts.isEmpty() || !splitReads.isEmpty() || isRetryDue();
+    return !splitReads.isEmpty()
+        || (context.downloads().hasFreeMemory() && (!attempts.isEmpty() || isRetryDue()));
   }
 
   @Override
@@ -162,9 +169,8 @@ final class SegmentDownload implements PacedDownload {
   }
 
   private boolean continueSplitRead() {
-    splitReads.removeIf(read -> !read.hasUnrequestedBytes());
     for (SplitRead read : splitReads) {
-      if (context.downloads().isSourceReady(read.getNodeId())) {
+      if (read.hasUnrequestedBytes() && context.downloads().isSourceReady(read.getNodeId())) {
         read.sendRequest();
         return true;
       }
@@ -184,7 +190,7 @@ final class SegmentDownload implements PacedDownload {
   private boolean isBackpressured() {
     return sink.isOverloaded()
         || unsyncedBytes >= 2 * context.options().syncBytes()
-        || verifyingBytes >= context.options().maxWindowBytes();
+        || !context.downloads().hasFreeMemory();
   }
 
   private void enqueueExtents(List<SegmentExtent> candidates) {
@@ -288,6 +294,7 @@ final class SegmentDownload implements PacedDownload {
         new RangesRequest(chunks.stream().map(pending -> pending.chunk.range()).toList());
     int responseBytes =
         chunks.stream().mapToInt(pending -> pending.chunk.range().lengthBytes()).sum();
+    context.downloads().chargeMemory(responseBytes);
     // One lost part fails a split read, so a repetition is not split.
     if (chunks.size() == 1
         && !chunks.getFirst().attempt.afterFailure
@@ -297,7 +304,10 @@ final class SegmentDownload implements PacedDownload {
               context.downloads(),
               nodeId,
               request.ranges().getFirst(),
-              response -> verifyResponse(nodeId, chunks, response));
+              response -> {
+                splitReads.removeIf(SplitRead::hasEnded);
+                verifyResponse(nodeId, chunks, response);
+              });
       splitReads.add(read);
       read.sendRequest();
       return;
@@ -316,12 +326,12 @@ final class SegmentDownload implements PacedDownload {
       int nodeId, List<PendingChunk> chunks, @Nullable RangesResponse response) {
     if (response == null || response.contents().size() != chunks.size()) {
       chunks.forEach(pending -> failAttempt(pending.attempt, nodeId));
+      chunks.forEach(this::releaseMemory);
       return;
     }
     List<byte[]> contents = response.contents();
     long responseBytes = contents.stream().mapToLong(bytes -> bytes.length).sum();
     context.downloads().addReceivedBytes(responseBytes);
-    verifyingBytes += responseBytes;
     context
         .executor()
         .submit(
@@ -330,12 +340,25 @@ final class SegmentDownload implements PacedDownload {
                     .mapToObj(i -> chunks.get(i).chunk.verifyContent(contents.get(i)))
                     .toList(),
             verdicts -> {
-              verifyingBytes -= responseBytes;
               for (int i = 0; i < chunks.size() && !finished; i++) {
                 handleChunk(nodeId, chunks.get(i), contents.get(i), verdicts.get(i));
               }
+              chunks.forEach(this::releaseMemory);
               context.downloads().sendRequests();
             });
+  }
+
+  /** Ends the charge for a handled chunk, unless it waits for another pending one. */
+  private void releaseMemory(PendingChunk handled) {
+    Attempt attempt = handled.attempt;
+    long heldBytes =
+        finished || attempt.ended || attempt.pendingChunkCount == 0
+            ? 0
+            : attempt.copy.getHeldBytes();
+    context
+        .downloads()
+        .chargeMemory(heldBytes - attempt.chargedHeldBytes - handled.chunk.range().lengthBytes());
+    attempt.chargedHeldBytes = heldBytes;
   }
 
   private void handleChunk(int nodeId, PendingChunk pending, byte[] bytes, boolean intact) {

@@ -121,7 +121,7 @@ public final class SegmentTransfer {
       long startPosition,
       Supplier<List<Integer>> sourceNodeIds,
       Runnable onDurable) {
-    var sink = new RepairSink(store, extent, startPosition);
+    var sink = new RepairSink(context, store, extent, startPosition);
     var download = new SegmentDownload(context, List.of(extent), sourceNodeIds, sink, onDurable);
     download.start(Priority.REPAIR);
     return download;
@@ -199,6 +199,11 @@ public final class SegmentTransfer {
   /** Replaces {@link TransferOptions#maxBytesPerSecond}, also for the running downloads. */
   public void setMaxBytesPerSecond(long maxBytesPerSecond) {
     pacer.setMaxBytesPerSecond(maxBytesPerSecond);
+  }
+
+  /** For {@code durationNanos}, paces downloads by the network's delay alone, without a cap. */
+  public void expediteDownloads(long durationNanos) {
+    pacer.expediteDownloads(durationNanos);
   }
 
   /** Returns the bytes that downloads have received since the node started. */

@@ -19,7 +19,7 @@ final class SplitRead {
   private final byte[] content;
   private int requestedBytes;
   private int receivedBytes;
-  private boolean failed;
+  private boolean ended;
 
   /** {@code callback} gets the response to a single request for {@code range}, or null. */
   SplitRead(
@@ -39,7 +39,23 @@ final class SplitRead {
   }
 
   boolean hasUnrequestedBytes() {
-    return !failed && requestedBytes < content.length;
+    return !ended && requestedBytes < content.length;
+  }
+
+  int getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Passes null to the callback, unless that has run. */
+  void failRead() {
+    if (!ended) {
+      ended = true;
+      callback.handleResponse(null);
+    }
   }
 
   /** Requests the next part. The remaining bytes are divided evenly, so that no part is tiny. */
@@ -58,19 +74,19 @@ final class SplitRead {
   }
 
   private void handleResponse(int startIndex, int partBytes, @Nullable RangesResponse response) {
-    if (failed) {
+    if (ended) {
       return;
     }
     if (response == null
         || response.contents().size() != 1
         || response.contents().getFirst().length != partBytes) {
-      failed = true;
-      callback.handleResponse(null);
+      failRead();
       return;
     }
     System.arraycopy(response.contents().getFirst(), 0, content, startIndex, partBytes);
     receivedBytes += partBytes;
     if (receivedBytes == content.length) {
+      ended = true;
       callback.handleResponse(new RangesResponse(List.of(content)));
     }
   }

@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
  * Limits of a {@link SegmentTransfer}.
  *
  * @param chunkBytes the size of a response, exceeded by at most one block
- * @param maxWindowBytes the bytes that are requested and not stored yet, over all downloads
+ * @param maxWindowBytes the bytes that are requested and not received yet, over all downloads.
+ *     Twice as many can be requested and not stored yet
  * @param syncBytes the bytes that a download stores between two syncs, which make it resumable
  * @param minBytesPerSecond the rate that delay feedback never goes below
  * @param maxBytesPerSecond the cap on the rate above the live append rate, or 0 for none

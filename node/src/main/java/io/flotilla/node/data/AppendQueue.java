@@ -106,7 +106,6 @@ final class AppendQueue {
 
   /** Selects the callbacks for the entry that is about to be applied. */
   void beginEntry(long index, long term) {
-    applying = null;
     while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
       Burst burst = proposed.removeFirst();
       if (burst.index == index && burst.term == term) {
@@ -122,6 +121,11 @@ final class AppendQueue {
         failBurst(burst, LogError.OUTCOME_UNKNOWN);
       }
     }
+  }
+
+  /** Releases the applied entry, which an idle group would otherwise keep in memory. */
+  void endEntry() {
+    applying = null;
   }
 
   void completeAppend(

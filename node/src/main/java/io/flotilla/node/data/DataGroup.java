@@ -118,6 +118,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   public void applyCommand(long index, long term, byte[] command) {
     appends.beginEntry(index, term);
     state.applyCommand(command, term, replica.getAppliedConfiguration().index(), this);
+    appends.endEntry();
     if (!AppendCommand.isAppendCommand(command)) {
       copier.handleStateChange();
       if (drivers != null) {

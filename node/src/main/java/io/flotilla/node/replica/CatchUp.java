@@ -63,6 +63,7 @@ final class CatchUp {
   private final ReplicaHost host;
   private final Replica replica;
   private final Runnable endCallback;
+  private final QuorumWaitMonitor quorumWait;
   private @Nullable Download download;
   private List<SegmentExtent> segments = List.of();
   private long previousMissingBytes = Long.MAX_VALUE;
@@ -78,9 +79,11 @@ final class CatchUp {
     this.host = host;
     this.replica = replica;
     this.endCallback = endCallback;
+    quorumWait = new QuorumWaitMonitor(context, replica);
   }
 
   static void serveCaptures(NodeContext context, ReplicaHost host) {
+    QuorumWaitMonitor.serveQueries(context, host);
     IoExecutor encoder = context.getRuntime().createIoExecutor("snapshot");
     SnapshotOffers offers = new SnapshotOffers(encoder, context.getTransfer());
     context
@@ -193,6 +196,7 @@ final class CatchUp {
   }
 
   void checkProgress() {
+    quorumWait.queryLeader();
     long remainingBytes = download == null ? 0 : download.getRemainingBytes();
     if (remainingBytes > 0 && !hasDiskSpace(context, replica)) {
       end();

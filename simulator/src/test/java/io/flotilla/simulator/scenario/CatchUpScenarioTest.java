@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader keeps the log that follows a snapshot until the receiver has caught up. */
 class CatchUpScenarioTest extends ScenarioBase {
@@ -65,6 +68,28 @@ class CatchUpScenarioTest extends ScenarioBase {
                 () -> cluster.waitUntil(() -> getSnapshotCount() > initialSnapshotCount)))
         .isLessThan(ofSeconds(4));
     cluster.waitForSuccess(operationId);
+  }
+
+  @ParameterizedTest(name = "leaderLost={0}")
+  @ValueSource(booleans = {false, true})
+  void transferCapAppliesOnlyWhileQuorumDoesNotWaitForVoter(boolean leaderLost) {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode lagging = voters.getLast();
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 1024L),
+        AdminResponse.SettingList.class);
+    cluster.runFor(ofSeconds(1));
+    cluster.isolateNode(lagging);
+    appendBeyondLogTail();
+    // The measured append rate, which adds to the cap, decays.
+    cluster.runFor(ofSeconds(90));
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(5));
+    assertThat(cluster.isCaughtUp(lagging, SOURCE)).isFalse();
+
+    voters.get(leaderLost ? 0 : 1).getMachine().losePower();
+
+    assertThat(cluster.measureDuration(() -> client.appendBatches(1))).isLessThan(ofSeconds(10));
   }
 
   private static boolean hasSegment(SimulatedNode node, int partitionId) {

@@ -48,6 +48,7 @@ public final class SegmentStore {
   private final SegmentReader reader;
   private long nextFileId;
   private long totalBytes;
+  private byte[] scratchArray = new byte[0];
   private long verificationSequence;
 
   private SegmentStore(
@@ -205,6 +206,17 @@ public final class SegmentStore {
   /** Returns the sum of the lengths of all segments. */
   public long getTotalBytes() {
     return totalBytes;
+  }
+
+  /**
+   * Returns an array of at least {@code minBytes} in which a writer can prepare its bytes, until
+   * the next call. All writers share it, because it keeps the size of the largest batch.
+   */
+  public byte[] getScratchArray(int minBytes) {
+    if (scratchArray.length < minBytes) {
+      scratchArray = new byte[Integer.highestOneBit(2 * minBytes - 1)];
+    }
+    return scratchArray;
   }
 
   /** Returns the memory that buffers occupy. */

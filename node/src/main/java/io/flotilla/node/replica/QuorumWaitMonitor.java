@@ -1,0 +1,88 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.raft.Member;
+import io.flotilla.raft.MemberStatus;
+import io.flotilla.raft.RaftStatus;
+import java.util.List;
+
+/**
+ * Expedites the downloads of a node while a group can commit nothing before one of its voters has
+ * caught up. The pacing protects appends, and would then be what stops them.
+ */
+final class QuorumWaitMonitor {
+  private static final Endpoint<QuorumQuery, QuorumStatus> QUORUM_STATUS =
+      Endpoint.create("quorum-status", Lane.CONTROL, QuorumQuery.class, QuorumStatus.class);
+  private static final long QUERY_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Outlasts one lost query. */
+  private static final long EXPEDITED_NANOS = 3 * QUERY_INTERVAL_NANOS;
+
+  private record QuorumQuery(int groupId) {}
+
+  private record QuorumStatus(boolean waitingForCatchUp) {}
+
+  private final NodeContext context;
+  private final Replica replica;
+  private long lastQueryNanos;
+
+  /** Belongs to one catch-up of {@code replica}. A short one sends no query. */
+  QuorumWaitMonitor(NodeContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    lastQueryNanos = context.getNanoTime();
+  }
+
+  static void serveQueries(NodeContext context, ReplicaHost host) {
+    context
+        .getMessenger()
+        .serve(
+            QUORUM_STATUS,
+            (senderNodeId, query, responder) -> {
+              Replica replica = host.findReplica(query.groupId);
+              responder.accept(
+                  new QuorumStatus(
+                      replica != null && isWaitingFor(senderNodeId, replica.getStatus())));
+            });
+  }
+
+  /** Asks the leader, if a query is due. */
+  void queryLeader() {
+    int leaderNodeId = replica.getLeaderNodeId();
+    if (leaderNodeId == GroupResponse.NO_LEADER
+        || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
+      return;
+    }
+    lastQueryNanos = context.getNanoTime();
+    context
+        .getMessenger()
+        .call(
+            leaderNodeId,
+            QUORUM_STATUS,
+            new QuorumQuery(replica.getGroupId()),
+            EXPEDITED_NANOS,
+            status -> {
+              if (status != null && status.waitingForCatchUp) {
+                context.getTransfer().expediteDownloads(EXPEDITED_NANOS);
+              }
+            });
+  }
+
+  private static boolean isWaitingFor(int nodeId, RaftStatus status) {
+    List<Member> replicating =
+        status.members().stream()
+            .filter(
+                member -> member.responsive() && !member.snapshotNeeded() && !member.regressed())
+            .map(MemberStatus::member)
+            .toList();
+    // Only a leader lists members.
+    return !status.members().isEmpty()
+        && status.configuration().listVoters().stream().anyMatch(voter -> voter.nodeId() == nodeId)
+        && !status.configuration().hasQuorum(replicating::contains);
+  }
+}
