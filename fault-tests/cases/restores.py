@@ -162,13 +162,16 @@ def check_restore_of_one_group(cluster, allows_recovery):
     cluster.kill_nodes(member_ids + restarted_ids)
     restore_nodes(cluster, member_ids, "state")
     cluster.start_nodes(restarted_ids)
+    later_producer = RecordingProducer(cluster, "auth", [partition])
     if not poll_until(cluster.is_healthy, 30) and allows_recovery:
+        later_producer.try_appends(100, 15)
         cluster.try_command("group recover 2 --accept-data-loss")
         cluster.try_command("partition resume --all")
-    append_count = RecordingProducer(cluster, "auth", [partition]).try_appends(100, 15)
+    is_appended = later_producer.try_appends(100, 15) >= 100
+    violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
     check_equal(
-        (cluster.is_healthy(), append_count, producer.find_violations(10, allows_gaps=True)),
-        (True, 100, []),
+        {"is_healthy": cluster.is_healthy(), "is_appended": is_appended, "violations": violations},
+        {"is_healthy": True, "is_appended": True, "violations": []},
     )
 
 
