@@ -38,7 +38,7 @@ either told R its position, or cannot rely on a lost write. For a silent voter H
    got no such report, and then a refused connection, has seen the whole run.
 4. **H's node reports that H's state is gone.** Waiting cannot bring it back. This counts only after a reboot, not for a known copy.
 
-Cases 2 and 3 need the latest report that any witness has, a witness that the disk itself lists as a contact, and no witness
+Cases 2 and 3 need the latest report that any witness has, a witness that the disk itself lists as a contact (if it lists any), and no witness
 that knows of more. Case 2 also needs the disk's own list of contacts to lack H.
 
 | Rollback | Without a reboot | With a reboot |
@@ -47,7 +47,7 @@ that knows of more. Case 2 also needs the disk's own list of contacts to lack H.
 | `rsync --inplace`, `cp` over the files | The same | An overwritten file has a new change time. `replicas/runs` is skipped only if R has had the same run and contacts since the copy, and the witnesses then know the same as for a snapshot |
 | Snapshot of a block device or file system | The same | Any witness that heard R afterwards exposes it. If none did, H was a contact at the snapshot and R waits, with one exception below |
 | A damaged last WAL batch, or a disk that loses synced writes | The markers are ahead | The batch is taken for a torn one. If H was a contact, R waits, since a power loss refuses no connection. If it was not, H does not rely on the batch |
-| The directory has run on another machine since | A witness exposes it, if one answers within 200 ms | As a snapshot |
+| The directory has run on another machine since | A witness that has heard that run exposes it at the first contact | As a snapshot |
 
 With five voters, R needs no answer of one silent voter, since any quorum has another member that answers. That member could still
 acknowledge a delayed entry afterwards, to a leader that was paused with R's lost acknowledgment. So unless the leader has answered, R moves
@@ -55,7 +55,7 @@ the voters to the next term and asks again. This costs one round trip, and no el
 
 ### What no protocol can tell apart
 
-H is down, R is in contact with L, and a block-level snapshot of R is taken. From then on no witness hears R. H returns and
+H is down, R is in contact with L or with no node, and a block-level snapshot of R is taken. From then on no witness hears R. H returns and
 commits with R. H falls silent again, R's machine reboots from the snapshot, and L becomes reachable. R's disk and L's memory are
 then bit for bit those of a dead voter and a power loss of another. One rule must serve both, and we chose to serve: the second is an ordinary
 fault, while the first needs a snapshot at the start of a partition, two outages of H and a rollback. Where the catalog has
@@ -67,7 +67,7 @@ A resumed memory snapshot has no start at which to check anything.
 
 - **The inode number alone.** `rsync --inplace` keeps it, and a new file often gets the number of a deleted one.
 - **A file under `/run`.** Only root or the service manager can create its directory.
-- **Witnesses that store their reports.** In the first fault L was down while R wrote, and its stored report matched the backup.
+- **Witnesses that vouch from stored reports.** In the first fault L was down while R wrote, and its stored report matched the backup.
 - **A witness that compares only the position.** It matches every snapshot from the start of a partition
   (`snapshotFromStartOfPartitionDoesNotVote`).
 - **A promise of R not to work with H until L agrees.** That would close the case above, but R and H would not serve after the loss of L.

@@ -51,21 +51,27 @@ record Attestation(RunHistory history, Map<Integer, Observations> observationsBy
 
   /**
    * Only the latest report counts, and only from a witness that the directory lists as a contact:
-   * any other one had stopped getting the reports.
+   * any other one had stopped getting the reports. A node without any contact acknowledged nothing.
    */
   private boolean isAbsenceConfirmed(Run run, int nodeId) {
+    List<Observation> observations =
+        listObservations(run, List.copyOf(observationsByWitness.keySet()));
     long lastReportNumber =
-        listObservations(run, List.copyOf(observationsByWitness.keySet())).stream()
+        observations.stream()
             .mapToLong(observation -> observation.lastReport().reportNumber())
             .max()
             .orElse(0);
-    return listObservations(run, run.contactNodeIds()).stream()
-        .filter(observation -> observation.lastReport().reportNumber() == lastReportNumber)
-        .anyMatch(
-            observation ->
-                observation.exitedNodeIds().contains(nodeId)
-                    || !(observation.lastReport().contactNodeIds().contains(nodeId)
-                        || run.contactNodeIds().contains(nodeId)));
+    return lastReportNumber > 0
+        && (run.contactNodeIds().isEmpty()
+                ? observations
+                : listObservations(run, run.contactNodeIds()))
+            .stream()
+                .filter(observation -> observation.lastReport().reportNumber() == lastReportNumber)
+                .anyMatch(
+                    observation ->
+                        observation.exitedNodeIds().contains(nodeId)
+                            || !(observation.lastReport().contactNodeIds().contains(nodeId)
+                                || run.contactNodeIds().contains(nodeId)));
   }
 
   private List<Observation> listObservations(Run run, List<Integer> witnessIds) {

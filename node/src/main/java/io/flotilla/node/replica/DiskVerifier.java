@@ -10,7 +10,10 @@ import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.Member;
+import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +27,6 @@ public final class DiskVerifier {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
   private static final long WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
-  /** Below the election timeout, after which a current replica votes. */
-  private static final long FIRST_WITNESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-
   private static final long CATALOG_RETRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
@@ -36,8 +35,10 @@ public final class DiskVerifier {
   private final IoExecutor executor;
   private final LostVoterDetector lostVoterDetector;
   private final RunReporter reporter;
+  private final Set<Integer> queriedNodeIds = new HashSet<>();
   private VerificationState state;
   private RunHistory history;
+  private boolean comparableWithWitnesses;
   private boolean historyWritePending;
   private int pendingWriteCount;
 
@@ -49,11 +50,12 @@ public final class DiskVerifier {
     state = storage.verificationState;
     executor = context.getRuntime().createIoExecutor("verification");
     history = files.getHistory();
+    comparableWithWitnesses = files.isComparableWithWitnesses();
     reporter = new RunReporter(context, host, history.getLastStartId());
   }
 
-  /** {@code host} has started. */
-  public void start(Cluster cluster, TopicService catalog) {
+  /** {@code host} has started. Blocks. */
+  public void start(Cluster cluster, TopicService catalog) throws IOException {
     context.getScheduler().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::recordVerifiedReplicas);
     context
         .getScheduler()
@@ -61,17 +63,19 @@ public final class DiskVerifier {
             CATALOG_RETRY_INTERVAL_NANOS, () -> requestGroupIdLimit(cluster, catalog));
     context.getScheduler().scheduleRepeatedly(WARNING_INTERVAL_NANOS, this::logAwaitedNodes);
     lostVoterDetector.start();
-    new Witness(context).start();
-    reporter.start(this::saveContacts);
+    new Witness(context, new WitnessedStarts(context, executor)).start();
+    reporter.start(
+        nodeIds -> {
+          nodeIds.forEach(this::detectRollback);
+          saveContacts(nodeIds);
+        });
     host.getLog()
         .setDurableListener(
             sequence -> {
               files.getVolatileMarker().recordSequence(sequence);
               reporter.handleDurableWrite();
             });
-    if (files.isComparableWithWitnesses()) {
-      context.getScheduler().execute(this::detectRollback);
-    }
+    context.getScheduler().execute(this::requestAttestation);
   }
 
   /** Returns whether a restart of the process would find the present status of each replica. */
@@ -114,6 +118,7 @@ public final class DiskVerifier {
   }
 
   private void handleRollback() {
+    comparableWithWitnesses = false;
     history = history.withAttestableReplicas(List.of());
     writeHistory(() -> {});
     for (Replica replica : host.listReplicas()) {
@@ -136,14 +141,23 @@ public final class DiskVerifier {
     }
   }
 
-  private void detectRollback() {
-    queryWitnesses(FIRST_WITNESS_TIMEOUT_NANOS, _ -> requestAttestation());
+  /** Asks each node at the first contact, which precedes any election with it. */
+  private void detectRollback(int nodeId) {
+    if (comparableWithWitnesses && queriedNodeIds.add(nodeId)) {
+      queryWitnesses(
+          List.of(nodeId),
+          attestation -> {
+            if (attestation.observationsByWitness().isEmpty()) {
+              queriedNodeIds.remove(nodeId);
+            }
+          });
+    }
   }
 
   /** Repeats the query until the attestable replicas have caught up. */
   private void requestAttestation() {
     if (!listAttestableReplicas().isEmpty()) {
-      queryWitnesses(WITNESS_TIMEOUT_NANOS, this::applyAttestation);
+      queryWitnesses(reporter.listWitnesses(), this::applyAttestation);
     }
   }
 
@@ -172,16 +186,19 @@ public final class DiskVerifier {
   }
 
   /** {@code callback} does not run if a witness exposes a rollback. */
-  private void queryWitnesses(long timeoutNanos, Consumer<Attestation> callback) {
+  private void queryWitnesses(List<Integer> nodeIds, Consumer<Attestation> callback) {
     context
         .getMessenger()
         .callAll(
-            reporter.listWitnesses(),
+            nodeIds,
             Witness.GET_OBSERVATIONS,
             new Witness.Query(context.getNodeInfo().directoryId()),
-            timeoutNanos,
+            WITNESS_TIMEOUT_NANOS,
             observations -> {
               var attestation = new Attestation(history, observations);
+              if (!comparableWithWitnesses) {
+                return;
+              }
               if (attestation.exposesRollback()) {
                 LOGGER.warn(
                     "A witness knows of writes that the data directory lacks, so its replicas vote"

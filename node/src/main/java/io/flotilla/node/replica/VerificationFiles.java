@@ -85,7 +85,11 @@ final class VerificationFiles {
     boolean copied =
         runIndex >= 0 && !(provenCurrent && opened.markerMatches()) && !historyFiles.isOriginal();
     boolean restored =
-        copied || !startMatched || (volatileMarker.isPresent() && matchedStartId == NO_START_ID);
+        copied
+            || !startMatched
+            || (volatileMarker.isPresent()
+                && matchedStartId == NO_START_ID
+                && !volatileMarker.precedesLastRun(history));
     VerificationState state = stored == null ? VerificationState.CURRENT : stored.state;
 
     comparableWithWitnesses = runIndex >= 0 && !restored;

@@ -41,6 +41,14 @@ final class VolatileMarker {
         && lastSequence >= durableSequence;
   }
 
+  /** Returns whether the directory has run on another machine since the run of this marker. */
+  boolean precedesLastRun(RunHistory history) {
+    int index = history.findRunIndex(startId);
+    return index >= 0
+        && index < history.runs().size() - 1
+        && history.runs().get(index).lastSequence() >= durableSequence;
+  }
+
   /** {@code previousStartId} matches too, while the directory does not name {@code startId} yet. */
   void recordStart(long startId, long previousStartId, long durableSequence) {
     this.startId = startId;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last report of each recent run of the other nodes, and returns them to such a node
- * after its restart. They are in memory only: a witness that was down has missed reports.
+ * after its restart. Only the latest start of each node outlives the process. A witness that was
+ * down has missed reports, so that start can expose a rollback but confirms nothing.
  */
 final class Witness {
   static final int MAX_RUN_COUNT = 16;
@@ -28,7 +29,7 @@ final class Witness {
       RunReporter.REPORT_INTERVAL_NANOS + MILLISECONDS.toNanos(500);
 
   /**
-   * @param reportNumber orders the reports of one run
+   * @param reportNumber orders the reports of one run from 1, and is 0 for a stored start
    * @param idle whether the sender reports again before its next write of the WAL
    */
   record RunReport(
@@ -62,10 +63,21 @@ final class Witness {
   }
 
   private final NodeContext context;
+  private final WitnessedStarts starts;
   private final Map<Integer, List<ObservedRun>> runsByNode = new TreeMap<>();
 
-  Witness(NodeContext context) {
+  Witness(NodeContext context, WitnessedStarts starts) {
     this.context = context;
+    this.starts = starts;
+    starts
+        .getStarts()
+        .forEach(
+            (nodeId, start) -> {
+              var report =
+                  new RunReport(start.directoryId(), start.startId(), 0, 0, List.of(), false);
+              runsByNode.put(
+                  nodeId, new ArrayList<>(List.of(new ObservedRun(report, context.getNanoTime()))));
+            });
   }
 
   void start() {
@@ -94,6 +106,7 @@ final class Witness {
         return;
       }
     }
+    starts.recordStart(nodeId, new WitnessedStarts.Start(report.directoryId, report.startId));
     runs.addFirst(new ObservedRun(report, context.getNanoTime()));
     if (runs.size() > MAX_RUN_COUNT) {
       runs.removeLast();
@@ -103,7 +116,9 @@ final class Witness {
   private void recordExit(int nodeId) {
     long nowNanos = context.getNanoTime();
     for (ObservedRun run : runsByNode.getOrDefault(nodeId, List.of())) {
-      if (run.exitNanos == null && nowNanos - run.lastReportNanos <= MAX_EXIT_DELAY_NANOS) {
+      if (run.lastReport.reportNumber > 0
+          && run.exitNanos == null
+          && nowNanos - run.lastReportNanos <= MAX_EXIT_DELAY_NANOS) {
         run.exitNanos = nowNanos;
       }
     }

@@ -226,6 +226,54 @@ final class DiskEvidenceTest {
     assertGroupServes();
   }
 
+  @Test
+  void formerMachineDoesNotVoteAfterRunOnAnotherOneThatStoppedWitnessHasHeard() {
+    crashProcesses(restarted);
+    takeBackup();
+    SimulatedDisk formerMemory = machine.getVolatileFiles().copy();
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.waitForFullReplication();
+    crashProcesses(follower);
+    client.appendBatches(3);
+    crashProcesses(cluster.listNodes().toArray(SimulatedNode[]::new));
+    restoreSnapshot(/* rebooted= */ false);
+    machine.getVolatileFiles().restoreFrom(formerMemory);
+    cluster.startNode(restarted);
+    cluster.runFor(ofSeconds(5));
+    cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  @Test
+  void volumeThatReturnsToItsFormerMachineDoesNotWaitForLostVoter() {
+    crashProcesses(restarted);
+    SimulatedDisk formerMemory = machine.getVolatileFiles().copy();
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.waitForFullReplication();
+    client.appendBatches(3);
+    crashProcesses(restarted, holder);
+    holder.getMachine().getDataDisk().erase();
+    machine.getVolatileFiles().restoreFrom(formerMemory);
+    cluster.startNode(holder);
+    cluster.startNode(restarted);
+
+    assertGroupServes();
+  }
+
+  @Test
+  void groupWithDeadVoterServesAfterRebootOfNodeThatHadLostItsLink() {
+    holder.getMachine().losePower();
+    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.isolateNode(restarted);
+    cluster.runFor(CONTACT_LOSS_DURATION);
+    machine.losePower();
+    cluster.getNetwork().heal();
+    cluster.startNode(restarted);
+
+    assertGroupServes();
+  }
+
   private void dropReplicationToFollower() {
     PeerFrames.install(cluster.getNetwork())
         .dropFrames(
