@@ -99,11 +99,9 @@ def test_copy_on_down_voter(cluster):
     cluster.stop_nodes([3])
     cluster.start_nodes([1, 2, 3, 6] if cluster.is_control else [1, 2, 6])
     time.sleep(8)
-    is_recovered = not cluster.try_command("group recover 2 --accept-data-loss").returncode
+    cluster.recover_group(2)
     if not cluster.is_control:
         cluster.start_nodes([3])
-    if not is_recovered:
-        cluster.recover_group(2)
     cluster.run_command("config set max_transfer_rate default")
     time.sleep(8)
     cluster.try_command("partition resume --all")
@@ -139,7 +137,6 @@ def test_paused_survivor(cluster):
     check_promise(lost_count == 0, "lost_count=0", f"{lost_count=} {is_empty_restart=}")
 
 
-@mark_slow
 def check_cut_off_majority(cluster, try_recovery):
     """The lost majority still runs and is reachable by clients. A control run kills it.
 

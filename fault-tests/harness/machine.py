@@ -57,11 +57,16 @@ class Machine(Node):
         network.assign_host(self.node_id, host)
 
     def change_boot_id(self):
-        """Later starts see a new boot ID of the kernel, through a private mount namespace."""
-        path = self.log_path.with_suffix(".boot-id")
-        path.write_text(f"{uuid.uuid4()}\n")
-        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-        self.command_prefix = ["unshare", "--mount", "sh", "-c", script, path]
+        """Later starts see a new boot ID and an empty /dev/shm, in a private mount namespace."""
+        boot_id = uuid.uuid4()
+        directory = self.log_path.with_name(f"boot-{boot_id}")
+        (directory / "shm").mkdir(parents=True)
+        (directory / "id").write_text(f"{boot_id}\n")
+        script = (
+            'mount --bind "$0/id" /proc/sys/kernel/random/boot_id'
+            ' && mount --bind "$0/shm" /dev/shm && exec "$@"'
+        )
+        self.command_prefix = ["unshare", "--mount", "sh", "-c", script, directory]
 
     def erase_directories(self, *names):
         for name in names:
