@@ -16,6 +16,10 @@ A waiting Fetch without a session exchanges it for permits per partition. Withou
 empty response its connection pauses, so that the client does not spin. These permits are apart from those of sessions,
 which are held for as long as a client likes.
 
+A model-made test of this fix found that commits of unreachable consumers kept their reservations for the 30 s in which the
+node waits for their TCP acknowledgment. That check now fails after 2 s, with a retriable error, if other requests wait
+(`commitOfAnUnresponsiveClientYieldsItsReservation`).
+
 **Cost.** A large request takes one more task of the event loop. Beyond the permits, new records reach a consumer up to
 250 ms later. The factors are computed from object sizes, not measured.
 

@@ -13,7 +13,8 @@ exceeded by one request.
 The first version reserved again for each query. Under 1,000 connections the requests then took turns, which delays all of
 them to the end of the burst, past any client's timeout. A request now keeps its reservations until it has no query left.
 
-**Cost.** One query runs per 64 MiB of heap. Lookups that wait for a stalled disk or peer delay the node's other lookups.
+**Cost.** One query runs per 64 MiB of heap. One request takes at most half of them, since a model-made test found that a
+single client's lookups in unreachable history delayed all others. Two such requests can still do so.
 
 **Tests.** `RequestMemoryTest.timestampLookupsOfAllConnectionsShareOneBudget` and
 `.startedTimestampLookupEndsBeforeALaterOneStarts`; the case `memory_limits.timestamp_lookups`.

@@ -163,6 +163,39 @@ class RequestMemoryTest {
   }
 
   @Test
+  void commitOfAnUnresponsiveClientYieldsItsReservation() throws IOException {
+    RawClient client = connectToCoordinator();
+    commitAllPartitions(client, "healthy");
+    // The commit waits until its client has acknowledged this response, which it does not read.
+    cluster.createTopic("wide", 200_000);
+    RawClient stalled = startClients(1, TestRequests.createMetadata("wide"), 12).getFirst();
+    await().atMost(TIMEOUT).until(stalled::hasInput);
+    stalled.sendRequest(createWideCommit("stalled"), 8);
+
+    // One of these starts after the stalled commit. RawClient's timeout is below the 30 s of that.
+    for (int i = 0; i < 5; i++) {
+      commitAllPartitions(client, "healthy");
+    }
+  }
+
+  @Test
+  void slowTimestampLookupLeavesHalfTheBudgetToOthers() throws IOException {
+    try (var defaultServers = new TestServers()) {
+      InMemoryCluster defaultCluster = defaultServers.cluster;
+      defaultCluster.createTopic("auth", PARTITION_COUNT);
+      defaultCluster.holdTimestampLookups = true;
+      defaultServers.connectClient().sendRequest(createWideListOffsets(0), 7);
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .during(Duration.ofMillis(300))
+          .until(() -> defaultCluster.getHeldAppendCount() == 2);
+
+      defaultServers.connectClient().sendRequest(TestRequests.createListOffsets("auth", 0), 7);
+      await().atMost(TIMEOUT).until(() -> defaultCluster.getHeldAppendCount() == 3);
+    }
+  }
+
+  @Test
   void groupsBeyondTheResponseLimitGetARetriableError() throws IOException {
     RawClient client = connectToCoordinator();
     List<String> pendingIds = new ArrayList<>();
@@ -247,7 +280,7 @@ class RequestMemoryTest {
     return client;
   }
 
-  private static void commitAllPartitions(RawClient client, String groupId) {
+  private static OffsetCommitRequestData createWideCommit(String groupId) {
     OffsetCommitRequestData commit = GroupRequests.createCommit(groupId);
     commit
         .topics()
@@ -256,6 +289,11 @@ class RequestMemoryTest {
             IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(i -> new OffsetCommitRequestPartition().setPartitionIndex(i))
                 .toList());
+    return commit;
+  }
+
+  private static void commitAllPartitions(RawClient client, String groupId) {
+    OffsetCommitRequestData commit = createWideCommit(groupId);
     await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)

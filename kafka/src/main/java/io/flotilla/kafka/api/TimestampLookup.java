@@ -64,7 +64,10 @@ final class TimestampLookup {
           }
         };
     SharedBudget budget = request.getConnection().getSharedBudgets().timestampBatches();
-    for (int i = 0; i < Math.min(MAX_CONCURRENT_QUERIES, queries.size()); i++) {
+    // Half the budget at most, because the queries can be waiting for an unreachable peer.
+    int reservationCount =
+        Math.clamp(budget.getCapacityBytes() / 2 / QUERY_BYTES, 1, MAX_CONCURRENT_QUERIES);
+    for (int i = 0; i < Math.min(reservationCount, queries.size()); i++) {
       request
           .client()
           .memory

@@ -63,6 +63,7 @@ public final class ChannelSender implements RequestSender {
   private final long timeoutNanos;
   private long checkStartNanos;
   private @Nullable ConnectionProbe probe;
+  private BooleanSupplier isMemoryContended = () -> false;
   private @Nullable RecentAcknowledgment acknowledgment;
 
   /** They share one series of polls, because a request can name thousands of groups. */
@@ -100,6 +101,12 @@ public final class ChannelSender implements RequestSender {
    */
   ChannelSender shareAcknowledgment(RecentAcknowledgment shared) {
     acknowledgment = shared;
+    return this;
+  }
+
+  /** While {@code condition} holds, the wait behind unread responses is limited too. */
+  ChannelSender limitChecksWhile(BooleanSupplier condition) {
+    isMemoryContended = condition;
     return this;
   }
 
@@ -143,10 +150,10 @@ public final class ChannelSender implements RequestSender {
         acknowledgment.renew();
       }
       completeChecks(true);
-    } else if (isNext && System.nanoTime() - checkStartNanos >= MAX_CHECK_NANOS) {
+    } else if (System.nanoTime() - checkStartNanos >= MAX_CHECK_NANOS) {
       completeChecks(false);
     } else {
-      if (!isNext) {
+      if (!isNext && !isMemoryContended.getAsBoolean()) {
         checkStartNanos = System.nanoTime();
       }
       Runnable poll =

@@ -170,7 +170,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         new ChannelSender.PendingResponse(
             (byte) 0, () -> responses.getEntryCount() == 0 && !responses.isBlocked(), needsProbe);
     return new ChannelSender(
-        channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis);
+            channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis)
+        .limitChecksWhile(
+            () ->
+                group.sharedBudgets.otherRequests().hasWaiters()
+                    || group.sharedBudgets.catalogRequests().hasWaiters());
   }
 
   /**
