@@ -116,7 +116,8 @@ final class MembershipChanger {
     if (!current.isLearner(learner)) {
       return MembershipResult.NOT_A_LEARNER;
     }
-    if (context.self().equals(voter)) {
+    // A sole voter has no successor before the change, so it transfers its leadership afterwards.
+    if (context.self().equals(voter) && current.voters().size() > 1) {
       return mayResignFor(learner)
           ? MembershipResult.LEADER_WOULD_BE_DEMOTED
           : MembershipResult.CHANGE_IN_PROGRESS;

@@ -36,6 +36,31 @@ final class JointConsensusTest extends ScenarioBase {
     assertThat(follower.reportedStop).isEqualTo(Lifecycle.REMOVED);
   }
 
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void soleVoterReplacesItself(boolean restarts) {
+    TestGroup single = TestGroup.createSettled(1);
+    TestHost outgoing = single.findLeader();
+    TestHost incoming = single.addLearner();
+    long committedIndex = single.commitCommand(outgoing);
+
+    assertThat(
+            outgoing.replica.replaceVoter(
+                outgoing.getConfigurationIndex(), outgoing.member, incoming.member))
+        .isEqualTo(MembershipResult.ACCEPTED);
+    if (restarts) {
+      single.runUntil(() -> outgoing.replica.getCommitIndex() > committedIndex);
+      outgoing.restart();
+    }
+
+    assertThat(single.waitForLeaderOtherThan(outgoing)).isSameAs(incoming);
+    single.runFor(200);
+    outgoing.destroy();
+    assertThat(single.commitCommand(incoming)).isGreaterThan(committedIndex);
+    assertThat(incoming.replica.getAppliedConfiguration().voters())
+        .containsExactly(incoming.member);
+  }
+
   @Test
   void configurationTakesEffectWhenAppendedAndBlocksNextChange() {
     startReplacement(follower, learner);
