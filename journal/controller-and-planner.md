@@ -70,7 +70,8 @@ about 0.1 s for the data replicas of that node, twice per operation (at submissi
 ## Placing replicas
 
 New groups take the emptiest nodes, and different zones among equally empty ones, so that added nodes
-get the load. A successor keeps the group's zones first, and is the emptiest node second.
+get the load. A successor keeps the group's zones first, and is the emptiest node second. New groups have
+since got [the same order](zone-placement.md).
 
 ## A retirement outlasts the disk
 

@@ -79,7 +79,7 @@ def test_stable_leaders(cluster):
 def test_overlapping_moves(cluster):
     """Each of two partitions fits on the destination, and both together do not."""
     for node_id in (4, 5, 6):
-        LoopFileSystem(cluster, node_id, 330)
+        LoopFileSystem(cluster, node_id, 400)
     cluster.initialize(6, 2)
     cluster.create_topic("auth", 3)
     cluster.run_command("move auth:0 auth:1 --to-group 1 --wait")
@@ -104,13 +104,14 @@ def test_overlapping_moves(cluster):
 def test_repair_without_room(cluster):
     """Node 1 dies, and neither node 3 nor node 4 has room for a second replica."""
     for node_id in (3, 4):
-        LoopFileSystem(cluster, node_id, 350)
+        LoopFileSystem(cluster, node_id, 450)
     cluster.initialize(4, 2)
     cluster.create_topic("auth", 2)
     for partition in ("auth:0", "auth:1"):
         cluster.append_megabytes(partition, 170)
     time.sleep(10)
     cluster.wait_until_healthy()
+    check_condition(not cluster.list_problems(), f"Early problems: {cluster.list_problems()}")
     if not cluster.is_control:
         cluster.run_command("config set dead_node_delay 10s")
     cluster.kill_nodes([1])

@@ -111,6 +111,10 @@ final class FakeCluster {
     return execute(createSubmission(spec), AdminResponse.Submitted.class).operationId();
   }
 
+  String getRefusal(OperationSpec spec) {
+    return execute(createSubmission(spec), AdminResponse.Failure.class).message();
+  }
+
   AdminResponse.Operation waitForSuccess(long operationId) {
     for (int i = 0; i < 1500 && !getOperation(operationId).state().isFinished(); i++) {
       runFor(Duration.ofMillis(100));

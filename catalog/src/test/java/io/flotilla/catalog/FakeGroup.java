@@ -63,6 +63,10 @@ final class FakeGroup {
         && !regressedMembers.contains(member);
   }
 
+  private boolean canCopy(Member member) {
+    return isAlive(member) && cluster.getNode(member.nodeId()).freeDiskBytes >= 0;
+  }
+
   boolean canCommit() {
     return leader != null && isAlive(leader) && configuration.hasQuorum(this::isAlive);
   }
@@ -75,7 +79,7 @@ final class FakeGroup {
           configuration.hasQuorum(this::isAlive)
               ? candidates.get(cluster.simulation.getRandom().nextInt(candidates.size()))
               : null);
-    } else if (cluster.copyingEnabled && configuration.voters().stream().allMatch(this::isAlive)) {
+    } else if (cluster.copyingEnabled && configuration.voters().stream().allMatch(this::canCopy)) {
       for (Owned owned : partitions.values()) {
         List<FakeGroup> released = owned.holders().stream().filter(FakeGroup::canCommit).toList();
         released.forEach(holder -> holder.heldCount--);

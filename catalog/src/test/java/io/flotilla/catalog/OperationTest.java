@@ -15,6 +15,7 @@ import io.flotilla.catalog.admin.OperationState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,9 +208,10 @@ class OperationTest {
     checkRefusal(new RetireNodes(List.of(11)), "Node 11 has not joined");
     checkRefusal(new RetireNodes(List.of(1, 2, 3, 4, 5, 6, 7, 8)), "No node can take the replica");
 
-    cluster.getNode(8).freeDiskBytes = 10_000;
+    IntStream.rangeClosed(1, 8).forEach(nodeId -> cluster.getNode(nodeId).freeDiskBytes = 10_000);
     cluster.runFor(Duration.ofSeconds(1));
-    checkRefusal(GROW, "overfill the disk of node 8");
+    checkRefusal(GROW, "overfill the disk of node 1");
+    checkRefusal(new ReplaceNode(4, 8), "overfill the disk of node 8");
 
     cluster.getNode(4).kill();
     cluster.getNode(5).kill();

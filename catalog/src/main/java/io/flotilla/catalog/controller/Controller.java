@@ -63,14 +63,15 @@ public final class Controller {
             new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
-    var membership = new MembershipReconciler(context);
+    var replacements = new ReplacementScheduler(context);
+    var membership = new MembershipReconciler(context, replacements);
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
             context.lostEntries()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
-            new ReplacementScheduler(context)::reconcile,
+            replacements::reconcile,
             suspendDuringRecovery(starter::reconcile),
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),
@@ -78,7 +79,7 @@ public final class Controller {
             new LeaderEvacuator(context)::reconcile,
             new LeaderBalancer(context)::reconcile);
     statusReporter = new StatusReporter(context);
-    var operationReporter = new OperationReporter(context, starter, membership);
+    var operationReporter = new OperationReporter(context, starter, membership, replacements);
     problemReporter =
         new ProblemReporter(context, statusReporter, operationReporter, environment.messenger());
     recoveryRequests = new RecoveryRequests(context, environment.messenger());

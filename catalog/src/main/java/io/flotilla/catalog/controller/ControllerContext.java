@@ -9,11 +9,13 @@ import io.flotilla.catalog.state.Fleet;
 import io.flotilla.catalog.state.MaintenanceTable;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.raft.Member;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -101,12 +103,18 @@ record ControllerContext(
         && (group == null || replica.term() < Recovery.getFirstTerm(group.configuration().index()));
   }
 
-  ReplicaPlacer createPlacer() {
-    return ReplicaPlacer.create(state, this::canHostNewReplica, List.of());
+  boolean isPaused(Replacement replacement) {
+    return replacement.operationId() != Replacement.REPAIR
+        && !getOperations().isRunning(replacement.operationId());
   }
 
-  boolean canHostNewReplica(int nodeId) {
-    return nodes.isServing(nodeId) && !hasOutdatedRelease(nodeId);
+  ReplicaPlacer createPlacer() {
+    return ReplicaPlacer.create(state, this, List.of());
+  }
+
+  @Override
+  public boolean isServing(int nodeId) {
+    return nodes.isServing(nodeId);
   }
 
   @Override
@@ -120,7 +128,11 @@ record ControllerContext(
   }
 
   @Override
-  public long getFreeDiskBytes(int nodeId) {
+  public long getUsableDiskBytes(int nodeId) {
+    return nodes.getUsableDiskBytes(nodeId);
+  }
+
+  long getFreeDiskBytes(int nodeId) {
     return nodes.getFreeDiskBytes(nodeId);
   }
 
@@ -134,6 +146,35 @@ record ControllerContext(
   @Override
   public long getStoredBytes(int groupId) {
     return nodes.getStoredBytes(groupId);
+  }
+
+  @Override
+  public long getRemoteBytes(int groupId) {
+    NodeMonitor.Leader leader = nodes.findLeader(groupId);
+    return leader == null ? 0 : leader.leadership().remoteBytes();
+  }
+
+  @Override
+  public long getUncopiedBytes(int groupId) {
+    PartitionMonitor.Description description =
+        descriptions.findRecentDescription(groupId, tuning.downTimeoutNanos());
+    return description == null
+        ? getRemoteBytes(groupId)
+        : description.response().partitions().stream()
+            .mapToLong(GroupResponse.PartitionStatus::uncopiedBytes)
+            .sum();
+  }
+
+  /** A learner also reports no remaining bytes before its copy has started. */
+  @Override
+  public long getMissingBytes(CatalogGroup group, Member member) {
+    NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
+    NodeReport.Replica replica = nodes.findReplica(group.groupId(), member);
+    long remainingBytes = replica == null ? 0 : replica.remainingCopyBytes();
+    boolean hasState =
+        group.configuration().isVoter(member)
+            || (replica != null && leader != null && leader.isCurrent(member));
+    return remainingBytes > 0 || hasState ? remainingBytes : getStoredBytes(group.groupId());
   }
 
   @Override

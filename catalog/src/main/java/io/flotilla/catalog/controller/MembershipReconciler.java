@@ -33,11 +33,13 @@ final class MembershipReconciler {
   private final ControllerContext context;
   private final NodeMonitor nodes;
   private final Steps steps;
+  private final ReplacementScheduler scheduler;
 
   /** Why the group's leader last refused each promotion. */
   private final Map<Replacement, String> refusals = new HashMap<>();
 
-  MembershipReconciler(ControllerContext context) {
+  MembershipReconciler(ControllerContext context, ReplacementScheduler scheduler) {
+    this.scheduler = scheduler;
     this.context = context;
     this.nodes = context.nodes();
     this.steps = context.steps();
@@ -50,7 +52,7 @@ final class MembershipReconciler {
   void reconcile() {
     Set<Replacement> replacements = new HashSet<>();
     for (CatalogGroup group : context.getFleet().listGroups()) {
-      replacements.addAll(group.replacements());
+      replacements.addAll(scheduler.listEffectiveReplacements(group));
       createInitialReplicas(group);
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       if (leader != null) {
@@ -102,9 +104,8 @@ final class MembershipReconciler {
     }
     try {
       List<Integer> nodeIds =
-          ReplicaPlacer.create(
-                  context.state(), context::canHostNewReplica, List.of(group.groupId()))
-              .placeGroup(group.initialVoters().size());
+          ReplicaPlacer.create(context.state(), context, List.of(group.groupId()))
+              .placeSubstitute(group);
       steps.propose(
           List.of("recreate"), new CatalogCommand.RecreateGroup(group.groupId(), nodeIds));
     } catch (RefusalException e) {
@@ -131,7 +132,9 @@ final class MembershipReconciler {
           new GroupRequest.RemoveLearner(group.groupId(), recordedIndex, surplus.replicaId()));
       return;
     }
-    group.replacements().forEach(replacement -> advanceReplacement(group, leader, replacement));
+    scheduler
+        .listEffectiveReplacements(group)
+        .forEach(replacement -> advanceReplacement(group, leader, replacement));
   }
 
   private void advanceReplacement(
@@ -239,10 +242,16 @@ final class MembershipReconciler {
         && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.getOperations());
   }
 
-  /** A pause holds a promotion back, unless that would leave the group short of a voter. */
-  private boolean mayPromote(NodeMonitor.Leader leader, Replacement replacement) {
-    return replacement.operationId() == Replacement.REPAIR
-        || context.getOperations().isRunning(replacement.operationId())
-        || !leader.isResponsive(replacement.outgoing());
+  /**
+   * A pause holds a promotion back, unless that would leave the group short of a voter, or a
+   * running operation has planned the same replacement.
+   */
+  boolean mayPromote(NodeMonitor.Leader leader, Replacement replacement) {
+    return !context.isPaused(replacement)
+        || !leader.isResponsive(replacement.outgoing())
+        || context.getOperations().listRunning().stream()
+            .map(operation -> operation.getPlanOrEmpty().findReplicaMove(replacement.outgoing()))
+            .anyMatch(
+                move -> move != null && move.targetNodeId() == replacement.incoming().nodeId());
   }
 }

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogOperation;
 import java.util.Collections;
@@ -34,7 +35,7 @@ final class OperationOrder {
           SpecChecks.listNamedNodes(earlier.spec()), SpecChecks.listNamedNodes(spec));
     }
     if (spec instanceof OperationSpec.Move || earlier.spec() instanceof OperationSpec.Move) {
-      return movesPartitions(spec) && movesPartitions(earlier.spec()) && earlier.handoff() == null;
+      return earlier.handoff() == null || earlier.state() == OperationState.PAUSED;
     }
     return true;
   }

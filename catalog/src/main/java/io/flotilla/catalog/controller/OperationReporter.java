@@ -2,6 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.ExclusionReason;
 import io.flotilla.catalog.planner.Names;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogOperation;
@@ -25,6 +26,7 @@ final class OperationReporter {
   private final ControllerContext context;
   private final OperationStarter starter;
   private final MembershipReconciler membership;
+  private final ReplacementScheduler scheduler;
 
   /** By unfinished operation. Measurements fall back between the rounds of a catch-up. */
   private final Map<Long, Map<Plan.ReplicaMove, Long>> highestBytesCopiedByMove = new TreeMap<>();
@@ -33,10 +35,14 @@ final class OperationReporter {
   private final Map<Long, Long> highestBytesCopied = new TreeMap<>();
 
   OperationReporter(
-      ControllerContext context, OperationStarter starter, MembershipReconciler membership) {
+      ControllerContext context,
+      OperationStarter starter,
+      MembershipReconciler membership,
+      ReplacementScheduler scheduler) {
     this.context = context;
     this.starter = starter;
     this.membership = membership;
+    this.scheduler = scheduler;
   }
 
   AdminResponse.Operation describeOperation(CatalogOperation operation) {
@@ -155,7 +161,14 @@ final class OperationReporter {
     if (leader == null) {
       return "it has no leader" + (downMembers.isEmpty() ? "" : "; " + downText);
     }
-    for (Replacement replacement : group.replacements()) {
+    for (Replacement replacement : scheduler.listEffectiveReplacements(group)) {
+      if (!membership.mayPromote(leader, replacement)) {
+        if (plan.replacesVoter(group.groupId(), replacement.outgoing())) {
+          return "operation %d, which replaces node %d too, is paused"
+              .formatted(replacement.operationId(), replacement.outgoing().nodeId());
+        }
+        continue;
+      }
       String refusal =
           downMembers.contains(replacement.incoming())
               ? "it is down"
@@ -166,19 +179,21 @@ final class OperationReporter {
       }
     }
     for (Member voter : group.configuration().voters()) {
-      if (group.replacements().isEmpty()
-          && group.findSurplusLearner() == null
-          && plan.replacesVoter(group.groupId(), voter)
-          && context.createPlacer().findSuccessor(context.getFleet(), group, voter, List.of())
-              == null) {
-        return "no running node on another host can replace node %d; add a node"
-            .formatted(voter.nodeId());
+      String reason = scheduler.findBlockedReason(voter);
+      if (reason != null && plan.replacesVoter(group.groupId(), voter)) {
+        return reason;
       }
     }
-    boolean needsAllVoters =
-        plan.createsGroup(group.groupId()) || leader.leadership().remoteBytes() > 0;
-    return needsAllVoters && !downMembers.isEmpty()
-        ? "it needs every voter, and " + downText
-        : null;
+    boolean copiesHistory = leader.leadership().remoteBytes() > 0;
+    if ((copiesHistory || plan.createsGroup(group.groupId())) && !downMembers.isEmpty()) {
+      return "it needs every voter, and " + downText;
+    }
+    for (Member voter : group.configuration().voters()) {
+      if (copiesHistory && context.nodes().isFullFor(voter.nodeId(), 0)) {
+        return "it needs every voter, and "
+            + ExclusionReason.FULL_DISK.describeNode(voter.nodeId());
+      }
+    }
+    return null;
   }
 }

@@ -124,7 +124,8 @@ final class OperationStarter {
           context.getFleet().resolveSubstitute(move.toGroup()));
     }
     if (spec instanceof OperationSpec.ReplaceNode replace
-        && context.hasTimedOut(replace.withNode())) {
+        && context.hasTimedOut(replace.withNode())
+        && !context.getMaintenance().isInMaintenance(replace.withNode())) {
       return new OperationSpec.RetireNodes(List.of(replace.node()));
     }
     return spec;

@@ -44,6 +44,16 @@ final class PartitionMonitor {
         : null;
   }
 
+  /** Returns a description of the group's present partitions below {@code maxAgeNanos}, or null. */
+  @Nullable Description findRecentDescription(int groupId, long maxAgeNanos) {
+    Description description = descriptions.get(groupId);
+    return description != null
+            && environment.scheduler().getNanoTime() - description.requestedNanos() < maxAgeNanos
+            && description.statusesById().size() == state.getPartitions().countOwnedBy(groupId)
+        ? description
+        : null;
+  }
+
   GroupResponse.@Nullable PartitionStatus findStatus(int partitionId, long minCatalogIndex) {
     Description description =
         findDescription(state.getPartitions().getOwner(partitionId), minCatalogIndex);
@@ -92,11 +102,7 @@ final class PartitionMonitor {
   }
 
   private boolean isFresh(int groupId) {
-    Description description = descriptions.get(groupId);
-    return description != null
-        && environment.scheduler().getNanoTime() - description.requestedNanos()
-            < environment.tuning().describeIntervalNanos()
-        && description.statusesById().size() == state.getPartitions().countOwnedBy(groupId);
+    return findRecentDescription(groupId, environment.tuning().describeIntervalNanos()) != null;
   }
 
   private void describeGroup(int groupId, Messenger.Callback<Description> callback) {

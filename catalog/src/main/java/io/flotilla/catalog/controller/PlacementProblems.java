@@ -7,7 +7,9 @@ import io.flotilla.catalog.state.Fleet;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Finds the groups that one failure would stop, although all their voters are healthy. */
@@ -16,6 +18,7 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
   private static final int MIN_REPLICATION_FACTOR = 3;
 
   void addProblems() {
+    fleet.listGroups().forEach(this::addHostProblem);
     int replicationFactor = fleet.getReplicationFactor();
     if (replicationFactor < MIN_REPLICATION_FACTOR) {
       problems.addProblem(
@@ -38,6 +41,24 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
     // Nobody expects a cluster in one zone to survive the loss of that zone.
     if (zones.size() > 1) {
       zones.stream().filter(zone -> !zone.isEmpty()).forEach(this::addZoneProblem);
+    }
+  }
+
+  /** No placement causes this, but a node can restart on the host of another voter. */
+  private void addHostProblem(CatalogGroup group) {
+    Map<String, Integer> nodeIdsByHost = new HashMap<>();
+    for (Member voter : group.configuration().voters()) {
+      String host = fleet.getNode(voter.nodeId()).info().host();
+      Integer otherNodeId = nodeIdsByHost.put(host, voter.nodeId());
+      if (otherNodeId != null) {
+        problems.addProblem(
+            selectKind(ProblemKind.ZONE_DEPENDENCY),
+            "The voters of %s on nodes %d and %d share host '%s', so they fail together. A rebalance separates them if another host has a node"
+                .formatted(Names.formatGroup(group.groupId()), otherNodeId, voter.nodeId(), host),
+            problems.selectPartitionsOfGroup(group.groupId()),
+            "flotilla rebalance --wait");
+        return;
+      }
     }
   }
 

@@ -92,7 +92,7 @@ final class RecoveryReconciler {
   /** One at a time, so that the second copy exists as early as possible. */
   private void addVoter(CatalogGroup group) {
     if (group.needsAddition() && group.replacements().stream().noneMatch(Replacement::isAddition)) {
-      NodeInfo target = context.createPlacer().findAddition(context.getFleet(), group);
+      NodeInfo target = context.createPlacer().findAddition(group);
       if (target != null) {
         steps.propose(
             List.of("replace", group.groupId()),

@@ -3,15 +3,18 @@ package io.flotilla.catalog.controller;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.planner.ExclusionReason;
 import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.Fleet;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,17 +34,40 @@ final class ReplacementScheduler {
   /** Since when each member has been absent from the reports of its running node. */
   private Map<Member, Long> missingSinceNanos = new HashMap<>();
 
+  /** By node ID. Maintenance can end while the node is still starting. */
+  private final Map<Integer, Long> lastMaintenanceNanos = new HashMap<>();
+
+  /** The repairs that have no node but the learner of another replacement, by that replacement. */
+  private final Map<Replacement, Replacement> redirections = new HashMap<>();
+
+  /** By outgoing voter, why the last pass could not begin its planned replacement. */
+  private final Map<Member, String> blockedReasons = new HashMap<>();
+
   ReplacementScheduler(ControllerContext context) {
     this.context = context;
     this.nodes = context.nodes();
   }
 
+  /** Returns the replacements of {@code group}, each with the voter that it is to demote now. */
+  List<Replacement> listEffectiveReplacements(CatalogGroup group) {
+    return group.replacements().stream()
+        .map(replacement -> redirections.getOrDefault(replacement, replacement))
+        .toList();
+  }
+
+  @Nullable String findBlockedReason(Member outgoing) {
+    return blockedReasons.get(outgoing);
+  }
+
   void reconcile() {
     placer = null;
+    redirections.clear();
+    blockedReasons.clear();
     if (!context.hasNodeStates()) {
       return;
     }
     trackMissingReplicas();
+    trackMaintenance();
     List<CatalogOperation> running = context.getOperations().listRunning();
     for (CatalogGroup group : context.getFleet().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
@@ -49,7 +75,7 @@ final class ReplacementScheduler {
         continue;
       }
       for (Replacement replacement : group.replacements()) {
-        if (isObsolete(replacement, leader, running)
+        if (isObsolete(group, replacement, leader, running)
             || hasStayedFull(group, replacement.incoming().nodeId())) {
           context
               .steps()
@@ -65,14 +91,18 @@ final class ReplacementScheduler {
   }
 
   private boolean isObsolete(
-      Replacement replacement, NodeMonitor.Leader leader, List<CatalogOperation> running) {
+      CatalogGroup group,
+      Replacement replacement,
+      NodeMonitor.Leader leader,
+      List<CatalogOperation> running) {
     Member incoming = replacement.incoming();
     return hasLostData(incoming, leader)
         || isNeedlessRebuild(replacement, leader)
         || context.hasTimedOut(incoming.nodeId())
         || !context.state().acceptsReplicas(incoming.nodeId())
-        || (replacement.operationId() == Replacement.REPAIR
-            && running.stream().anyMatch(operation -> namesOtherSuccessor(operation, replacement)));
+        || ((replacement.operationId() == Replacement.REPAIR || context.isPaused(replacement))
+            && running.stream()
+                .anyMatch(operation -> namesOtherSuccessor(operation, group, replacement)));
   }
 
   /** Returns whether a repair would delete a voter that follows its leader again. */
@@ -90,10 +120,12 @@ final class ReplacementScheduler {
         && nodes.isFullFor(nodeId, context.tuning().blockingTimeoutNanos());
   }
 
-  private static boolean namesOtherSuccessor(CatalogOperation operation, Replacement replacement) {
+  private boolean namesOtherSuccessor(
+      CatalogOperation operation, CatalogGroup group, Replacement replacement) {
     return operation.spec() instanceof OperationSpec.ReplaceNode(int nodeId, int withNodeId)
         && nodeId == replacement.outgoing().nodeId()
-        && withNodeId != replacement.incoming().nodeId();
+        && withNodeId != replacement.incoming().nodeId()
+        && getPlacer().findExclusion(group, replacement.outgoing(), withNodeId) == null;
   }
 
   private boolean hasLostData(Member member, NodeMonitor.Leader leader) {
@@ -125,6 +157,22 @@ final class ReplacementScheduler {
     missingSinceNanos = missing;
   }
 
+  private void trackMaintenance() {
+    long nowNanos = context.scheduler().getNanoTime();
+    lastMaintenanceNanos
+        .values()
+        .removeIf(nanos -> nowNanos - nanos >= context.tuning().blockingTimeoutNanos());
+    for (CatalogNode node : context.getFleet().listNodes()) {
+      if (context.getMaintenance().isInMaintenance(node.getNodeId())) {
+        lastMaintenanceNanos.put(node.getNodeId(), nowNanos);
+      }
+    }
+  }
+
+  private boolean hasRecentMaintenance(int nodeId) {
+    return lastMaintenanceNanos.containsKey(nodeId);
+  }
+
   /** Failed voters go first and at once. Working ones go one at a time, to bound the copying. */
   private void beginNextReplacement(
       CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
@@ -136,68 +184,114 @@ final class ReplacementScheduler {
         return;
       }
     }
+    if (!group.replacements().stream().allMatch(context::isPaused)) {
+      return;
+    }
     for (Member voter : group.configuration().voters()) {
-      if (!group.replacements().isEmpty()
-          || beginPlanned(group, voter, running)
-          || beginEvacuation(group, leader, voter, running)) {
+      if (group.findReplacement(voter.replicaId()) == null
+          && (beginPlanned(group, voter, running)
+              || beginEvacuation(group, leader, voter, running))) {
         return;
       }
     }
   }
 
+  /** The latest operation goes first, because a node replacement overtakes the earlier ones. */
   private boolean beginPlanned(CatalogGroup group, Member voter, List<CatalogOperation> running) {
-    for (CatalogOperation operation : running) {
-      Plan plan = operation.getPlanOrEmpty();
-      if (plan.replacesVoter(group.groupId(), voter)) {
-        Plan.ReplicaMove move = plan.findReplicaMove(voter);
-        return (move != null && isEligible(group, voter, move.targetNodeId()))
-            ? beginOnNode(group, voter, move.targetNodeId(), operation.operationId())
-            : beginOnBestNode(group, voter, operation.operationId());
+    for (CatalogOperation operation : running.reversed()) {
+      if (operation.getPlanOrEmpty().replacesVoter(group.groupId(), voter)) {
+        return beginOnTarget(
+            group, voter, findPlannedTarget(group, voter, operation), operation.operationId());
       }
     }
     return false;
+  }
+
+  /** Returns the planned successor or a substitute, or records why there is none. */
+  private @Nullable NodeInfo findPlannedTarget(
+      CatalogGroup group, Member voter, CatalogOperation operation) {
+    Plan plan = operation.getPlanOrEmpty();
+    Plan.ReplicaMove move = plan.findReplicaMove(voter);
+    if (move != null) {
+      int nodeId = move.targetNodeId();
+      ExclusionReason reason = getPlacer().findExclusion(group, voter, nodeId);
+      if (reason == null || (reason == ExclusionReason.DOWN && !context.hasTimedOut(nodeId))) {
+        return context.getFleet().getNode(nodeId).info();
+      }
+      if (operation.spec() instanceof OperationSpec.ReplaceNode
+          && (hasRecentMaintenance(nodeId) || reason == ExclusionReason.INSUFFICIENT_SPACE)) {
+        blockedReasons.put(voter, reason.describeNode(nodeId));
+        return null;
+      }
+    }
+    NodeInfo target = getPlacer().findSuccessor(group, voter);
+    // Only a retirement is worth the loss of a zone.
+    if (target != null
+        && (plan.retiredNodeIds().contains(voter.nodeId())
+            || getPlacer().compareZones(group, voter, target) <= 0)) {
+      return target;
+    }
+    blockedReasons.put(
+        voter,
+        "no running node %s can replace node %d%s; add a node"
+            .formatted(
+                target == null ? "on another host" : "outside the zones of the other voters",
+                voter.nodeId(),
+                getPlacer().describeExclusions(group, voter)));
+    return null;
   }
 
   private boolean beginRepair(
       CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
     int nodeId = voter.nodeId();
     if (nodes.isUp(nodeId)) {
-      return isEligible(group, voter, nodeId)
+      return canRebuild(group, voter)
           ? beginOnNode(group, voter, nodeId, Replacement.REPAIR)
-          : beginOnBestNode(group, voter, Replacement.REPAIR);
+          : beginOnBestNode(group, voter);
     }
     boolean blocking = context.hasTimedOut(nodeId) && needsAllVoters(group, leader, running);
     boolean dead = nodes.isSilentFor(nodeId, context.getDeadTimeoutNanos()) && !isOutage();
     return (blocking || dead)
-        && !context.getMaintenance().isInMaintenance(nodeId)
+        && !hasRecentMaintenance(nodeId)
         && !leader.isResponsive(voter)
-        && beginOnBestNode(group, voter, Replacement.REPAIR);
+        && (beginOnBestNode(group, voter) || redirectReplacement(group, leader, voter));
+  }
+
+  /**
+   * Lets the learner of a working voter succeed {@code failed} instead. That learner can occupy the
+   * only free host, and is not promoted while another voter is down.
+   */
+  private boolean redirectReplacement(
+      CatalogGroup group, NodeMonitor.Leader leader, Member failed) {
+    Fleet fleet = context.getFleet();
+    for (Replacement replacement : group.replacements()) {
+      String host = fleet.getNode(replacement.incoming().nodeId()).info().host();
+      if (!replacement.isAddition()
+          && leader.isResponsive(replacement.outgoing())
+          && Collections.frequency(fleet.listOccupiedHosts(group, failed), host) == 1) {
+        redirections.put(
+            replacement, new Replacement(failed, replacement.incoming(), Replacement.REPAIR));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Replaces a voter whose disk stays full, after the same delays as one whose node stays down. */
   private boolean beginEvacuation(
       CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
-    if (!hasStayedFull(group, voter.nodeId())
-        || !(needsAllVoters(group, leader, running)
-            || nodes.isFullFor(voter.nodeId(), context.getDeadTimeoutNanos()))) {
-      return false;
-    }
-    long requiredBytes = leader.leadership().storedBytes() + leader.leadership().remoteBytes();
-    NodeInfo target =
-        getPlacer()
-            .findSuccessor(
-                context.getFleet(),
-                group,
-                voter,
-                List.of(),
-                nodeId -> nodes.getUsableDiskBytes(nodeId) > requiredBytes);
-    return beginOnTarget(group, voter, target, Replacement.REPAIR);
+    return hasStayedFull(group, voter.nodeId())
+        && nodes.isUp(voter.nodeId())
+        && !context.getMaintenance().isInMaintenance(voter.nodeId())
+        && (needsAllVoters(group, leader, running)
+            || nodes.isFullFor(voter.nodeId(), context.getDeadTimeoutNanos()))
+        && beginOnBestNode(group, voter);
   }
 
   /** Adoption, promotion and the completion of a new group each wait for every voter. */
   private boolean needsAllVoters(
       CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
-    if (!group.replacements().isEmpty()) {
+    if (!group.replacements().stream().allMatch(context::isPaused)) {
       return true;
     }
     int groupId = group.groupId();
@@ -223,13 +317,12 @@ final class ReplacementScheduler {
         > Math.max(1, MAX_DOWN_FRACTION * memberNodeIds.size());
   }
 
-  private boolean isEligible(CatalogGroup group, Member outgoing, int nodeId) {
-    Fleet fleet = context.getFleet();
-    return context.state().acceptsReplicas(nodeId)
-        && !context.hasTimedOut(nodeId)
-        && !hasStayedFull(group, nodeId)
-        && (nodeId == outgoing.nodeId() || !context.getMaintenance().isInMaintenance(nodeId))
-        && !fleet.listOccupiedHosts(group, outgoing).contains(fleet.getNode(nodeId).info().host());
+  /** A successor on the node of {@code voter} reuses its segments, also during maintenance. */
+  private boolean canRebuild(CatalogGroup group, Member voter) {
+    ExclusionReason reason = getPlacer().findExclusion(group, voter, voter.nodeId());
+    return reason != ExclusionReason.RETIRED
+        && reason != ExclusionReason.SHARED_HOST
+        && !hasStayedFull(group, voter.nodeId());
   }
 
   private ReplicaPlacer getPlacer() {
@@ -239,16 +332,9 @@ final class ReplacementScheduler {
     return placer;
   }
 
-  private boolean beginOnBestNode(CatalogGroup group, Member outgoing, long operationId) {
-    NodeInfo target =
-        getPlacer()
-            .findSuccessor(
-                context.getFleet(),
-                group,
-                outgoing,
-                List.of(),
-                nodeId -> !hasStayedFull(group, nodeId));
-    return beginOnTarget(group, outgoing, target, operationId);
+  private boolean beginOnBestNode(CatalogGroup group, Member outgoing) {
+    return beginOnTarget(
+        group, outgoing, getPlacer().findSuccessor(group, outgoing), Replacement.REPAIR);
   }
 
   private boolean beginOnTarget(
@@ -256,7 +342,7 @@ final class ReplacementScheduler {
     if (target == null) {
       return false;
     }
-    getPlacer().recordMove(group.groupId(), outgoing.nodeId(), target.nodeId());
+    getPlacer().recordMove(group, outgoing, target.nodeId());
     return beginOnNode(group, outgoing, target.nodeId(), operationId);
   }
 

@@ -1,6 +1,8 @@
 package io.flotilla.catalog.planner;
 
+import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.raft.Member;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows beyond the catalog's state. Values that were not measured are zero. */
@@ -12,7 +14,13 @@ public interface Measurements {
     return false;
   }
 
-  long getFreeDiskBytes(int nodeId);
+  /** Returns whether the node is up and not about to exit. */
+  default boolean isServing(int nodeId) {
+    return isUp(nodeId);
+  }
+
+  /** Returns the free space beyond the node's reserve, which is negative on a full disk. */
+  long getUsableDiskBytes(int nodeId);
 
   default long getMaxHeapBytes(int nodeId) {
     return 0;
@@ -20,6 +28,21 @@ public interface Measurements {
 
   /** Returns the size of one replica of the group. */
   long getStoredBytes(int groupId);
+
+  /** Returns the size of the history that the group has not adopted yet. */
+  default long getRemoteBytes(int groupId) {
+    return 0;
+  }
+
+  /** Returns the part of {@link #getRemoteBytes} that the group's slowest voter lacks. */
+  default long getUncopiedBytes(int groupId) {
+    return 0;
+  }
+
+  /** Returns the part of {@link #getStoredBytes} that {@code member} has yet to copy. */
+  default long getMissingBytes(CatalogGroup group, Member member) {
+    return 0;
+  }
 
   /** Returns the latest status from the partition's owner. */
   GroupResponse.@Nullable PartitionStatus findPartition(int partitionId);

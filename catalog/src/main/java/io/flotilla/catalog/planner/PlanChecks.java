@@ -3,20 +3,21 @@ package io.flotilla.catalog.planner;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Plan;
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /** Refuses a plan that needs a group without a quorum or that would overfill a disk or a heap. */
 final class PlanChecks {
-  /** The part of a node's free space that copies may use. The rest is left for new appends. */
-  private static final double USABLE_FREE_FRACTION = 0.9;
-
   private final CatalogState state;
   private final Measurements measurements;
   private final Plan plan;
@@ -34,22 +35,27 @@ final class PlanChecks {
   }
 
   private void checkQuorums() throws RefusalException {
-    SortedSet<Integer> groupIds = new TreeSet<>();
+    NavigableSet<Integer> groupIds = new TreeSet<>();
     plan.replicaMoves().forEach(move -> groupIds.add(move.groupId()));
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       groupIds.add(state.getPartitions().getOwner(move.partitionId()));
       groupIds.add(move.destinationGroupId());
     }
+    // A group is deleted when its leader confirms that it holds nothing, or if it never had one.
+    plan.droppedGroupIds().stream()
+        .filter(groupId -> state.getFleet().getGroup(groupId).isCreated())
+        .forEach(groupIds::add);
     for (int groupId : groupIds) {
       CatalogGroup group = state.getFleet().findGroup(groupId);
       if (group != null && !group.configuration().hasQuorum(this::isAvailable)) {
         List<Member> missing =
             group.configuration().voters().stream().filter(v -> !isAvailable(v)).toList();
         throw new RefusalException(
-            "The operation needs %s, which has no quorum: nodes %s are down or have lost their data; start them first"
+            "The operation needs %s, which has no quorum: nodes %s are down or have lost their data; start them first, or if they are lost run '%s'"
                 .formatted(
                     Names.formatGroup(groupId),
-                    Names.formatList(CatalogState.listNodeIds(missing))));
+                    Names.formatList(CatalogState.listNodeIds(missing)),
+                    Names.formatRecoveryCommand(groupId)));
       }
     }
   }
@@ -59,19 +65,51 @@ final class PlanChecks {
   }
 
   private void checkDiskSpace() throws RefusalException {
-    for (Map.Entry<Integer, Long> entry : computeIncomingBytes(state, plan).entrySet()) {
+    DiskBudget budget = DiskBudget.createForPlan(state, measurements);
+    Plan added = plan.withPartitionMoves(budget.listHandoffs(plan.partitionMoves()));
+    for (Map.Entry<Integer, Long> entry :
+        computeIncomingBytes(state, added, budget::getAddedBytes).entrySet()) {
       int nodeId = entry.getKey();
-      long freeBytes = measurements.getFreeDiskBytes(nodeId);
-      if (measurements.isUp(nodeId) && entry.getValue() > USABLE_FREE_FRACTION * freeBytes) {
+      if (measurements.isUp(nodeId)
+          && !budget.hasRoom(nodeId, entry.getValue())
+          && !canEvacuate(nodeId, added.partitionMoves())) {
         throw new RefusalException(
-            "The operation would overfill the disk of node %d: incoming_bytes=%d free_bytes=%d; add nodes or disk space, keep more groups, or shorten the retention"
-                .formatted(nodeId, entry.getValue(), freeBytes));
+            "The operation would overfill the disk of node %d: %s; add nodes or disk space, keep more groups, or shorten the retention"
+                .formatted(nodeId, budget.describeShortage(nodeId, entry.getValue())));
       }
     }
   }
 
+  /** A full node copies nothing, and its voters are replaced when they block {@code moves}. */
+  private boolean canEvacuate(int nodeId, List<Plan.PartitionMove> moves) {
+    if (measurements.getUsableDiskBytes(nodeId) >= 0
+        || state.getMaintenance().isInMaintenance(nodeId)) {
+      return false;
+    }
+    DiskBudget budget = DiskBudget.createForPlan(state, measurements);
+    budget.reserveHistory(moves);
+    ReplicaPlacer placer =
+        ReplicaPlacer.create(
+            state, measurements, budget, plan.retiredNodeIds(), plan.droppedGroupIds());
+    Set<Integer> destinationIds = new HashSet<>();
+    moves.forEach(move -> destinationIds.add(move.destinationGroupId()));
+    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+      for (Member voter : group.configuration().voters()) {
+        if (voter.nodeId() == nodeId && destinationIds.contains(group.groupId())) {
+          NodeInfo successor = placer.findSuccessor(group, voter);
+          if (successor == null) {
+            return false;
+          }
+          placer.recordMove(group, voter, successor.nodeId());
+        }
+      }
+    }
+    return true;
+  }
+
   /** Returns the bytes that {@code plan} copies to each node. */
-  static SortedMap<Integer, Long> computeIncomingBytes(CatalogState state, Plan plan) {
+  static SortedMap<Integer, Long> computeIncomingBytes(
+      CatalogState state, Plan plan, ToLongFunction<Plan.ReplicaMove> replicaBytes) {
     Map<Integer, Long> byGroup = new HashMap<>();
     plan.partitionMoves()
         .forEach(move -> byGroup.merge(move.destinationGroupId(), move.sizeBytes(), Long::sum));
@@ -87,7 +125,7 @@ final class PlanChecks {
     for (Plan.ReplicaMove move : plan.replicaMoves()) {
       byNode.merge(
           move.targetNodeId(),
-          move.sizeBytes() + byGroup.getOrDefault(move.groupId(), 0L),
+          replicaBytes.applyAsLong(move) + byGroup.getOrDefault(move.groupId(), 0L),
           Long::sum);
     }
     return byNode;

@@ -39,7 +39,8 @@ public final class PlanSummary {
     plan.droppedGroupIds().forEach(groupId -> steps.add("Delete group " + groupId));
     plan.retiredNodeIds().forEach(nodeId -> steps.add("Retire node " + nodeId));
     long busiestNodeBytes =
-        PlanChecks.computeIncomingBytes(state, plan).values().stream().reduce(0L, Math::max);
+        PlanChecks.computeIncomingBytes(state, plan, Plan.ReplicaMove::sizeBytes).values().stream()
+            .reduce(0L, Math::max);
     long estimatedMillis =
         steps.isEmpty() ? 0 : FIXED_MILLIS + busiestNodeBytes / COPY_BYTES_PER_MILLI;
     return new AdminResponse.Plan(

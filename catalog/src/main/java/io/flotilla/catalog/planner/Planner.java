@@ -6,6 +6,7 @@ import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Fleet;
 import io.flotilla.catalog.state.Plan;
+import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -15,10 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Turns the goal of an operation into a {@link Plan}. It changes nothing. */
 public final class Planner {
@@ -28,16 +26,18 @@ public final class Planner {
   private final CatalogState state;
   private final Fleet fleet;
   private final Measurements measurements;
+  private final DiskBudget budget;
 
   private Planner(CatalogState state, Measurements measurements) {
     this.state = state;
     this.fleet = state.getFleet();
     this.measurements = measurements;
+    this.budget = DiskBudget.createForPlan(state, measurements);
   }
 
   /** Places the first data groups. Init has checked that there are enough hosts. */
   public static CatalogCommand.Found planFounding(Founding founding) {
-    ReplicaPlacer placer = new ReplicaPlacer(founding.nodes());
+    ReplicaPlacer placer = ReplicaPlacer.createForFounding(founding.nodes());
     List<List<Integer>> groupNodeIds = new ArrayList<>();
     try {
       while (groupNodeIds.size() < founding.groupCount()) {
@@ -82,19 +82,25 @@ public final class Planner {
     ReplicaPlacer placer = createPlacer(retiredIds, droppedIds);
     List<Integer> keptIds = new ArrayList<>(listDataGroupIds());
     keptIds.removeAll(droppedIds);
-    List<Plan.NewGroup> newGroups = new ArrayList<>();
-    int replicationFactor = fleet.getReplicationFactor();
+    List<Integer> newIds = new ArrayList<>();
     for (int groupId = fleet.getNextGroupId(); keptIds.size() < resize.groups(); groupId++) {
-      newGroups.add(new Plan.NewGroup(groupId, placer.placeGroup(replicationFactor)));
+      newIds.add(groupId);
       keptIds.add(groupId);
     }
+    List<Plan.PartitionMove> partitionMoves = balancePartitions(keptIds);
+    budget.reserveHistory(partitionMoves);
+    List<Plan.NewGroup> newGroups = new ArrayList<>();
+    for (int groupId : newIds) {
+      newGroups.add(new Plan.NewGroup(groupId, placer.placePlannedGroup(groupId)));
+    }
     List<Plan.ReplicaMove> replicaMoves = planEvacuation(placer, retiredIds, droppedIds);
-    return new Plan(newGroups, droppedIds, retiredIds, balancePartitions(keptIds), replicaMoves);
+    return new Plan(newGroups, droppedIds, retiredIds, partitionMoves, replicaMoves);
   }
 
   private Plan planRebalance() {
-    return new Plan(
-        List.of(), List.of(), List.of(), balancePartitions(listDataGroupIds()), balanceReplicas());
+    List<Plan.PartitionMove> partitionMoves = balancePartitions(listDataGroupIds());
+    budget.reserveHistory(partitionMoves);
+    return new Plan(List.of(), List.of(), List.of(), partitionMoves, balanceReplicas());
   }
 
   private Plan planMove(OperationSpec.Move move) throws RefusalException {
@@ -119,18 +125,19 @@ public final class Planner {
 
   private Plan planReplacement(OperationSpec.ReplaceNode replace) throws RefusalException {
     int targetId = replace.withNode();
-    if (!state.acceptsReplicas(targetId) || !measurements.isUp(targetId)) {
+    ReplicaPlacer placer = createPlacer(List.of(), List.of());
+    ExclusionReason reason = placer.findExclusion(targetId);
+    if (reason != null) {
       throw new RefusalException(
-          "Node %d cannot take replicas because it is %s; choose another node"
-              .formatted(
-                  targetId, state.acceptsReplicas(targetId) ? "down" : "retiring or retired"));
+          "Node %d cannot take replicas because it %s; choose another node"
+              .formatted(targetId, reason.getDescription()));
     }
     String host = fleet.getNode(targetId).info().host();
     List<Integer> retiredIds = List.of(replace.node());
     List<Plan.ReplicaMove> moves = new ArrayList<>();
     for (CatalogGroup group : fleet.listGroups()) {
       for (Member voter : listVotersOn(group, retiredIds)) {
-        if (fleet.listOccupiedHosts(group, voter).contains(host)) {
+        if (placer.findExclusion(group, voter, targetId) == ExclusionReason.SHARED_HOST) {
           throw new RefusalException(
               "Node %d cannot replace node %d: host '%s' already has a member of %s; choose a node on another host"
                   .formatted(targetId, replace.node(), host, Names.formatGroup(group.groupId())));
@@ -159,27 +166,56 @@ public final class Planner {
       if (droppedIds.contains(group.groupId())) {
         continue;
       }
-      List<NodeInfo> planned = new ArrayList<>();
       for (Member voter : listVotersOn(group, retiredIds)) {
-        NodeInfo target = placer.findSuccessor(fleet, group, voter, planned);
-        if (target == null) {
-          throw new RefusalException(
-              "No node can take the replica of %s from node %d: it needs a running node on a host without a member of that group; add a node first"
-                  .formatted(Names.formatGroup(group.groupId()), voter.nodeId()));
-        }
-        planned.add(target);
-        placer.recordMove(group.groupId(), voter.nodeId(), target.nodeId());
-        moves.add(createReplicaMove(group, voter, target.nodeId()));
+        Replacement running = group.findReplacement(voter.replicaId());
+        int targetId =
+            running != null && placer.findExclusion(running.incoming().nodeId()) == null
+                ? running.incoming().nodeId()
+                : chooseSuccessor(placer, group, voter);
+        moves.add(createReplicaMove(group, voter, targetId));
       }
     }
     return moves;
   }
 
-  /** Moves replicas to nodes that have at least two fewer, without losing a zone. */
+  private int chooseSuccessor(ReplicaPlacer placer, CatalogGroup group, Member voter)
+      throws RefusalException {
+    NodeInfo target = placer.findSuccessor(group, voter);
+    if (target == null) {
+      throw new RefusalException(
+          "No node can take the replica of %s from node %d: it needs a running node with space on a host without a member of that group%s; add a node first"
+              .formatted(
+                  Names.formatGroup(group.groupId()),
+                  voter.nodeId(),
+                  placer.describeExclusions(group, voter)));
+    }
+    // A voter in any zone is better than one that is down.
+    if (measurements.isUp(voter.nodeId()) && placer.compareZones(group, voter, target) > 0) {
+      placer.checkZone(group, voter, target);
+    }
+    placer.recordMove(group, voter, target.nodeId());
+    return target.nodeId();
+  }
+
+  /**
+   * Separates voters that share a host or a zone, and then moves replicas to nodes that have at
+   * least two fewer, without losing a zone.
+   */
   private List<Plan.ReplicaMove> balanceReplicas() {
     ReplicaPlacer placer = createPlacer(List.of(), List.of());
-    Map<Integer, List<NodeInfo>> plannedByGroup = new HashMap<>();
-    Map<Member, Plan.ReplicaMove> moves = new LinkedHashMap<>();
+    List<Plan.ReplicaMove> moves = new ArrayList<>();
+    for (CatalogGroup group : fleet.listGroups()) {
+      List<Member> voters = listMovableVoters(placer, group);
+      voters.sort(Comparator.comparingInt(voter -> -placer.getReplicaCount(voter.nodeId())));
+      for (Member voter : voters) {
+        NodeInfo target = placer.findSuccessor(group, voter);
+        if (target != null
+            && (placer.sharesHost(group, voter) || placer.compareZones(group, voter, target) < 0)) {
+          placer.recordMove(group, voter, target.nodeId());
+          moves.add(createReplicaMove(group, voter, target.nodeId()));
+        }
+      }
+    }
     int highestCount =
         fleet.listNodes().stream()
             .mapToInt(n -> placer.getReplicaCount(n.getNodeId()))
@@ -188,22 +224,31 @@ public final class Planner {
     // The fullest nodes give first, so that no node gives a replica and then needs one.
     for (int count = highestCount; count >= 2; count--) {
       for (CatalogGroup group : fleet.listDataGroups()) {
-        List<NodeInfo> planned =
-            plannedByGroup.computeIfAbsent(group.groupId(), _ -> new ArrayList<>());
-        for (Member voter : group.configuration().voters()) {
-          if (placer.getReplicaCount(voter.nodeId()) < count || moves.containsKey(voter)) {
+        for (Member voter : listMovableVoters(placer, group)) {
+          if (placer.getReplicaCount(voter.nodeId()) < count) {
             continue;
           }
-          NodeInfo target = placer.findSuccessor(fleet, group, voter, planned);
-          if (target != null && placer.getReplicaCount(target.nodeId()) <= count - 2) {
-            planned.add(target);
-            placer.recordMove(group.groupId(), voter.nodeId(), target.nodeId());
-            moves.put(voter, createReplicaMove(group, voter, target.nodeId()));
+          NodeInfo target = placer.findSuccessor(group, voter);
+          if (target != null
+              && placer.getReplicaCount(target.nodeId()) <= count - 2
+              && placer.compareZones(group, voter, target) <= 0) {
+            placer.recordMove(group, voter, target.nodeId());
+            moves.add(createReplicaMove(group, voter, target.nodeId()));
           }
         }
       }
     }
-    return List.copyOf(moves.values());
+    return moves;
+  }
+
+  private List<Member> listMovableVoters(ReplicaPlacer placer, CatalogGroup group) {
+    List<Member> voters = new ArrayList<>(group.configuration().voters());
+    voters.removeIf(
+        voter ->
+            placer.hasSuccessor(voter)
+                || group.findReplacement(voter.replicaId()) != null
+                || state.getMaintenance().isInMaintenance(voter.nodeId()));
+    return voters;
   }
 
   private List<Plan.PartitionMove> balancePartitions(List<Integer> groupIds) {
@@ -252,13 +297,7 @@ public final class Planner {
   }
 
   private ReplicaPlacer createPlacer(List<Integer> retiredIds, List<Integer> droppedIds) {
-    return ReplicaPlacer.create(
-        state,
-        id ->
-            measurements.isUp(id)
-                && !measurements.hasOutdatedRelease(id)
-                && !retiredIds.contains(id),
-        droppedIds);
+    return ReplicaPlacer.create(state, measurements, budget, retiredIds, droppedIds);
   }
 
   private List<Integer> listDataGroupIds() {

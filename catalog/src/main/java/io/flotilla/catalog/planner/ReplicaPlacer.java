@@ -5,52 +5,108 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.Replacement;
+import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses nodes for replicas, and counts each choice against later ones. No two members of a group
- * share a host.
+ * Chooses the nodes of all replicas, planned or automatic, and counts each choice against later
+ * ones. Of the nodes without an {@link ExclusionReason}, it takes those in the zones with the
+ * fewest voters of the group, and of these the emptiest.
  */
 public final class ReplicaPlacer {
-  private final List<NodeInfo> candidates;
+  private static final int MAX_DESCRIBED_NODE_COUNT = 4;
+
+  /** What one new replica needs. {@code peers} are the nodes of its group's other future voters. */
+  private record Constraints(List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes) {}
+
+  /** The founding nodes have just answered init, and store nothing. */
+  private static final class FoundingMeasurements implements Measurements {
+    @Override
+    public boolean isUp(int nodeId) {
+      return true;
+    }
+
+    @Override
+    public long getUsableDiskBytes(int nodeId) {
+      return 0;
+    }
+
+    @Override
+    public long getStoredBytes(int groupId) {
+      return 0;
+    }
+
+    @Override
+    public GroupResponse.@Nullable PartitionStatus findPartition(int partitionId) {
+      return null;
+    }
+  }
+
+  private final CatalogState state;
+  private final DiskBudget budget;
+
+  /** The nodes that are neither retiring nor retired, by ID. */
+  private final Map<Integer, NodeInfo> candidates = new TreeMap<>();
+
+  /** The reasons that hold for every group. */
+  private final Map<Integer, ExclusionReason> exclusionsByNode = new HashMap<>();
 
   /** Data replicas only: a catalog replica is too small to make a node less empty. */
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
 
-  /** Creates a placer for nodes that have no replicas. */
-  public ReplicaPlacer(List<NodeInfo> candidates) {
-    this.candidates =
-        candidates.stream().sorted(Comparator.comparingInt(NodeInfo::nodeId)).toList();
+  /** The recorded moves, by outgoing voter. */
+  private final Map<Member, NodeInfo> successors = new HashMap<>();
+
+  private ReplicaPlacer(
+      CatalogState state, Measurements measurements, DiskBudget budget, List<NodeInfo> nodes) {
+    this.state = state;
+    this.budget = budget;
+    for (NodeInfo node : nodes) {
+      candidates.put(node.nodeId(), node);
+      exclusionsByNode.compute(
+          node.nodeId(), (id, _) -> findNodeExclusion(state, measurements, id));
+    }
   }
 
-  /**
-   * Creates a placer for the nodes that accept replicas and match {@code isCandidate}. Replicas of
-   * draining groups and of {@code droppedGroupIds} are not counted.
-   */
+  static ReplicaPlacer createForFounding(List<NodeInfo> nodes) {
+    CatalogState state = CatalogState.createEmpty();
+    var measurements = new FoundingMeasurements();
+    return new ReplicaPlacer(state, measurements, new DiskBudget(state, measurements), nodes);
+  }
+
+  /** Replicas of draining groups and of {@code droppedGroupIds} are not counted. */
   public static ReplicaPlacer create(
-      CatalogState state, IntPredicate isCandidate, List<Integer> droppedGroupIds) {
-    ReplicaPlacer placer =
-        new ReplicaPlacer(
-            state.getFleet().listNodes().stream()
-                .map(CatalogNode::info)
-                .filter(
-                    node ->
-                        state.acceptsReplicas(node.nodeId())
-                            && !state.getMaintenance().isInMaintenance(node.nodeId())
-                            && isCandidate.test(node.nodeId()))
-                .toList());
+      CatalogState state, Measurements measurements, List<Integer> droppedGroupIds) {
+    return create(
+        state, measurements, new DiskBudget(state, measurements), List.of(), droppedGroupIds);
+  }
+
+  static ReplicaPlacer create(
+      CatalogState state,
+      Measurements measurements,
+      DiskBudget budget,
+      List<Integer> retiredNodeIds,
+      List<Integer> droppedGroupIds) {
+    List<NodeInfo> nodes =
+        state.getFleet().listNodes().stream()
+            .map(CatalogNode::info)
+            .filter(node -> state.acceptsReplicas(node.nodeId()))
+            .filter(node -> !retiredNodeIds.contains(node.nodeId()))
+            .toList();
+    var placer = new ReplicaPlacer(state, measurements, budget, nodes);
     for (CatalogGroup group : state.getFleet().listDataGroups()) {
       if (!droppedGroupIds.contains(group.groupId())
           && !state.getOperations().isDraining(group.groupId())) {
@@ -64,74 +120,215 @@ public final class ReplicaPlacer {
     return replicaCounts.get(nodeId);
   }
 
-  public void recordMove(int groupId, int fromNodeId, int toNodeId) {
-    if (groupId != CATALOG_GROUP_ID) {
-      replicaCounts.addTo(fromNodeId, -1);
-      replicaCounts.addTo(toNodeId, 1);
+  boolean hasSuccessor(Member voter) {
+    return successors.containsKey(voter);
+  }
+
+  public void recordMove(CatalogGroup group, Member outgoing, int targetNodeId) {
+    successors.put(outgoing, getNode(targetNodeId));
+    if (group.groupId() != CATALOG_GROUP_ID) {
+      replicaCounts.addTo(outgoing.nodeId(), -1);
+      replicaCounts.addTo(targetNodeId, 1);
+      budget.reserveBytes(targetNodeId, budget.getReplicaBytes(group.groupId()));
     }
   }
 
-  /** Returns the emptiest nodes for a new group, in different zones where equally empty. */
+  /** Returns the nodes for a new group that receives no history. */
   public List<Integer> placeGroup(int replicationFactor) throws RefusalException {
+    return chooseNodes(replicationFactor, /* replicaBytes= */ 0, /* checksZones= */ false);
+  }
+
+  /** Returns the nodes for the substitute of {@code group}, which has never had a leader. */
+  public List<Integer> placeSubstitute(CatalogGroup group) throws RefusalException {
+    return chooseNodes(
+        group.initialVoters().size(), budget.releaseGroup(group), /* checksZones= */ false);
+  }
+
+  /** Returns the nodes for the new group {@code groupId} of a plan. */
+  List<Integer> placePlannedGroup(int groupId) throws RefusalException {
+    return chooseNodes(
+        state.getFleet().getReplicationFactor(),
+        budget.getReplicaBytes(groupId),
+        /* checksZones= */ true);
+  }
+
+  private List<Integer> chooseNodes(int voterCount, long replicaBytes, boolean checksZones)
+      throws RefusalException {
     List<NodeInfo> chosen = new ArrayList<>();
-    while (chosen.size() < replicationFactor) {
-      List<NodeInfo> eligible = listEligible(chosen.stream().map(NodeInfo::host).toList());
-      if (eligible.isEmpty()) {
+    while (chosen.size() < voterCount) {
+      var constraints =
+          new Constraints(chosen, chosen.stream().map(NodeInfo::host).toList(), replicaBytes);
+      List<NodeInfo> best = listBestNodes(constraints, candidates.values().stream());
+      if (best.isEmpty()) {
         throw new RefusalException(
-            ("A group needs running nodes on different hosts: replication_factor=%d available_hosts=%d;"
-                    + " add nodes on other hosts")
-                .formatted(replicationFactor, chosen.size()));
+            "A group needs running nodes on different hosts: replication_factor=%d available_hosts=%d%s; add nodes on other hosts"
+                .formatted(voterCount, chosen.size(), describeExclusions(constraints, _ -> true)));
       }
-      eligible = keepLowest(eligible, node -> getReplicaCount(node.nodeId()));
-      NodeInfo node = chooseFromLargestDomain(keepLowest(eligible, n -> countInZone(chosen, n)));
+      NodeInfo node = chooseFromLargestDomain(best);
+      if (checksZones) {
+        checkZone(constraints, node, voterCount);
+      }
       chosen.add(node);
       replicaCounts.addTo(node.nodeId(), 1);
+      budget.reserveBytes(node.nodeId(), replicaBytes);
     }
     return chosen.stream().map(NodeInfo::nodeId).sorted().toList();
   }
 
+  /** Returns the best other node to succeed {@code outgoing}, or null if none is eligible. */
+  public @Nullable NodeInfo findSuccessor(CatalogGroup group, Member outgoing) {
+    return findBestNode(createConstraints(group, outgoing), outgoing);
+  }
+
   /**
-   * Returns the best other node to succeed {@code outgoing}, or null if none is eligible. Zones
-   * count before emptiness, so that a replacement does not reduce the zones of a group needlessly.
-   *
-   * @param planned nodes that are about to join the group in the place of other members
+   * Returns the best node for a further voter of the recovered {@code group}, or null if none is
+   * eligible. A former member reuses its segments, so a node without room is the last resort.
    */
-  public @Nullable NodeInfo findSuccessor(
-      Fleet fleet, CatalogGroup group, Member outgoing, List<NodeInfo> planned) {
-    return findSuccessor(fleet, group, outgoing, planned, _ -> true);
-  }
-
-  /** Chooses only among the nodes whose IDs match {@code hasRoom}. */
-  public @Nullable NodeInfo findSuccessor(
-      Fleet fleet,
-      CatalogGroup group,
-      Member outgoing,
-      List<NodeInfo> planned,
-      IntPredicate hasRoom) {
-    List<String> hosts = new ArrayList<>(fleet.listOccupiedHosts(group, outgoing));
-    planned.forEach(node -> hosts.add(node.host()));
-    List<NodeInfo> peers = new ArrayList<>(planned);
-    group.listFutureVoters().stream()
-        .filter(voter -> voter.nodeId() != outgoing.nodeId())
-        .forEach(voter -> peers.add(fleet.getNode(voter.nodeId()).info()));
-    List<NodeInfo> eligible =
-        listEligible(hosts).stream()
-            .filter(node -> node.nodeId() != outgoing.nodeId() && hasRoom.test(node.nodeId()))
-            .toList();
-    eligible = keepLowest(eligible, node -> countInZone(peers, node));
-    return keepLowest(eligible, node -> getReplicaCount(node.nodeId())).stream()
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns the best node for a further voter of {@code group}, or null if none is eligible. */
-  public @Nullable NodeInfo findAddition(Fleet fleet, CatalogGroup group) {
+  public @Nullable NodeInfo findAddition(CatalogGroup group) {
     // No node has a negative ID, so every member stays.
-    return findSuccessor(fleet, group, new Member(Long.MAX_VALUE, -1, 0), List.of());
+    var absent = new Member(Long.MAX_VALUE, -1, 0);
+    Constraints constraints = createConstraints(group, absent);
+    NodeInfo node = findBestNode(constraints, absent);
+    return node != null
+        ? node
+        : findBestNode(new Constraints(constraints.peers, constraints.occupiedHosts, 0), absent);
   }
 
-  private List<NodeInfo> listEligible(List<String> occupiedHosts) {
-    return candidates.stream().filter(node -> !occupiedHosts.contains(node.host())).toList();
+  /** Returns why {@code nodeId} can take no replica of any group, or null. */
+  @Nullable ExclusionReason findExclusion(int nodeId) {
+    return candidates.containsKey(nodeId) ? exclusionsByNode.get(nodeId) : ExclusionReason.RETIRED;
+  }
+
+  /** Returns why {@code nodeId} cannot succeed {@code outgoing}, or null. */
+  public @Nullable ExclusionReason findExclusion(CatalogGroup group, Member outgoing, int nodeId) {
+    return candidates.containsKey(nodeId)
+        ? findExclusion(createConstraints(group, outgoing), getNode(nodeId))
+        : ExclusionReason.RETIRED;
+  }
+
+  private @Nullable ExclusionReason findExclusion(Constraints constraints, NodeInfo node) {
+    int nodeId = node.nodeId();
+    if (constraints.occupiedHosts.contains(node.host())) {
+      return ExclusionReason.SHARED_HOST;
+    }
+    ExclusionReason reason = exclusionsByNode.get(nodeId);
+    return reason != null || budget.hasRoom(nodeId, constraints.replicaBytes)
+        ? reason
+        : ExclusionReason.INSUFFICIENT_SPACE;
+  }
+
+  private static @Nullable ExclusionReason findNodeExclusion(
+      CatalogState state, Measurements measurements, int nodeId) {
+    if (state.getMaintenance().isInMaintenance(nodeId)) {
+      return ExclusionReason.MAINTENANCE;
+    }
+    if (!measurements.isServing(nodeId)) {
+      return ExclusionReason.DOWN;
+    }
+    if (measurements.hasOutdatedRelease(nodeId)) {
+      return ExclusionReason.OUTDATED_RELEASE;
+    }
+    return measurements.getUsableDiskBytes(nodeId) < 0 ? ExclusionReason.FULL_DISK : null;
+  }
+
+  /** Returns why the nodes on free hosts cannot succeed {@code outgoing}, as a message's suffix. */
+  public String describeExclusions(CatalogGroup group, Member outgoing) {
+    return describeExclusions(
+        createConstraints(group, outgoing), node -> node.nodeId() != outgoing.nodeId());
+  }
+
+  private String describeExclusions(Constraints constraints, Predicate<NodeInfo> filter) {
+    List<String> descriptions = new ArrayList<>();
+    for (NodeInfo node : candidates.values()) {
+      ExclusionReason reason = findExclusion(constraints, node);
+      if (reason != null
+          && reason != ExclusionReason.SHARED_HOST
+          && filter.test(node)
+          && descriptions.size() < MAX_DESCRIBED_NODE_COUNT) {
+        descriptions.add(
+            reason == ExclusionReason.INSUFFICIENT_SPACE
+                ? "a replica would overfill the disk of node %d: %s"
+                    .formatted(
+                        node.nodeId(),
+                        budget.describeShortage(node.nodeId(), constraints.replicaBytes))
+                : reason.describeNode(node.nodeId()));
+      }
+    }
+    return descriptions.isEmpty() ? "" : " (%s)".formatted(String.join(", ", descriptions));
+  }
+
+  /**
+   * Returns a negative number if the zone of {@code target} has fewer other voters of {@code group}
+   * than that of {@code outgoing}, and a positive one if it has more.
+   */
+  public int compareZones(CatalogGroup group, Member outgoing, NodeInfo target) {
+    List<NodeInfo> peers = createConstraints(group, outgoing).peers;
+    return countInZone(peers, target) - countInZone(peers, getNode(outgoing.nodeId()));
+  }
+
+  boolean sharesHost(CatalogGroup group, Member voter) {
+    String host = getNode(voter.nodeId()).host();
+    return createConstraints(group, voter).peers.stream()
+        .anyMatch(peer -> peer.host().equals(host));
+  }
+
+  /** Refuses a dependency on the zone of {@code target} that an excluded node would avoid. */
+  void checkZone(CatalogGroup group, Member outgoing, NodeInfo target) throws RefusalException {
+    checkZone(createConstraints(group, outgoing), target, group.initialVoters().size());
+  }
+
+  private void checkZone(Constraints constraints, NodeInfo target, int voterCount)
+      throws RefusalException {
+    int peerCount = countInZone(constraints.peers, target);
+    if (target.zone().isEmpty() || voterCount - (peerCount + 1) > voterCount / 2) {
+      return;
+    }
+    String exclusions =
+        describeExclusions(constraints, node -> countInZone(constraints.peers, node) < peerCount);
+    if (!exclusions.isEmpty()) {
+      throw new RefusalException(
+          "The operation would make a group depend on zone '%s', because no node of another zone can take its replica%s; add a node there, or restore or retire those nodes"
+              .formatted(target.zone(), exclusions));
+    }
+  }
+
+  /**
+   * The host of the running replacement of {@code outgoing} is free: it has no second successor.
+   */
+  private Constraints createConstraints(CatalogGroup group, Member outgoing) {
+    List<String> hosts = new ArrayList<>(state.getFleet().listOccupiedHosts(group, outgoing));
+    List<Member> voters = new ArrayList<>(group.listFutureVoters());
+    Replacement running = group.findReplacement(outgoing.replicaId());
+    voters.remove(running == null ? outgoing : running.incoming());
+    if (running != null && running.incoming().nodeId() != outgoing.nodeId()) {
+      hosts.remove(getNode(running.incoming().nodeId()).host());
+    }
+    List<NodeInfo> peers =
+        voters.stream()
+            .map(voter -> successors.getOrDefault(voter, getNode(voter.nodeId())))
+            .toList();
+    peers.forEach(peer -> hosts.add(peer.host()));
+    return new Constraints(peers, hosts, budget.getReplicaBytes(group.groupId()));
+  }
+
+  private @Nullable NodeInfo findBestNode(Constraints constraints, Member outgoing) {
+    List<NodeInfo> best =
+        listBestNodes(
+            constraints,
+            candidates.values().stream().filter(node -> node.nodeId() != outgoing.nodeId()));
+    return best.isEmpty() ? null : best.getFirst();
+  }
+
+  private List<NodeInfo> listBestNodes(Constraints constraints, Stream<NodeInfo> nodes) {
+    List<NodeInfo> eligible =
+        nodes.filter(node -> findExclusion(constraints, node) == null).toList();
+    return keepLowest(
+        keepLowest(eligible, node -> countInZone(constraints.peers, node)),
+        node -> getReplicaCount(node.nodeId()));
+  }
+
+  private NodeInfo getNode(int nodeId) {
+    return state.getFleet().getNode(nodeId).info();
   }
 
   /** Uses up the largest zone and host first, so that the last groups still find different ones. */

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -9,7 +10,11 @@ import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.StateBuilder;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.raft.Member;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +29,7 @@ class PlannerTest {
     }
 
     @Override
-    public long getFreeDiskBytes(int nodeId) {
+    public long getUsableDiskBytes(int nodeId) {
       return 1L << 40;
     }
 
@@ -92,6 +97,83 @@ class PlannerTest {
     assertThat(moves)
         .extracting(move -> move.outgoing().nodeId())
         .containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  @Test
+  void foundingSpreadsEveryGroupOverUnevenZones() {
+    var builder = new StateBuilder(createNodesInZones("abcabca"), 5);
+    assertThat(listZonesAfter(builder, Plan.EMPTY)).containsOnly("abc");
+  }
+
+  @Test
+  void resizeSpreadsNewGroupOverZonesWithoutEmptyNode() throws RefusalException {
+    StateBuilder builder = createGrownCluster("abcaab", 1);
+    Plan plan = createPlan(builder, new OperationSpec.Resize(2, List.of()));
+    assertThat(plan.newGroups().getFirst().nodeIds()).containsExactly(3, 4, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abca", "aaabc", "aabcc", "abcaab"})
+  void rebalanceKeepsAndRestoresZones(String zones) throws RefusalException {
+    StateBuilder builder = createGrownCluster(zones, 4);
+    Plan plan = createPlan(builder, new OperationSpec.Rebalance());
+    assertThat(plan.replicaMoves()).isNotEmpty();
+    assertThat(listZonesAfter(builder, plan)).containsOnly("abc");
+  }
+
+  @Test
+  void refusesZoneDependencyWhileThirdZoneIsInMaintenance() {
+    StateBuilder builder = createGrownCluster("abcabc", 1);
+    builder.apply(new CatalogCommand.SetMaintenance(List.of(3, 6), true));
+    for (OperationSpec spec :
+        List.of(
+            new OperationSpec.Resize(2, List.of()), new OperationSpec.RetireNodes(List.of(3)))) {
+      assertThatThrownBy(() -> createPlan(builder, spec))
+          .hasMessageContainingAll("depend on zone", "node 6 is in maintenance");
+    }
+  }
+
+  @Test
+  void rebalanceSeparatesVotersOnOneHost() throws RefusalException {
+    StateBuilder builder = createGrownCluster("aaaa", 1);
+    builder.apply(new CatalogCommand.RegisterNode(createNode(3, "host2", "a"), true));
+    assertThat(createPlan(builder, new OperationSpec.Rebalance()).replicaMoves())
+        .hasSize(2)
+        .allMatch(move -> move.outgoing().nodeId() == 2 && move.targetNodeId() == 4);
+  }
+
+  private static NodeInfo createNode(int id, String host, String zone) {
+    return new NodeInfo(id, id, "peer" + id, "kafka" + id, 9092, "admin" + id, host, zone);
+  }
+
+  /** Each character of {@code zones} is the zone of one node. */
+  private static List<NodeInfo> createNodesInZones(String zones) {
+    return IntStream.rangeClosed(1, zones.length())
+        .mapToObj(id -> createNode(id, "host" + id, zones.substring(id - 1, id)))
+        .toList();
+  }
+
+  /** The first three nodes have all replicas. */
+  private static StateBuilder createGrownCluster(String zones, int groupCount) {
+    List<NodeInfo> nodes = createNodesInZones(zones);
+    var builder = new StateBuilder(nodes.subList(0, 3), groupCount);
+    nodes.forEach(node -> builder.apply(new CatalogCommand.RegisterNode(node, true)));
+    return builder;
+  }
+
+  /** Returns the sorted zones of each group's voters after the replica moves of {@code plan}. */
+  private static List<String> listZonesAfter(StateBuilder builder, Plan plan) {
+    List<String> zonesByGroup = new ArrayList<>();
+    for (CatalogGroup group : builder.state.getFleet().listGroups()) {
+      List<String> zones = new ArrayList<>();
+      for (Member voter : group.configuration().voters()) {
+        Plan.ReplicaMove move = plan.findReplicaMove(voter);
+        int nodeId = move == null ? voter.nodeId() : move.targetNodeId();
+        zones.add(builder.state.getFleet().getNode(nodeId).info().zone());
+      }
+      zonesByGroup.add(zones.stream().sorted().collect(Collectors.joining()));
+    }
+    return zonesByGroup;
   }
 
   @Test

@@ -1,0 +1,26 @@
+package io.flotilla.catalog.planner;
+
+/** Why a node cannot take a new replica. If several reasons apply, the first one counts. */
+public enum ExclusionReason {
+  RETIRED("is retiring or retired"),
+  SHARED_HOST("is on the host of another member"),
+  MAINTENANCE("is in maintenance"),
+  DOWN("is down"),
+  OUTDATED_RELEASE("runs an outdated release"),
+  FULL_DISK("has a full disk"),
+  INSUFFICIENT_SPACE("has too little disk space");
+
+  private final String description;
+
+  ExclusionReason(String description) {
+    this.description = description;
+  }
+
+  String getDescription() {
+    return description;
+  }
+
+  public String describeNode(int nodeId) {
+    return "node %d %s".formatted(nodeId, description);
+  }
+}
