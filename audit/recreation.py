@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TextIO
 
-from confluent_kafka import OFFSET_BEGINNING, Producer, TopicPartition
+from confluent_kafka import Producer, TopicPartition
 
 from cluster import AdminRefusal, Cluster, wait_until
 from group_clients import COMMIT_SETTINGS, OffsetClient
@@ -103,7 +103,7 @@ class TopicRecreator:
 
     def _consume_and_commit(self, index: int, last_value: str) -> None:
         """Starts at the group's committed offset, which must be absent, and commits the middle."""
-        settings = {**CLIENT_SETTINGS, "group.id": GROUP}
+        settings = {**CLIENT_SETTINGS, "group.id": GROUP, "auto.offset.reset": "earliest"}
         consumer = create_consumer(self._cluster.get_bootstrap_servers(), settings)
         client = OffsetClient(consumer, self._recorder, GROUP, RECREATED_TOPIC, index)
         read = IncarnationRead("librdkafka", index, [], [])
@@ -118,11 +118,8 @@ class TopicRecreator:
             return last_value in read.values
 
         try:
-            (offset,) = wait_until(client.fetch_offsets, f"the offset of incarnation {index}")
-            # Without an offset, assign() would fetch it, and never retry after NOT_COORDINATOR
-            # (librdkafka issue 5586).
-            start_offset = OFFSET_BEGINNING if offset < 0 else offset
-            consumer.assign([TopicPartition(RECREATED_TOPIC, 0, start_offset)])
+            wait_until(client.fetch_offsets, f"the offset of incarnation {index}")
+            consumer.assign([TopicPartition(RECREATED_TOPIC, 0)])
             with suppress(TimeoutError):  # The checker reports the missing records.
                 wait_until(has_last_value, "the librdkafka consumer")
             self._recorder.record_event(read)

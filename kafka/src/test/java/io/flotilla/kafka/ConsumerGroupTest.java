@@ -210,6 +210,20 @@ final class ConsumerGroupTest {
   }
 
   @Test
+  void refusedOffsetFetchHasThePartitionErrorThatLibrdkafkaRetries() throws Exception {
+    commitOffset(new OffsetAndMetadata(5));
+    servers.cluster.readError = LogError.UNAVAILABLE;
+    var topic = new OffsetFetchRequestTopic().setName("auth").setPartitionIndexes(List.of(0));
+    var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+
+    var response = servers.connectClient().call(request, 7, OffsetFetchResponseData.class);
+
+    assertThat(response.topics().stream().flatMap(entry -> entry.partitions().stream()))
+        .singleElement()
+        .matches(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+  }
+
+  @Test
   void offsetsTopicIsInternalAndReadOnly() throws Exception {
     commitOffset(new OffsetAndMetadata(5));
     assertThat(admin.listTopics().names().get()).containsExactly("auth");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 record OffsetFetchHandler(GroupDispatcher dispatcher) implements ApiHandler {
   private static final int FIRST_VERSION_WITH_GROUP_ERROR = 2;
+  private static final int FIRST_VERSION_WITH_UNSTABLE_OFFSETS = 7;
   private static final int FIRST_BATCHED_VERSION = 8;
 
   /** The heap for all copies of one offset between the coordinator and the response. */
@@ -122,7 +124,12 @@ record OffsetFetchHandler(GroupDispatcher dispatcher) implements ApiHandler {
     short groupErrorCode = GroupDispatcher.getErrorCode(result.error());
     Selection reported = selection.all ? selectStoredOffsets(request, offsets) : selection;
     var group = new OffsetFetchResponseGroup().setErrorCode(groupErrorCode);
-    if (groupErrorCode != Errors.NONE.code()
+    short partitionErrorCode = groupErrorCode;
+    if (request.version() >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS
+        && Errors.forCode(groupErrorCode).exception() instanceof RetriableException) {
+      // Only this code makes librdkafka ask again for the offsets of its assignment.
+      partitionErrorCode = Errors.UNSTABLE_OFFSET_COMMIT.code();
+    } else if (groupErrorCode != Errors.NONE.code()
         && request.version() >= FIRST_VERSION_WITH_GROUP_ERROR) {
       return group;
     }
@@ -134,7 +141,7 @@ record OffsetFetchHandler(GroupDispatcher dispatcher) implements ApiHandler {
         CommittedOffset offset = offsets.getOrDefault(partition, NO_OFFSET);
         short errorCode =
             reported.allowedPartitions.contains(partition)
-                ? groupErrorCode
+                ? partitionErrorCode
                 : Errors.TOPIC_AUTHORIZATION_FAILED.code();
         topicResponse
             .partitions()
