@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -112,6 +113,40 @@ class BackpressureTest {
             });
 
     assertThat(otherClient.call(fetch, 16, FetchResponseData.class).responses()).hasSize(1);
+  }
+
+  @Test
+  void tailReaderDoesNotWaitForTheResponseBudget() throws IOException {
+    var limits =
+        new ConnectionLimits(
+            MAX_CONNECTION_COUNT,
+            MAX_CONNECTION_COUNT,
+            4 * MIB,
+            MAX_PENDING_REQUEST_COUNT,
+            MAX_PENDING_BYTES,
+            BUDGET_BYTES,
+            /* stallTimeout= */ Duration.ofHours(1));
+    try (var stalledServers = new TestServers(limits, TestServers.DEFAULT_OPTIONS.apiLimits())) {
+      Topic backlog = stalledServers.cluster.createTopic("backlog", 2);
+      RawClient tailReader = stalledServers.connectClient();
+      tailReader.appendBatch("backlog", 0, createBatch(MIB - 100));
+      tailReader.appendBatch("backlog", 1, createBatch(10));
+      FetchRequestData tailFetch = TestRequests.createFetch(backlog, 0, 1);
+      FetchResponseData expected = tailReader.call(tailFetch, 16, FetchResponseData.class);
+      for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
+        RawClient stalledReader = stalledServers.connectClient();
+        for (int i = 0; i < 20; i++) {
+          stalledReader.sendRequest(TestRequests.createFetch(backlog, 0, 0), 16);
+        }
+      }
+      var previousCount = new AtomicInteger();
+      AtomicInteger readerCount = stalledServers.cluster.openedReaderCount;
+      await()
+          .during(Duration.ofMillis(500))
+          .until(() -> previousCount.getAndSet(readerCount.get()) == readerCount.get());
+
+      assertThat(tailReader.call(tailFetch, 16, FetchResponseData.class)).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -105,6 +105,19 @@ class FetchTest {
   }
 
   @Test
+  void partitionThatDidNotFitIsReadFirstByTheNextSessionlessFetch() throws IOException {
+    byte[] largeBatch = createBatch(1_000_000);
+    client.appendBatch("auth", 0, createBatch(100_000));
+    client.appendBatch("auth", 1, largeBatch);
+    FetchRequestData fetch = createFetch(topic, 0, 0, 1);
+
+    assertThat(indexPartitions(callFetch(fetch)).get(1).records().sizeInBytes()).isZero();
+    assertThat(indexPartitions(callFetch(fetch)).get(1).records().sizeInBytes())
+        .isEqualTo(largeBatch.length);
+    assertThat(indexPartitions(callFetch(fetch)).get(0).records().sizeInBytes()).isPositive();
+  }
+
+  @Test
   void wrongEpochEndsTheSession() throws IOException {
     int sessionId = callFetch(createFetch(topic, 0, 0).setSessionEpoch(0)).sessionId();
     assertThat(

@@ -9,7 +9,6 @@ import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -73,6 +72,7 @@ final class FetchHandler implements ApiHandler {
     request.client().fetchState.replaceSession(session);
     var response = new FetchResponseBuilder(request.version());
     setPositions(request, fetch, lookup, session, response);
+    session.rotatePositions(request.client().fetchState.deferredPartitionId);
     // A session would have to repeat the errors of missing partitions in every response.
     if (fetch.sessionEpoch() == NEW_SESSION_EPOCH && response.isEmpty() && !session.isEmpty()) {
       var _ = session.tryRetain();
@@ -179,7 +179,8 @@ final class FetchHandler implements ApiHandler {
       return;
     }
     MemoryBudget responseBudget = request.getConnection().getResponseBudget();
-    if (responseBudget.isExhausted()) {
+    FetchState state = request.client().fetchState;
+    if (responseBudget.isExhausted() && !state.readingTail) {
       responseBudget.addWaiter(
           () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
       return;
@@ -189,15 +190,20 @@ final class FetchHandler implements ApiHandler {
     int maxWaitMillis =
         requestedWaitMillis > 0 && session.tryPermitWait() ? requestedWaitMillis : 0;
     int pauseMillis = Math.min(requestedWaitMillis - maxWaitMillis, MAX_PAUSE_MILLIS);
-    int maxBytes = request.client().fetchState.startPoll(fetch.maxBytes(), maxWaitMillis);
+    int requestedBytes =
+        responseBudget.isExhausted()
+            ? Math.min(fetch.maxBytes(), FetchResultGate.UNLIMITED_BYTES)
+            : fetch.maxBytes();
+    int maxBytes = state.startPoll(requestedBytes, maxWaitMillis);
     int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
 
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
     Connection connection = request.getConnection();
-    Consumer<List<LogReader.PartitionData>> sender =
-        results ->
+    FetchResultGate.ResultConsumer sender =
+        (results, budgeted) ->
             request.runIfOpen(
                 () -> {
+                  state.readingTail = !budgeted;
                   sendResults(request, session, response, results);
                   if (pauseMillis > 0 && response.getBatchBytes() == 0) {
                     pauseConnection(connection, pauseMillis);
@@ -237,6 +243,7 @@ final class FetchHandler implements ApiHandler {
     FetchState state = request.client().fetchState;
     state.finishPoll(response.getBatchBytes());
     if (session.getSessionId() == FetchSession.NO_SESSION_ID) {
+      state.deferredPartitionId = session.findDeferredPartitionId(results);
       state.closeSession();
     }
     request.sendResponse(response.build(session.getSessionId()));

@@ -5,7 +5,6 @@ import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /**
  * Bounds the records that the polls of one event loop have read and not yet sent. A poll reserves
@@ -15,7 +14,12 @@ import java.util.function.Consumer;
  */
 final class FetchResultGate {
   /** A result of at most this size always passes, so that readers of the tail are not delayed. */
-  private static final int UNLIMITED_BYTES = 16 * 1024;
+  static final int UNLIMITED_BYTES = 16 * 1024;
+
+  interface ResultConsumer {
+    /** {@code budgeted} is true if the poll has read more than {@link #UNLIMITED_BYTES}. */
+    void acceptResults(List<PartitionData> results, boolean budgeted);
+  }
 
   /** The bytes between the node thread and the event loop. */
   private final AtomicLong transitBytes = new AtomicLong();
@@ -24,23 +28,24 @@ final class FetchResultGate {
    * Called on the node thread. Passes {@code results}, or only their bounds, to {@code consumer} on
    * the event loop, also if the connection has closed.
    */
-  void passResults(
-      Connection connection, List<PartitionData> results, Consumer<List<PartitionData>> consumer) {
+  void passResults(Connection connection, List<PartitionData> results, ResultConsumer consumer) {
     long sizeBytes = sumBytes(results);
     if (sizeBytes <= UNLIMITED_BYTES) {
-      connection.submitFromNodeThread(() -> consumer.accept(results));
+      connection.submitFromNodeThread(() -> consumer.acceptResults(results, /* budgeted= */ false));
       return;
     }
     MemoryBudget budget = connection.getResponseBudget();
     if (transitBytes.get() >= budget.getCapacityBytes()) {
-      passResults(connection, dropRecords(results), consumer);
+      List<PartitionData> bounds = dropRecords(results);
+      connection.submitFromNodeThread(() -> consumer.acceptResults(bounds, /* budgeted= */ true));
       return;
     }
     transitBytes.addAndGet(sizeBytes);
     connection.submitFromNodeThread(
         () -> {
           transitBytes.addAndGet(-sizeBytes);
-          consumer.accept(budget.isExhausted() ? dropRecords(results) : results);
+          consumer.acceptResults(
+              budget.isExhausted() ? dropRecords(results) : results, /* budgeted= */ true);
         });
   }
 

@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,8 +31,8 @@ final class FetchSession {
   /** A poll of at most this many partitions waits without permits. */
   private static final int UNBUDGETED_PARTITION_COUNT = 64;
 
-  /** A partition as the client names it. */
-  record Partition(Topic topic, int index) {}
+  /** A partition as the client names it, and the offset at which it joined the session. */
+  record Partition(Topic topic, int index, long initialOffset) {}
 
   private record Position(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {}
 
@@ -105,7 +107,8 @@ final class FetchSession {
 
   void setPosition(Topic topic, int partitionId, FetchRequestData.FetchPartition position) {
     if (!partitionsById.containsKey(partitionId)) {
-      partitionsById.put(partitionId, new Partition(topic, position.partition()));
+      partitionsById.put(
+          partitionId, new Partition(topic, position.partition(), position.fetchOffset()));
     }
     changedPositions.add(
         new Position(
@@ -113,6 +116,28 @@ final class FetchSession {
             position.fetchOffset(),
             Math.max(0, position.partitionMaxBytes()),
             Math.max(LogService.ANY_LEADER_EPOCH, position.currentLeaderEpoch())));
+  }
+
+  /** Rotates the positions of a full request so that {@code partitionId}, if present, is first. */
+  void rotatePositions(int partitionId) {
+    for (int index = 0; index < changedPositions.size(); index++) {
+      if (changedPositions.get(index).partitionId() == partitionId) {
+        Collections.rotate(changedPositions, -index);
+        return;
+      }
+    }
+  }
+
+  /** Returns the first partition whose records did not fit into the first poll, or NO_PARTITION. */
+  int findDeferredPartitionId(List<LogReader.PartitionData> results) {
+    for (LogReader.PartitionData result : results) {
+      if (result.error() == LogError.NONE
+          && result.batches().length == 0
+          && result.endOffset() > getPartition(result.partitionId()).initialOffset()) {
+        return result.partitionId();
+      }
+    }
+    return TopicLookup.NO_PARTITION;
   }
 
   /** In one request, all removals must precede all calls of {@link #setPosition}. */

@@ -16,6 +16,14 @@ final class FetchState {
 
   private static final int GROWTH_FACTOR = 4;
 
+  /**
+   * Read first by the next full request, so that a client without a session starves no partition.
+   */
+  int deferredPartitionId = TopicLookup.NO_PARTITION;
+
+  /** Whether the latest poll has read so little that its result needed no response budget. */
+  boolean readingTail;
+
   private final MemoryBudget responseBudget;
   private final int maxFetchBytes;
   private @Nullable FetchSession session;

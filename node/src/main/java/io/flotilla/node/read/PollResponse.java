@@ -33,6 +33,12 @@ final class PollResponse {
   private int pendingReadCount;
   private boolean failed;
   private boolean held;
+
+  /**
+   * Whether a read has ended before the end of its partition, so that waiting adds nothing to it.
+   */
+  private boolean truncated;
+
   private @Nullable Runnable completionCallback;
 
   PollResponse(NodeContext context, int maxBytes) {
@@ -53,7 +59,7 @@ final class PollResponse {
   }
 
   boolean isSufficient(int minBytes) {
-    return failed || reservedBytes >= minBytes || !hasRoom();
+    return failed || truncated || reservedBytes >= minBytes || !hasRoom();
   }
 
   void markHeld() {
@@ -95,6 +101,7 @@ final class PollResponse {
           boolean found = result.status() == ReadResult.Status.DATA;
           failed |= !found;
           PartitionData bounds = partitions.get(index);
+          truncated |= found && result.nextOffset() < bounds.endOffset();
           // After a failed local read, a peer also returns the batches that were applied meanwhile.
           long endOffset =
               found ? Math.max(bounds.endOffset(), result.nextOffset()) : bounds.endOffset();

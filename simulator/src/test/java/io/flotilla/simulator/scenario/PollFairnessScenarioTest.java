@@ -8,6 +8,7 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogReader.PartitionData;
 import io.flotilla.common.log.LogService;
 import io.flotilla.simulator.checker.StoredBatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +55,22 @@ final class PollFairnessScenarioTest extends ScenarioBase {
   @ValueSource(ints = {200, 500})
   void pollsOfSeveralBatchesStarveNoPartitionAcrossMove(int maxBytes) {
     assertNoStarvationAcrossMove(maxBytes);
+  }
+
+  @Test
+  void pollOfBacklogDoesNotWaitForMinBytes() {
+    ScenarioClient producer = cluster.createTopic(TOPIC_NAME, 1).getFirst();
+    producer.appendBatches(BATCHES_PER_PARTITION);
+    Position position = new Position(producer);
+    updateReader(position);
+    CompletableFuture<List<PartitionData>> response = new CompletableFuture<>();
+
+    readersByNodeId
+        .get(position.nodeId)
+        .poll(499, 499, Duration.ofSeconds(30).toNanos(), response::complete);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(response).isCompleted();
   }
 
   private void assertNoStarvationAcrossMove(int maxBytes) {
