@@ -14,7 +14,9 @@ The first version reserved again for each query. Under 1,000 connections the req
 them to the end of the burst, past any client's timeout. A request now keeps its reservations until it has no query left.
 
 **Cost.** One query runs per 64 MiB of heap. One request takes at most half of them, since a model-made test found that a
-single client's lookups in unreachable history delayed all others. Two such requests can still do so.
+single client's lookups in unreachable history delayed all others. Two such requests still did so, for 2 s per partition. A query that ends
+as unavailable now returns its reservation, so another request waits for single queries
+(`unavailableTimestampLookupYieldsItsReservation`).
 
 **Tests.** `RequestMemoryTest.timestampLookupsOfAllConnectionsShareOneBudget` and
 `.startedTimestampLookupEndsBeforeALaterOneStarts`; the case `memory_limits.timestamp_lookups`.

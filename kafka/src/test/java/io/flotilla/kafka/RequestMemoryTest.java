@@ -4,6 +4,7 @@ import static io.flotilla.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.network.ConnectionLimits;
@@ -94,6 +95,34 @@ class RequestMemoryTest {
     second.receiveResponse(ListOffsetsResponseData.class);
     assertThat(cluster.timestampLookupCount).hasValue(PARTITION_COUNT + 1);
     first.receiveResponse(ListOffsetsResponseData.class);
+  }
+
+  @Test
+  void unavailableTimestampLookupYieldsItsReservation() throws IOException {
+    cluster.holdTimestampLookups = true;
+    startClients(1, createWideListOffsets(0), 7);
+    await().atMost(TIMEOUT).until(() -> cluster.getHeldAppendCount() > 0);
+    RawClient second = startClients(1, TestRequests.createListOffsets("auth", 0), 7).getFirst();
+
+    // Each poll ends one query.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              cluster.runOnNodeThread(
+                  () -> {
+                    cluster.holdTimestampLookups = false;
+                    if (!cluster.heldAppends.isEmpty()) {
+                      cluster.readError = LogError.UNAVAILABLE;
+                      cluster.heldAppends.removeFirst().run();
+                      cluster.readError = LogError.NONE;
+                    }
+                    cluster.holdTimestampLookups = true;
+                  });
+              return second.hasInput();
+            });
+
+    assertThat(cluster.timestampLookupCount).hasValueLessThan(PARTITION_COUNT);
   }
 
   @Test

@@ -68,14 +68,18 @@ final class TimestampLookup {
     int reservationCount =
         Math.clamp(budget.getCapacityBytes() / 2 / QUERY_BYTES, 1, MAX_CONCURRENT_QUERIES);
     for (int i = 0; i < Math.min(reservationCount, queries.size()); i++) {
-      request
-          .client()
-          .memory
-          .reserveBytes(
-              budget,
-              QUERY_BYTES,
-              reservation -> startNextQuery(request, remaining, reservation, onAnswer));
+      reserveNextQuery(request, remaining, onAnswer);
     }
+  }
+
+  private void reserveNextQuery(Request request, Iterator<Query> remaining, Runnable onAnswer) {
+    request
+        .client()
+        .memory
+        .reserveBytes(
+            request.getConnection().getSharedBudgets().timestampBatches(),
+            QUERY_BYTES,
+            reservation -> startNextQuery(request, remaining, reservation, onAnswer));
   }
 
   /**
@@ -94,13 +98,19 @@ final class TimestampLookup {
     runQuery(
         request,
         remaining.next(),
-        () -> {
+        error -> {
           onAnswer.run();
-          startNextQuery(request, remaining, reservation, onAnswer);
+          if (error == LogError.UNAVAILABLE && remaining.hasNext()) {
+            // Each further query can wait for the same unreachable peer.
+            reservation.release();
+            reserveNextQuery(request, remaining, onAnswer);
+          } else {
+            startNextQuery(request, remaining, reservation, onAnswer);
+          }
         });
   }
 
-  private void runQuery(Request request, Query query, Runnable onAnswer) {
+  private void runQuery(Request request, Query query, Consumer<LogError> onAnswer) {
     int leaderEpoch = Math.max(LogService.ANY_LEADER_EPOCH, query.currentLeaderEpoch());
     request.<Outcome>callNode(
         callback ->
@@ -115,7 +125,7 @@ final class TimestampLookup {
         outcome -> {
           // A failed search throws in join(), which closes the connection and is logged.
           query.consumer().acceptResult(outcome.error(), outcome.search().join().orElse(null));
-          onAnswer.run();
+          onAnswer.accept(outcome.error());
         });
   }
 
