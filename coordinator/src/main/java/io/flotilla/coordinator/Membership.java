@@ -12,6 +12,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.SyncResponse;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.consumer.PartitionName;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.coordinator.GroupRecord.Member;
@@ -50,6 +51,9 @@ final class Membership {
       new LinkedHashMap<>();
   private final Map<String, Consumer<GroupResult<SyncResponse>>> syncWaiters =
       new LinkedHashMap<>();
+
+  /** The member ID of a static leader that has restarted and has not sent SyncGroup yet, or "". */
+  private String restartedLeaderId = "";
 
   private long phaseStartNanos;
   private long earliestGenerationNanos;
@@ -100,6 +104,9 @@ final class Membership {
     recordContact(memberId);
     if (previous != null && keepsGeneration(previous, request, restarted)) {
       store.writeRecord(member);
+      if (restarted && memberId.equals(group.getSummary().leaderId())) {
+        restartedLeaderId = memberId;
+      }
       responder.accept(createJoinResult(memberId, restarted));
       return;
     }
@@ -267,8 +274,13 @@ final class Membership {
                 member -> !Arrays.equals(member.assignment(), getAssignment(assignments, member)))
             .toList();
     if (getPhase() == GroupPhase.STABLE) {
-      // A restarted static leader sends no assignments.
-      if (!assignments.isEmpty() && !changedMembers.isEmpty()) {
+      // A restarted static leader sends no assignments or, below JoinGroup 9, ones that it has
+      // computed from outdated metadata.
+      boolean restarted = restartedLeaderId.equals(group.getSummary().leaderId());
+      restartedLeaderId = "";
+      if (!assignments.isEmpty()
+          && !changedMembers.isEmpty()
+          && (!restarted || hasUnassignedPartition(assignments))) {
         startRebalance();
       }
       return;
@@ -291,6 +303,16 @@ final class Membership {
     }
     partitionIdLimit = computePartitionIdLimit();
     writePhase(GroupPhase.STABLE);
+  }
+
+  /** Returns whether {@code assignments} can have a partition that no member has now. */
+  private boolean hasUnassignedPartition(Map<String, byte[]> assignments) {
+    String protocolType = group.getSummary().protocolType();
+    Set<PartitionName> proposed = Protocols.findPartitions(protocolType, assignments.values());
+    Set<PartitionName> assigned =
+        Protocols.findPartitions(
+            protocolType, group.getMembers().stream().map(Member::assignment).toList());
+    return proposed == null || assigned == null || !assigned.containsAll(proposed);
   }
 
   private static byte[] getAssignment(Map<String, byte[]> assignments, Member member) {

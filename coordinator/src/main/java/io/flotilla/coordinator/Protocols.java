@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.common.consumer.ConsumerGroupService.MemberProfile;
 import io.flotilla.common.consumer.ConsumerGroupService.Protocol;
+import io.flotilla.common.consumer.PartitionName;
 import io.flotilla.coordinator.GroupRecord.Member;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -81,14 +82,43 @@ final class Protocols {
         ByteBuffer source = ByteBuffer.wrap(protocol.metadata());
         var _ = source.getShort();
         for (int count = source.getInt(); count > 0; count--) {
-          byte[] name = new byte[Short.toUnsignedInt(source.getShort())];
-          source.get(name);
-          topicNames.add(new String(name, UTF_8));
+          topicNames.add(readString(source));
         }
       }
     } catch (BufferUnderflowException _) {
       return null;
     }
     return topicNames;
+  }
+
+  /** Returns the partitions in {@code assignments}, or null if they are not those of consumers. */
+  static @Nullable Set<PartitionName> findPartitions(
+      String protocolType, Collection<byte[]> assignments) {
+    if (!protocolType.equals(CONSUMER_TYPE)) {
+      return null;
+    }
+    Set<PartitionName> partitions = new HashSet<>();
+    try {
+      for (byte[] assignment : assignments) {
+        // Every version starts with the version and an array of topics with their partitions.
+        ByteBuffer source = ByteBuffer.wrap(assignment);
+        var _ = source.getShort();
+        for (int topicCount = source.getInt(); topicCount > 0; topicCount--) {
+          String topicName = readString(source);
+          for (int count = source.getInt(); count > 0; count--) {
+            partitions.add(new PartitionName(topicName, source.getInt()));
+          }
+        }
+      }
+    } catch (BufferUnderflowException _) {
+      return null;
+    }
+    return partitions;
+  }
+
+  private static String readString(ByteBuffer source) {
+    byte[] bytes = new byte[Short.toUnsignedInt(source.getShort())];
+    source.get(bytes);
+    return new String(bytes, UTF_8);
   }
 }

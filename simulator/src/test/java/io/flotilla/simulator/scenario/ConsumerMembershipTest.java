@@ -8,10 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
 import io.flotilla.common.consumer.ConsumerGroupService.JoinResponse;
 import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
+import io.flotilla.common.consumer.ConsumerGroupService.SyncResponse;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rebalance protocol, in simulated time. */
 final class ConsumerMembershipTest {
@@ -94,6 +99,28 @@ final class ConsumerMembershipTest {
     assertThat(consumers.syncGroup(leader, 1, "second-", members).error())
         .isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
     assertThat(getSummary().phase()).isEqualTo(GroupPhase.PREPARING_REBALANCE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, STABLE", "2, PREPARING_REBALANCE"})
+  void restartedStaticLeaderStartsRebalanceOnlyForUnassignedPartition(
+      int partitionIndex, GroupPhase expectedPhase) {
+    assignPartitionsAsNewInstance(0, 1);
+    assignPartitionsAsNewInstance(partitionIndex, 0);
+
+    assertThat(getSummary().phase()).isEqualTo(expectedPhase);
+  }
+
+  private void assignPartitionsAsNewInstance(int firstIndex, int secondIndex) {
+    var leader =
+        new MemberIdentity(rejoinGroup(new MemberIdentity("", "worker")).memberId(), "worker");
+    // Version 0, and one topic "t" with two partitions.
+    ByteBuffer assignment = ByteBuffer.allocate(21).putShort((short) 0).putInt(1);
+    assignment.putShort((short) 1).put((byte) 't').putInt(2).putInt(firstIndex).putInt(secondIndex);
+    Map<String, byte[]> assignments = Map.of(leader.memberId(), assignment.array());
+    consumers.<SyncResponse>callCoordinator(
+        (service, callback) ->
+            service.syncGroup(ScenarioConsumers.GROUP_ID, leader, 1, assignments, callback));
   }
 
   @Test
