@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.common.runtime.Scheduler;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,31 @@ import org.jspecify.annotations.Nullable;
 public final class RecentChanges {
   static final int MAX_SUBJECT_COUNT = 10_000;
 
-  /** Repetitions of a change have an equal {@code value}. */
-  private record Change(Object value, long nanoTime) {}
+  /** A larger move is not tracked by partition, so that it evicts no other subjects. */
+  private static final int MAX_TRACKED_PARTITION_COUNT = 100;
+
+  /** The names of which no two different ones can mean the same partition. */
+  private static final Pattern CANONICAL_PARTITION_NAME = Pattern.compile("[^:]+:(0|[1-9][0-9]*)");
+
+  /** The value of a change whose order among the others of its kind does not matter. */
+  private enum CommutativeKind {
+    GRANT,
+    REVOCATION,
+    MOVE
+  }
+
+  /**
+   * Repetitions of a change have an equal {@code value}.
+   *
+   * @param otherValueNanos no change of the subject with another value is later
+   */
+  private record Change(Object value, long nanoTime, long otherValueNanos) {
+    boolean conflictsWith(Object newValue, long sinceNanos) {
+      return value.equals(newValue)
+          ? value instanceof CommutativeKind && otherValueNanos - sinceNanos >= 0
+          : nanoTime - sinceNanos >= 0;
+    }
+  }
 
   private final Scheduler scheduler;
 
@@ -39,10 +64,7 @@ public final class RecentChanges {
   }
 
   public void recordCommand(CatalogCommand command) {
-    listChanges(command)
-        .forEach(
-            (subject, value) ->
-                changesBySubject.putLast(subject, new Change(value, scheduler.getNanoTime())));
+    listChanges(command).forEach(this::recordChange);
     while (changesBySubject.size() > MAX_SUBJECT_COUNT) {
       long evictedNanos = changesBySubject.pollFirstEntry().getValue().nanoTime();
       if (evictedNanos - completeSinceNanos > 0) {
@@ -51,14 +73,21 @@ public final class RecentChanges {
     }
   }
 
+  private void recordChange(String subject, Object value) {
+    Change last = changesBySubject.get(subject);
+    long otherValueNanos = completeSinceNanos;
+    if (last != null) {
+      otherValueNanos = last.value().equals(value) ? last.otherValueNanos() : last.nanoTime();
+    }
+    changesBySubject.putLast(subject, new Change(value, scheduler.getNanoTime(), otherValueNanos));
+  }
+
   /** Returns a subject of {@code command} that another one can have changed since then, or null. */
   @Nullable String findConflict(CatalogCommand command, long sinceNanos) {
     for (Map.Entry<String, Object> entry : listChanges(command).entrySet()) {
       Change last = changesBySubject.get(entry.getKey());
       if (completeSinceNanos - sinceNanos >= 0
-          || (last != null
-              && last.nanoTime() - sinceNanos >= 0
-              && !last.value().equals(entry.getValue()))) {
+          || (last != null && last.conflictsWith(entry.getValue(), sinceNanos))) {
         return entry.getKey();
       }
     }
@@ -76,17 +105,18 @@ public final class RecentChanges {
                           formatTopic(topic.name()), topic.topicId().getMostSignificantBits()));
       case CatalogCommand.ChangeTopics c ->
           c.changes().forEach(change -> values.put(formatTopic(change.name()), change));
-      // A digest, because the command can have thousands of grants.
       case CatalogCommand.ChangeAccess c ->
-          values.put(
-              "user '" + c.change().user() + "'",
-              UUID.nameUUIDFromBytes(CatalogCommand.CODEC.encode(c)));
+          values.put("user '" + c.change().user() + "'", getAccessValue(c));
       case CatalogCommand.SetSetting c -> values.put("the setting " + c.setting().getKey(), c);
       case CatalogCommand.SetMaintenance c ->
           c.nodeIds().forEach(id -> values.put("the maintenance of node " + id, c.enabled()));
       case CatalogCommand.ReinstateNodes c -> putRetirements(values, c.nodeIds(), false);
       case CatalogCommand.SubmitOperation c -> {
-        values.put("the queue of operations", c.requestId());
+        List<String> partitionNames = listTrackedPartitions(c.spec());
+        values.put(
+            "the queue of operations",
+            partitionNames.isEmpty() ? c.requestId() : CommutativeKind.MOVE);
+        partitionNames.forEach(name -> values.put("partition " + name, c.requestId()));
         putRetirements(values, listRetiredNodeIds(c.spec()), true);
       }
       case CatalogCommand.SetPaused c -> values.put("operation " + c.operationId(), c.paused());
@@ -95,6 +125,24 @@ public final class RecentChanges {
       default -> {}
     }
     return values;
+  }
+
+  private static Object getAccessValue(CatalogCommand.ChangeAccess command) {
+    return switch (command.change()) {
+      case AccessChange.AddGrants _ -> CommutativeKind.GRANT;
+      case AccessChange.RemoveGrants _ -> CommutativeKind.REVOCATION;
+      // A digest, because verifiers have arrays.
+      default -> UUID.nameUUIDFromBytes(CatalogCommand.CODEC.encode(command));
+    };
+  }
+
+  /** Returns the partitions of a move that names each of them, or an empty list. */
+  private static List<String> listTrackedPartitions(OperationSpec spec) {
+    return spec instanceof OperationSpec.Move move
+            && move.partitions().size() <= MAX_TRACKED_PARTITION_COUNT
+            && move.partitions().stream().allMatch(CANONICAL_PARTITION_NAME.asMatchPredicate())
+        ? move.partitions()
+        : List.of();
   }
 
   private static String formatTopic(String name) {
