@@ -29,3 +29,8 @@ rebalance that ends between the recreation and its next fetch or commit.
 fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recreated topic now also grows.
 
 **Case on real processes:** `false_results.commit_for_recreated_topic`. `commit_without_membership_for_recreated_topic` is expected to fail.
+
+**Why the commit without a membership cannot be decided.** Take two consumers with `assign()`. The first reads 100 records before the recreation, and the
+second reads 100 after it. Each then commits offset 100 without a leader epoch, over a connection that is older than the recreation or over a new one. Fetch
+has no group ID and uses another connection, so the cluster receives the same requests if the two exchange their groups. Any rule that refuses the first commit
+therefore refuses the second, and each repetition of it. OffsetCommit 10 has topic IDs, but librdkafka 2.13 does not send it.

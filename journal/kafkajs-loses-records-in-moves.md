@@ -43,3 +43,14 @@ and `compatibility/run clients`, whose driver now sends all partitions in one ca
 
 **Cases on real processes:** `false_results.kafkajs_send_in_move` and `kafkajs_send_in_restart` (in `ProduceTest`:
 `stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection`). `kafkajs_send_in_kill` is expected to fail.
+
+**Why no answer fixes the kill.** This is an argument from the source of 2.2.4. Let the bootstrap node B have answered its part of a call before
+node A dies. `responsePerBroker` then has B's object, and loses an entry only when a request to that object fails, but the call sends it no further one.
+
+1. If the retry gets a route to B's address, the pool maps it to that object, and the call succeeds without those records.
+2. A route to another node does not suffice. The partitioner runs again, and gives some records without a key to B's partitions.
+3. So Metadata must hide B or fail, until the call has used up its retries. The client asks any node, also on a new connection, in a request that is equal
+   to a consumer's, and does not say which node is B. Every node would have to refuse every kafkajs client after each failure of a node, for the request
+   timeout and all retries, which the server does not know.
+
+Forwarding cannot help, because the records never reach a living node. The fix belongs in the client, which must track responses by partition.

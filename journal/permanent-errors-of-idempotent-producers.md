@@ -21,3 +21,7 @@ the messages one by one to its queue (`brokerProducer.handleError`) and forms ne
 | Another permanent error | It is not fatal, but fails a record on every first attempt too, and a request does not show which attempt it is |
 
 If that batch is itself stored, it now [gets its offset](retry-of-expired-producer.md).
+
+A second reading, of librdkafka 2.13, confirms this. An error of any kind advances `next_err_seq`, so even a redirect, which does not count as a retry, makes
+the next `UNKNOWN_PRODUCER_ID` fatal. The [rule for recreated topics](producers-of-recreated-topic.md) would avoid that, but would fail a record of every producer
+that has reconnected while it was idle, which today recovers without a failure.

@@ -25,3 +25,7 @@ No client's default delivery timeout reaches this case.
 **Test.** `ProducerMemoryTest.retriesOfExpiredProducerGetTheirOriginalOffsets`, which got a new offset before the fix.
 
 **Case on real processes:** `duplicates.retry_after_eviction`.
+
+**Why the limit remains.** Only the log shows whether a forgotten producer has stored its first batch. Refusing until a search has covered the whole
+partition would be correct, but a new producer with old timestamps, such as a mirror, would then need a full scan within its delivery timeout, and start
+again in its next epoch. That would stop clients at their defaults to protect a setting that no client has by default. It was not built.

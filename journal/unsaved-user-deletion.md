@@ -15,3 +15,6 @@ without the catalog. Such a node serves records only with a majority of their gr
 
 **Test.** `UserDeletionTest` stalls the write. Both of its tests fail without the fix.
 On real processes: `security.deletion_survives_kill`.
+
+**A time limit only for a node that hears no peer at all** was considered too, and not built. The last node of three receives the same messages after the
+other two lose power. It would then refuse the monitoring system and every operator with a password, when they need it to see the outage and to recover.
