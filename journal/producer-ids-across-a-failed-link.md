@@ -1,13 +1,13 @@
-# New producers hang on a node that reaches no leader
+# New producers hung on a node that reached no leader
 
-Found by a model-made test of the core on real processes. It is open, and no fix has been attempted.
+**Found by** a model-made test of the core on real processes. In a cluster with one group, the link between the leader and a follower failed. Up to
+4 of 24 new Java producers had no result after 45 s, although they reached the leader.
 
-**Symptom.** In a cluster with one group, the link between the leader and a follower failed. Up to 4 of 24 new Java producers had no
-result after 45 s, although they reached the leader.
+**Cause.** `ProducerIdAllocator` gets a block of IDs only by a direct call to a leader, so InitProducerId failed on that follower with a retriable
+error. The client prefers a node that it is connected to.
 
-**Cause.** `ProducerIdAllocator` gets a block of IDs only by a direct call to a leader, so InitProducerId fails on that follower
-with a retriable error. That the stuck producers repeat the request on the same node is inferred, not traced.
+**Fix.** The third failure closes the connection, as on [an isolated node](clients-of-an-isolated-node.md), unless the cluster has one node.
 
-**Suggested fix.** Let a reachable member forward the request.
+**Cost.** Such a producer starts about 6 s late, and can choose the same node again.
 
-**Test.** The case `failed_links.new_producers`, which is expected to fail.
+**Tests.** `ControlApiTest.isolatedNodeDisconnectsClientThatKeepsAsking`; the case `failed_links.new_producers`.

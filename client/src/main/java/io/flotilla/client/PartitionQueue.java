@@ -95,7 +95,10 @@ final class PartitionQueue {
     }
     // Behind a failed batch, any error may be a consequence of the gap in the sequence.
     failurePermanent |= !TransientException.isRetriable(error) && batch.equals(window.peekFirst());
-    producerExpired |= error == Errors.UNKNOWN_PRODUCER_ID && batch.equals(window.peekFirst());
+    // A recreated topic has never had the sequence, and reports a gap.
+    producerExpired |=
+        (error == Errors.UNKNOWN_PRODUCER_ID || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)
+            && batch.equals(window.peekFirst());
     handleFailure(
         batch,
         "Append to %s failed: %s".formatted(partition, TransientException.formatError(error)),

@@ -27,6 +27,13 @@ final class ProducerTest extends ClientFixture {
     assertThat(cluster.listValues(0)).containsExactly("x".repeat(valueBytes));
   }
 
+  @Test
+  void continuesInRecreatedTopicThatLacksItsSequence() {
+    assertAppendedAt(0, "old");
+    cluster.runAtomically(() -> cluster.getPartition(0).batches.clear());
+    assertAppendedAt(1, "new");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void storesEveryAppendOnceAndInOrderDespiteFaultsAndMoves(int seed) {

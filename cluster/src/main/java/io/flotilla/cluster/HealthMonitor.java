@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.HealthRelay.Observation;
 import io.flotilla.cluster.HealthRelay.Summary;
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.raft.MemberStatus;
@@ -55,6 +56,10 @@ final class HealthMonitor {
   /** The number of consecutive rounds, up to the latest, that have shown each defect. */
   private final Map<Defect, Integer> roundCounts = new LinkedHashMap<>();
 
+  /** The same for each node that no relay hears. */
+  private final Map<Integer, Integer> silentRoundCounts = new TreeMap<>();
+
+  private int isolatedRoundCount;
   private Map<Integer, GroupHealth> publishedHealth = Map.of();
 
   HealthMonitor(
@@ -72,7 +77,9 @@ final class HealthMonitor {
     context
         .messenger()
         .serve(
-            HealthRelay.EXCHANGE, new HealthRelay(context.scheduler(), topologies)::handleReport);
+            HealthRelay.EXCHANGE,
+            new HealthRelay(context.scheduler(), topologies, context.messenger()::getFormatVersion)
+                ::handleReport);
     table.addListener(this::handleRouteChanges);
     context.scheduler().scheduleRepeatedly(HealthRelay.REPORT_INTERVAL_NANOS, this::startRound);
   }
@@ -101,6 +108,7 @@ final class HealthMonitor {
                 pendingNodeIds.remove(nodeId);
                 if (pendingNodeIds.isEmpty()) {
                   finishRound(summariesByNode, relayNodeIds);
+                  updateConnectivity(observations, summariesByNode, relayNodeIds);
                 }
               });
     }
@@ -148,12 +156,36 @@ final class HealthMonitor {
     publishHealth();
   }
 
+  private void updateConnectivity(
+      List<Observation> observations,
+      Map<Integer, Summary> summariesByNode,
+      List<Integer> relayNodeIds) {
+    boolean majorityAnswered = hasMajority(summariesByNode, relayNodeIds);
+    boolean isolated = !majorityAnswered && observations.stream().noneMatch(Observation::hasLeader);
+    isolatedRoundCount = isolated ? isolatedRoundCount + 1 : 0;
+    Set<Integer> silentNodeIds = new TreeSet<>();
+    if (majorityAnswered) {
+      summariesByNode.values().forEach(summary -> silentNodeIds.addAll(summary.silentNodeIds()));
+      summariesByNode
+          .values()
+          .forEach(summary -> silentNodeIds.retainAll(new HashSet<>(summary.silentNodeIds())));
+    }
+    silentRoundCounts.keySet().retainAll(silentNodeIds);
+    silentNodeIds.forEach(nodeId -> silentRoundCounts.merge(nodeId, 1, Integer::sum));
+    silentNodeIds.removeIf(nodeId -> silentRoundCounts.getOrDefault(nodeId, 0) < MIN_ROUND_COUNT);
+    table.setConnectivity(new Connectivity(isolatedRoundCount >= MIN_ROUND_COUNT, silentNodeIds));
+  }
+
+  private static boolean hasMajority(
+      Map<Integer, Summary> summariesByNode, List<Integer> relayNodeIds) {
+    return 2 * relayNodeIds.stream().filter(summariesByNode::containsKey).count()
+        > relayNodeIds.size();
+  }
+
   /** Silence counts only at a majority of the relays, because a minority can be cut off itself. */
   private static Set<Integer> findLeaderlessGroups(
       Map<Integer, Summary> summariesByNode, List<Integer> relayNodeIds) {
-    boolean majorityAnswered =
-        2 * relayNodeIds.stream().filter(summariesByNode::containsKey).count()
-            > relayNodeIds.size();
+    boolean majorityAnswered = hasMajority(summariesByNode, relayNodeIds);
     Set<Integer> groupIds = new TreeSet<>();
     for (Summary summary : summariesByNode.values()) {
       groupIds.addAll(summary.leaderlessGroupIds());

@@ -2,16 +2,19 @@ package io.flotilla.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.schema.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +37,13 @@ final class HealthRelay {
    * @param leaderlessGroupIds the groups of which some voters report, and none knows a leader
    * @param silentGroupIds the groups of which no voter reports
    * @param degradedGroups the observations of leaders that have a voter out of sync
+   * @param silentNodeIds the nodes that do not report
    */
   record Summary(
       List<Integer> leaderlessGroupIds,
       List<Integer> silentGroupIds,
-      List<Observation> degradedGroups) {}
+      List<Observation> degradedGroups,
+      @Since(3) List<Integer> silentNodeIds) {}
 
   private record ReceivedReport(Report report, long receivedNanos) {}
 
@@ -53,13 +58,15 @@ final class HealthRelay {
 
   private final Scheduler scheduler;
   private final TopologyStore topologies;
+  private final IntSupplier formatVersions;
   private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
   private @Nullable Summary summary;
   private long summaryNanos;
 
-  HealthRelay(Scheduler scheduler, TopologyStore topologies) {
+  HealthRelay(Scheduler scheduler, TopologyStore topologies, IntSupplier formatVersions) {
     this.scheduler = scheduler;
     this.topologies = topologies;
+    this.formatVersions = formatVersions;
   }
 
   void handleReport(int nodeId, Report report, Consumer<Summary> responder) {
@@ -76,7 +83,8 @@ final class HealthRelay {
   }
 
   private Summary createSummary() {
-    var created = new Summary(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var created =
+        new Summary(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<Integer, Boolean> hasLeaderByGroup = new HashMap<>();
     for (ReceivedReport received : reportsByNode.values()) {
       for (Observation observation : received.report.observations) {
@@ -93,6 +101,12 @@ final class HealthRelay {
       } else if (!hasLeader) {
         created.leaderlessGroupIds.add(group.groupId());
       }
+    }
+    if (formatVersions.getAsInt() >= 3) {
+      Topologies.listUnretiredNodes(topologies.getTopology()).stream()
+          .map(NodeInfo::nodeId)
+          .filter(nodeId -> !reportsByNode.containsKey(nodeId))
+          .forEach(created.silentNodeIds::add);
     }
     return created;
   }

@@ -5,6 +5,7 @@ import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
@@ -51,6 +52,7 @@ final class ImmutableClusterView implements ClusterView {
           TopicIndex.create(Topologies.EMPTY),
           RouteArray.EMPTY,
           Map.of(),
+          Connectivity.COMPLETE,
           new byte[0],
           () -> false);
 
@@ -58,6 +60,7 @@ final class ImmutableClusterView implements ClusterView {
   private final TopicIndex topics;
   private final RouteArray routes;
   private final Map<Integer, GroupHealth> healthByGroup;
+  private final Connectivity connectivity;
   private final byte[] secret;
   private final BooleanSupplier recencyCheck;
 
@@ -66,30 +69,41 @@ final class ImmutableClusterView implements ClusterView {
       TopicIndex topics,
       RouteArray routes,
       Map<Integer, GroupHealth> healthByGroup,
+      Connectivity connectivity,
       byte[] secret,
       BooleanSupplier recencyCheck) {
     this.layout = layout;
     this.topics = topics;
     this.routes = routes;
     this.healthByGroup = healthByGroup;
+    this.connectivity = connectivity;
     this.secret = secret;
     this.recencyCheck = recencyCheck;
   }
 
   ImmutableClusterView withRoutes(RouteArray newRoutes) {
-    return new ImmutableClusterView(layout, topics, newRoutes, healthByGroup, secret, recencyCheck);
+    return new ImmutableClusterView(
+        layout, topics, newRoutes, healthByGroup, connectivity, secret, recencyCheck);
   }
 
   ImmutableClusterView withHealth(Map<Integer, GroupHealth> newHealthByGroup) {
-    return new ImmutableClusterView(layout, topics, routes, newHealthByGroup, secret, recencyCheck);
+    return new ImmutableClusterView(
+        layout, topics, routes, newHealthByGroup, connectivity, secret, recencyCheck);
+  }
+
+  ImmutableClusterView withConnectivity(Connectivity newConnectivity) {
+    return new ImmutableClusterView(
+        layout, topics, routes, healthByGroup, newConnectivity, secret, recencyCheck);
   }
 
   ImmutableClusterView withSecret(byte[] newSecret) {
-    return new ImmutableClusterView(layout, topics, routes, healthByGroup, newSecret, recencyCheck);
+    return new ImmutableClusterView(
+        layout, topics, routes, healthByGroup, connectivity, newSecret, recencyCheck);
   }
 
   ImmutableClusterView withRecencyCheck(BooleanSupplier newCheck) {
-    return new ImmutableClusterView(layout, topics, routes, healthByGroup, secret, newCheck);
+    return new ImmutableClusterView(
+        layout, topics, routes, healthByGroup, connectivity, secret, newCheck);
   }
 
   ImmutableClusterView withTopology(long clusterId, Topology topology, IntSet hiddenNodeIds) {
@@ -98,6 +112,7 @@ final class ImmutableClusterView implements ClusterView {
         topology.topicsVersion() == topics.version ? topics : TopicIndex.create(topology),
         routes,
         healthByGroup,
+        connectivity,
         secret,
         recencyCheck);
   }
@@ -147,6 +162,11 @@ final class ImmutableClusterView implements ClusterView {
   @Override
   public GroupHealth getGroupHealth(int groupId) {
     return healthByGroup.getOrDefault(groupId, GroupHealth.HEALTHY);
+  }
+
+  @Override
+  public Connectivity getConnectivity() {
+    return connectivity;
   }
 
   @Override

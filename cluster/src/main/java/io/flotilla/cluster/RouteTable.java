@@ -2,6 +2,7 @@ package io.flotilla.cluster;
 
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +126,22 @@ public final class RouteTable {
     view = view.withHealth(healthByGroup);
   }
 
+  void setConnectivity(Connectivity connectivity) {
+    view = applyConnectivity(view, connectivity);
+  }
+
+  /** Clients need the address of every node that a route names, so no such node is offline. */
+  private ImmutableClusterView applyConnectivity(
+      ImmutableClusterView base, Connectivity connectivity) {
+    var filtered =
+        new Connectivity(
+            connectivity.isolated(),
+            connectivity.offlineNodeIds().stream()
+                .filter(nodeId -> routeCountsByLeader.get(nodeId.intValue()) == 0)
+                .collect(Collectors.toUnmodifiableSet()));
+    return filtered.equals(base.getConnectivity()) ? base : base.withConnectivity(filtered);
+  }
+
   /** Hides {@code nodeIds} and their routes from clients, from the next topology on. */
   void setExcludedNodes(IntSet nodeIds) {
     excludedNodeIds = nodeIds;
@@ -135,7 +153,9 @@ public final class RouteTable {
     }
     topology = newTopology;
     hiddenNodeIds = computeHiddenNodeIds();
-    view = view.withTopology(clusterId, topology, hiddenNodeIds);
+    view =
+        applyConnectivity(
+            view.withTopology(clusterId, topology, hiddenNodeIds), view.getConnectivity());
   }
 
   private void recountRoutes(List<Topic> topics) {
@@ -163,7 +183,7 @@ public final class RouteTable {
       hiddenNodeIds = newHiddenNodeIds;
       newView = newView.withTopology(newView.getClusterId(), topology, hiddenNodeIds);
     }
-    view = newView;
+    view = applyConnectivity(newView, view.getConnectivity());
     List.copyOf(changeListeners).forEach(listener -> listener.accept(changes));
   }
 

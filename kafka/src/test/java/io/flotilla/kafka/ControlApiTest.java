@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -24,6 +26,10 @@ import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -168,6 +174,46 @@ class ControlApiTest {
         .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
     assertThat(getTopicError("auth")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(client.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void nodeThatIsCutOffListsTopicsWithoutPartitionCounts() throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+
+    var response =
+        client.call(new MetadataRequestData().setTopics(null), 5, MetadataResponseData.class);
+
+    assertThat(response.topics().find("auth").errorCode())
+        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  @Test
+  void isolatedNodeDisconnectsClientThatKeepsAsking() throws IOException {
+    cluster.setConnectivity(new Connectivity(true, Set.of()));
+    cluster.producerIdsAvailable = false;
+
+    assertThat(getTopicError("auth")).isEqualTo(Errors.NONE);
+    client.call(
+        new FindCoordinatorRequestData().setKey("settlement"),
+        2,
+        FindCoordinatorResponseData.class);
+    client.call(
+        new InitProducerIdRequestData().setTransactionalId(null),
+        4,
+        InitProducerIdResponseData.class);
+
+    assertThat(client.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void offlineNodeIsListedAsReplicaButNotAsBroker() throws IOException {
+    cluster.setConnectivity(new Connectivity(false, Set.of(2)));
+
+    var response = client.call(createMetadata("auth"), 12, MetadataResponseData.class);
+
+    assertThat(response.brokers().find(2)).isNull();
+    assertThat(response.topics().find("auth").partitions().getFirst().replicaNodes()).contains(2);
   }
 
   @Test

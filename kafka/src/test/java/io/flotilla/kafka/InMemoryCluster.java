@@ -2,6 +2,7 @@ package io.flotilla.kafka;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
@@ -41,7 +42,8 @@ final class InMemoryCluster implements TopicService {
       List<Route> routes,
       AccessPolicy policy,
       int replicationFactor,
-      boolean isRecent)
+      boolean isRecent,
+      Connectivity getConnectivity)
       implements ClusterView {
     @Override
     public int getReplicationFactor() {
@@ -111,15 +113,17 @@ final class InMemoryCluster implements TopicService {
   final AtomicInteger timestampLookupCount = new AtomicInteger();
   volatile boolean catalogAvailable = true;
   volatile boolean catalogSilent;
+  volatile boolean producerIdsAvailable = true;
   volatile boolean ownersAnswerFirst;
 
   private final List<Broker> brokers = new ArrayList<>();
   private final Map<String, Topic> topics = new TreeMap<>();
   private volatile View view =
-      new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY, 0, true);
+      new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY, 0, true, Connectivity.COMPLETE);
   private int replicationFactor = 3;
   private AccessPolicy policy = AccessPolicy.EMPTY;
   private long nextProducerId;
+  private Connectivity connectivity = Connectivity.COMPLETE;
 
   ClusterView getView() {
     return view;
@@ -184,7 +188,13 @@ final class InMemoryCluster implements TopicService {
     List<Route> routes = partitions.stream().map(partition -> partition.route).toList();
     view =
         new View(
-            List.copyOf(brokers), new TreeMap<>(topics), routes, policy, replicationFactor, true);
+            List.copyOf(brokers),
+            new TreeMap<>(topics),
+            routes,
+            policy,
+            replicationFactor,
+            true,
+            connectivity);
   }
 
   /** Changes a topic in the catalog, and in the view only at the next refresh. */
@@ -198,7 +208,22 @@ final class InMemoryCluster implements TopicService {
     runOnNodeThread(
         () ->
             view =
-                new View(view.brokers, view.topics, view.routes, policy, replicationFactor, false));
+                new View(
+                    view.brokers,
+                    view.topics,
+                    view.routes,
+                    policy,
+                    replicationFactor,
+                    false,
+                    connectivity));
+  }
+
+  void setConnectivity(Connectivity newConnectivity) {
+    runOnNodeThread(
+        () -> {
+          connectivity = newConnectivity;
+          publishView();
+        });
   }
 
   int getHeldAppendCount() {
@@ -432,7 +457,8 @@ final class InMemoryCluster implements TopicService {
 
       @Override
       public void allocateProducerId(Consumer<OptionalLong> callback) {
-        callback.accept(OptionalLong.of(nextProducerId++));
+        callback.accept(
+            producerIdsAvailable ? OptionalLong.of(nextProducerId++) : OptionalLong.empty());
       }
     };
   }

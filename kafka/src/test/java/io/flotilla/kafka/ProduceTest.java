@@ -236,6 +236,31 @@ class ProduceTest {
   }
 
   @Test
+  void sequenceGapIsNotFatalForLibrdkafka() throws IOException {
+    var limits =
+        new ApiLimits(1 << 20, 1 << 20, 1 << 20, 100, /* sequenceGapTimeout= */ Duration.ZERO);
+    try (var zeroTimeoutServers =
+        new TestServers(TestServers.DEFAULT_OPTIONS.connectionLimits(), limits)) {
+      zeroTimeoutServers.cluster.createTopic("auth", 1);
+      RawClient client = zeroTimeoutServers.connectClient();
+      client.call(
+          new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+          3,
+          ApiVersionsResponseData.class);
+      List<Errors> errors = new ArrayList<>();
+      for (int sequence : new int[] {5, 5, 0, 5}) {
+        errors.add(getError(client.appendBatch("auth", 0, createIdempotentBatch(7, sequence))));
+      }
+      assertThat(errors)
+          .containsExactly(
+              Errors.NOT_ENOUGH_REPLICAS,
+              Errors.UNKNOWN_SERVER_ERROR,
+              Errors.NONE,
+              Errors.UNKNOWN_PRODUCER_ID);
+    }
+  }
+
+  @Test
   void responsesKeepRequestOrderWhenAppendsCompleteInReverse() throws IOException {
     cluster.holdAppends = true;
     RawClient client = servers.connectClient();

@@ -45,6 +45,10 @@ public interface ClusterView {
     return GroupHealth.HEALTHY;
   }
 
+  default Connectivity getConnectivity() {
+    return Connectivity.COMPLETE;
+  }
+
   /**
    * Returns whether the node has, within the last 2 s, had the topology of a catalog member or, if
    * none answers, of any other node. It needs no quorum. Unlike the other results, this one changes

@@ -1,13 +1,16 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.kafka.protocol.Api;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.Errors;
 
-/** ApiVersions. The request body only describes the client, so it is not parsed. */
+/** ApiVersions. */
 final class ApiVersionsHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+  private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
 
   @Override
   public void handleRequest(Request request) {
@@ -23,6 +26,10 @@ final class ApiVersionsHandler implements ApiHandler {
                   .setMaxVersion(api.getMaxVersion()));
     }
     if (Api.API_VERSIONS.isServed(request.version())) {
+      String softwareName = request.parseBody(ApiVersionsRequestData::new).clientSoftwareName();
+      if (LIBRDKAFKA_NAME.matcher(softwareName).find()) {
+        request.client().gapErrors = new LibrdkafkaGapErrors();
+      }
       request.sendResponse(response);
     } else {
       // Every client can parse version 0, and then retries within the listed range.

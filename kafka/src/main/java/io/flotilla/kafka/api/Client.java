@@ -20,6 +20,9 @@ final class Client implements RequestProcessor {
   /** The API key, the version and the correlation ID. */
   private static final int HEADER_PREFIX_BYTES = 8;
 
+  /** More than an admin tool needs to describe an outage. */
+  private static final int MAX_FAILED_DISCOVERY_COUNT = 3;
+
   final Connection connection;
   final SequenceGapTracker sequenceGaps;
   final RefusalTracker refusals = new RefusalTracker();
@@ -33,6 +36,9 @@ final class Client implements RequestProcessor {
   /** Whether it has sent ApiVersions 3 or later, as the Java client and librdkafka do. */
   boolean softwareNamed;
 
+  /** Null unless the software has the name of librdkafka or of one of its bindings. */
+  @Nullable LibrdkafkaGapErrors gapErrors;
+
   /** Confined to the node thread. Null until an append may be forwarded. */
   LogService.@Nullable Appender forwardingAppender;
 
@@ -41,6 +47,7 @@ final class Client implements RequestProcessor {
 
   private final Map<Api, ApiHandler> handlers;
   private final int maxControlRequestBytes;
+  private int failedDiscoveryCount;
 
   Client(
       Connection connection,
@@ -89,6 +96,16 @@ final class Client implements RequestProcessor {
     var request = new Request(this, api, version, correlationId, frame);
     if (authenticator == null || authenticator.admitRequest(request)) {
       Objects.requireNonNull(handlers.get(api)).handleRequest(request);
+    }
+  }
+
+  /**
+   * Records a response that another node may be able to improve on. Stock clients repeat such a
+   * request on the same connection for as long as it is open, so repeated failures close it.
+   */
+  void recordFailedDiscovery() {
+    if (++failedDiscoveryCount == MAX_FAILED_DISCOVERY_COUNT) {
+      connection.closeAfterResponses();
     }
   }
 

@@ -72,6 +72,9 @@ final class FindCoordinatorHandler implements ApiHandler {
       response.setCoordinators(coordinators);
     }
     request.sendResponse(response);
+    if (backend.getView().getConnectivity().isolated()) {
+      request.client().recordFailedDiscovery();
+    }
   }
 
   private Coordinator findCoordinator(Request request, byte keyType, String groupId) {

@@ -21,11 +21,15 @@ final class InitProducerIdHandler implements ApiHandler {
     }
     request.<OptionalLong>callNode(
         backend.logService()::allocateProducerId,
-        producerId ->
-            request.sendResponse(
-                producerId.isPresent()
-                    ? new InitProducerIdResponseData().setProducerId(producerId.getAsLong())
-                    : createErrorResponse(Errors.COORDINATOR_LOAD_IN_PROGRESS)));
+        producerId -> {
+          request.sendResponse(
+              producerId.isPresent()
+                  ? new InitProducerIdResponseData().setProducerId(producerId.getAsLong())
+                  : createErrorResponse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+          if (producerId.isEmpty() && backend.getView().getBrokers().size() > 1) {
+            request.client().recordFailedDiscovery();
+          }
+        });
   }
 
   private static InitProducerIdResponseData createErrorResponse(Errors error) {

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -97,7 +98,15 @@ final class MetadataEncoding {
     if (version >= 3) {
       output.writeInt(0); // Throttle time.
     }
-    Brokers.writeBrokers(output, view.getBrokers(), flexible, /* includeRack= */ version >= 1);
+    // Clients send ListGroups to every broker, and fail if one does not answer.
+    Set<Integer> offlineNodeIds = view.getConnectivity().offlineNodeIds();
+    Brokers.writeBrokers(
+        output,
+        view.getBrokers().stream()
+            .filter(broker -> !offlineNodeIds.contains(broker.nodeId()))
+            .toList(),
+        flexible,
+        /* includeRack= */ version >= 1);
     if (version >= 2) {
       new WireWriter(output, flexible).writeString(Brokers.formatClusterId(view));
     }

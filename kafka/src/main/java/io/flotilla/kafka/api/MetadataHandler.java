@@ -28,6 +28,8 @@ final class MetadataHandler implements ApiHandler {
   /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
   private static final int FIRST_FLEXIBLE_VERSION = 9;
 
+  private static final int KAFKAJS_VERSION = 6;
+
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
@@ -84,14 +86,31 @@ final class MetadataHandler implements ApiHandler {
   }
 
   private void sendAllTopics(Request request, MetadataRequestData body, TopicLookup lookup) {
+    // Sarama and kafka-python route by a listing. Java and librdkafka producers name their topics.
+    boolean refusing =
+        !lookup.view().isRecent() && !lookup.confirmed() && !request.client().softwareNamed;
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
     encoding.sendResponse(
         request,
         lookup.view().getTopics().values().stream()
             .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name()))
-            .map(topic -> encodeTopic(request, body, encoding, topic))
+            .map(
+                topic ->
+                    refusing && !isServedWithoutPeers(lookup.view(), topic)
+                        ? encoding.encodeMissingTopic(
+                            Errors.LEADER_NOT_AVAILABLE, topic.name(), topic.topicId())
+                        : encodeTopic(request, body, encoding, topic))
             .toList(),
         body.includeClusterAuthorizedOperations());
+    checkIsolation(request, lookup.view());
+  }
+
+  private static void checkIsolation(Request request, ClusterView view) {
+    // A disconnection can make kafkajs lose the records of a call.
+    boolean kafkajs = request.version() == KAFKAJS_VERSION && !request.client().softwareNamed;
+    if (view.getConnectivity().isolated() && !kafkajs) {
+      request.client().recordFailedDiscovery();
+    }
   }
 
   private void sendRequestedTopics(
@@ -130,6 +149,8 @@ final class MetadataHandler implements ApiHandler {
     if (refused && flexible) {
       // The Java client keeps asking a node that it is connected to.
       request.getConnection().closeAfterResponses();
+    } else if (!requestedTopics.isEmpty()) {
+      checkIsolation(request, lookup.view());
     }
   }
 

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,37 @@ class GroupHealthScenarioTest extends ScenarioBase {
     assertGroupStaysHealthy();
     relays.forEach(cluster::startNode);
     assertGroupStaysHealthy();
+  }
+
+  @Test
+  void formerLeaderThatIsCutOffIsIsolatedAndOffline() {
+    SimulatedNode leader = cluster.listVoters(SOURCE).getFirst();
+    SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
+    cluster.isolateNode(leader);
+    cluster.runFor(MAX_DELAY);
+
+    assertThat(getConnectivity(leader)).isEqualTo(new Connectivity(true, Set.of()));
+    assertThat(getConnectivity(follower))
+        .isEqualTo(new Connectivity(false, Set.of(leader.getNodeId())));
+  }
+
+  @Test
+  void restartedNodeIsOnlineAndCatalogOutageIsolatesNoServingNode() {
+    SimulatedNode leader = cluster.listVoters(SOURCE).getFirst();
+    SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
+    stopNodes(List.of(follower));
+    cluster.runFor(MAX_DELAY);
+    cluster.startNode(follower);
+    cluster.runFor(MAX_DELAY);
+    assertThat(getConnectivity(leader)).isEqualTo(Connectivity.COMPLETE);
+
+    stopNodes(cluster.listVoters(CATALOG));
+    cluster.runFor(MAX_DELAY);
+    assertThat(getConnectivity(follower)).isEqualTo(Connectivity.COMPLETE);
+  }
+
+  private static Connectivity getConnectivity(SimulatedNode node) {
+    return node.findNode().getClusterView().getConnectivity();
   }
 
   private static void stopNodes(List<SimulatedNode> nodes) {

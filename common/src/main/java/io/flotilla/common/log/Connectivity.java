@@ -1,0 +1,14 @@
+package io.flotilla.common.log;
+
+import java.util.Set;
+
+/**
+ * The lasting losses of contact between nodes, by which clients are directed to other nodes.
+ *
+ * @param isolated whether the local node reaches no majority of the catalog's members, and none of
+ *     its voters knows a leader
+ * @param offlineNodeIds the nodes that such a majority does not hear, and that lead no partition
+ */
+public record Connectivity(boolean isolated, Set<Integer> offlineNodeIds) {
+  public static final Connectivity COMPLETE = new Connectivity(false, Set.of());
+}
