@@ -21,7 +21,7 @@ A model-made test of the first version found three regressions:
 
 | Fault | Fix |
 | --- | --- |
-| A local append overtook forwarded ones when the partition returned, so kafka-python's records were reordered | All appends in flight go to one node. After a refusal the rest wait, and none is repeated behind a later one that can be stored |
+| A local append overtook forwarded ones when the partition returned, so kafka-python's records were reordered | All appends in flight go to one node. After a refusal the rest wait ([a later correction](forwarded-append-overtaken.md)) |
 | The [deferred refusal](renumbered-batches.md) of an oversized record was a retriable error, on which kafkajs lost it | Refusals are not deferred for these clients |
 | Without any error, kafkajs kept using a retired node, and hung when that lost power | A node that leads nothing reports one *stored* batch as unknown. The client refreshes its metadata, and its retry can only duplicate. An idempotent kafkajs is exempt, because it would reuse the sequences, and so can still hang |
 

@@ -75,9 +75,7 @@ public final class AppendForwarder {
       return;
     }
     positionsByNode.put(nodeId, new Position(request.senderId, request.sequence));
-    router.append(
-        request.partitionId,
-        request.batch,
+    ForwardedAppendCallback callback =
         (error, baseOffset, startOffset, _) -> {
           Outcome outcome =
               switch (error) {
@@ -87,6 +85,7 @@ public final class AppendForwarder {
                 default -> Outcome.REFUSED;
               };
           responder.accept(new Response(outcome, baseOffset, startOffset));
-        });
+        };
+    router.append(request.partitionId, request.batch, callback);
   }
 }

@@ -92,9 +92,6 @@ final class ForwardingAppender implements LogService.Appender {
     private int inFlightCount;
     private long nextNumber;
 
-    /** The highest number of an append that can be stored. No earlier one may follow it. */
-    private long lastAcceptedNumber = -1;
-
     Pipeline(int partitionId) {
       this.partitionId = partitionId;
     }
@@ -134,8 +131,7 @@ final class ForwardingAppender implements LogService.Appender {
       waitingAppends.clear();
       inFlightCount = appends.size();
       for (Append append : appends) {
-        if (append.number < lastAcceptedNumber
-            || append.deadlineNanos - context.getNanoTime() <= 0) {
+        if (append.deadlineNanos - context.getNanoTime() <= 0) {
           append.finishAppend(LogError.NOT_LEADER, -1, -1, target);
         } else {
           append.sendTo(target);
@@ -144,7 +140,7 @@ final class ForwardingAppender implements LogService.Appender {
     }
   }
 
-  private final class Append implements LogService.AppendCallback {
+  private final class Append implements ForwardedAppendCallback {
     private final Pipeline pipeline;
     private final long number;
     private final byte[] batch;
@@ -187,9 +183,6 @@ final class ForwardingAppender implements LogService.Appender {
     }
 
     void finishAppend(LogError error, long baseOffset, long startOffset, @Nullable Route route) {
-      if (error == LogError.NONE || error == LogError.OUTCOME_UNKNOWN) {
-        pipeline.lastAcceptedNumber = Math.max(pipeline.lastAcceptedNumber, number);
-      }
       callback.completeAppend(error, baseOffset, startOffset, route);
       pipeline.finishAttempt();
     }

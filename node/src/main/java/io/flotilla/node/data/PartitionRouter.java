@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -181,17 +182,38 @@ public final class PartitionRouter {
     boolean holding = group == null && shouldHold(partitionId);
     long nowNanos = context.getNanoTime();
     while (!queue.isEmpty() && !(holding && queue.getFirst().deadlineNanos() - nowNanos > 0)) {
-      PendingAppend append = queue.removeFirst();
-      if (group != null && !append.refused()) {
-        enqueueAppend(group, partitionId, append.batch(), append.callback());
+      if (queue.getFirst().isForwarded()) {
+        removeForwardedAppends(queue).forEach(append -> releaseAppend(group, partitionId, append));
       } else {
-        Route route = group == null ? findRemoteRoute(partitionId) : group.getRoute(partitionId);
-        context.getMetrics().recordAppendErrors(LogError.NOT_LEADER, 1);
-        append.callback().completeAppend(LogError.NOT_LEADER, -1, -1, route);
+        releaseAppend(group, partitionId, queue.removeFirst());
       }
     }
     if (queue.isEmpty()) {
       heldAppends.remove(partitionId, queue);
+    }
+  }
+
+  /**
+   * They all get the same outcome, so that none overtakes another. Those that a group has refused
+   * arrived before the others.
+   */
+  private static List<PendingAppend> removeForwardedAppends(ArrayDeque<PendingAppend> queue) {
+    List<PendingAppend> appends =
+        queue.stream()
+            .filter(PendingAppend::isForwarded)
+            .sorted(Comparator.comparing(append -> !append.refused()))
+            .toList();
+    queue.removeIf(PendingAppend::isForwarded);
+    return appends;
+  }
+
+  private void releaseAppend(@Nullable DataGroup group, int partitionId, PendingAppend append) {
+    if (group != null && (!append.refused() || append.isForwarded())) {
+      enqueueAppend(group, partitionId, append.batch(), append.callback());
+    } else {
+      Route route = group == null ? findRemoteRoute(partitionId) : group.getRoute(partitionId);
+      context.getMetrics().recordAppendErrors(LogError.NOT_LEADER, 1);
+      append.callback().completeAppend(LogError.NOT_LEADER, -1, -1, route);
     }
   }
 
