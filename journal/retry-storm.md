@@ -23,7 +23,7 @@ again. The server keeps a half-closed connection until its requests are answered
    may legitimately close its side and then read its responses. Not built.
 
 **Choice: 2.** Its unit test has a leader that is slower than the timeout. It was not run under the overload above.
-Stock clients with `request.timeout.ms=1000` have no such backoff, so they can still cause this.
+Stock clients with `request.timeout.ms=1000` have no such backoff, so the server [refuses their appends early](recovery-after-surge.md).
 
 **Wrong guess.** I expected the hot group to degrade gradually, since four groups had held 20,000 appends/s each at a
 p99 of 45 ms. That was with 6 client machines; with 60, the bare network has a p99 of 270 ms at 18,300 requests/s.

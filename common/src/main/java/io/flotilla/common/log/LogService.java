@@ -29,6 +29,11 @@ public interface LogService {
     default void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
       callback.accept(false);
     }
+
+    /** Returns how long the client waits for the outcome before it sends the batch again. */
+    default long getTimeoutNanos() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Takes appends as {@link LogService#append} does. */

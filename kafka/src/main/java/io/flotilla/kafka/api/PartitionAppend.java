@@ -4,6 +4,7 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,13 @@ final class PartitionAppend implements LogService.AppendCallback {
     this.startOffset = startOffset;
     this.route = route;
     operation.finishAppend();
+  }
+
+  @Override
+  public long getTimeoutNanos() {
+    return operation.acks != 0 && operation.timeoutMillis > 0
+        ? TimeUnit.MILLISECONDS.toNanos(operation.timeoutMillis)
+        : Long.MAX_VALUE;
   }
 
   @Override

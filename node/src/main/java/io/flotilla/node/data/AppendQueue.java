@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class AppendQueue {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** Under overload, a new append waits several times as long as the oldest one has waited. */
+  private static final int TIMEOUT_TO_DELAY_RATIO = 4;
+
   /** The appends of one log entry. */
   private static final class Burst {
     final AppendCommand command = new AppendCommand();
     final List<LogService.AppendCallback> callbacks = new ArrayList<>();
     int newProducerCount;
+    long precedingBytes;
     long createdNanos;
     long proposedAtMillis;
     long deadlineNanos;
@@ -45,6 +49,9 @@ final class AppendQueue {
   /** The burst of the entry that is being applied, if it was proposed here. */
   private @Nullable Burst applying;
 
+  /** The total size of all batches so far. */
+  private long enqueuedBytes;
+
   AppendQueue(
       NodeContext context,
       Replica replica,
@@ -58,7 +65,8 @@ final class AppendQueue {
 
   void enqueueAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
     boolean newProducer = producerLimiter.isNewProducer(partitionId, batch);
-    if (newProducer && !producerLimiter.admitProducer(partitionId)) {
+    if (isBacklogTooLong(callback.getTimeoutNanos())
+        || (newProducer && !producerLimiter.admitProducer(partitionId))) {
       context.getMetrics().recordAppendErrors(LogError.UNAVAILABLE, 1);
       callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
       return;
@@ -66,6 +74,7 @@ final class AppendQueue {
     Burst burst = unproposed.peekLast();
     if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
       burst = new Burst();
+      burst.precedingBytes = enqueuedBytes;
       burst.createdNanos = context.getNanoTime();
       burst.deadlineNanos = burst.createdNanos + COMMIT_TIMEOUT_NANOS;
       unproposed.add(burst);
@@ -73,7 +82,19 @@ final class AppendQueue {
     }
     burst.command.addBatch(partitionId, batch);
     burst.callbacks.add(callback);
+    enqueuedBytes += batch.length;
     burst.newProducerCount += newProducer ? 1 : 0;
+  }
+
+  /**
+   * Returns whether a client would time out and repeat its batch. Each copy is replicated in full,
+   * which sustains the overload. A small backlog that is merely stalled clears at once.
+   */
+  private boolean isBacklogTooLong(long timeoutNanos) {
+    Burst oldest = proposed.isEmpty() ? unproposed.peekFirst() : proposed.getFirst();
+    return oldest != null
+        && context.getNanoTime() - oldest.createdNanos > timeoutNanos / TIMEOUT_TO_DELAY_RATIO
+        && enqueuedBytes - oldest.precedingBytes > context.getTuning().maxUncommittedBytes() / 8;
   }
 
   /** Returns the number of unapplied appends that will add a producer to a partition. */
