@@ -12,6 +12,4 @@ Found by a model-made test of the fix for [rolled-back voters](rolled-back-voter
 snapshot that is taken while the node has no contact. The old directories on a former machine still vote if no node that has heard the
 moved one answers, and the query races the first election with a witness that was only cut off.
 
-**Open.** Of 800 new seeds, 9100058 leaves a group without a leader: a witness exposes a rollback of a node that has caught up since its
-last one, and a second voter has lost its disk. The probable cause is a stored start from before that rollback, on a witness that was
-itself rolled back. `reboots.restart_soon_after_reboot` shows that a replica serves up to 100 ms before its verification is saved.
+**Later.** This detection caused two outages: [obsolete starts](obsolete-starts.md) and [a restart after an attestation](restart-after-attestation.md).

@@ -24,7 +24,17 @@ record Attestation(RunHistory history, Map<Integer, Observations> observationsBy
    */
   boolean excludesNode(int nodeId) {
     List<Run> runs = history.listUnconfirmedRuns();
-    return !runs.isEmpty() && runs.stream().allMatch(run -> isAbsenceConfirmed(run, nodeId));
+    return !runs.isEmpty()
+        && runs.stream()
+            .allMatch(
+                run -> run.excludedNodeIds().contains(nodeId) || isAbsenceConfirmed(run, nodeId));
+  }
+
+  List<Long> listObservedStartIds() {
+    return observationsByWitness.values().stream()
+        .flatMap(observations -> observations.runs().stream())
+        .map(observation -> observation.lastReport().startId())
+        .toList();
   }
 
   /** A rollback before the previous run, or the first unconfirmed one, has been handled. */
@@ -35,7 +45,11 @@ record Attestation(RunHistory history, Map<Integer, Observations> observationsBy
             ? history.runs().size() - 2
             : history.findRunIndex(unconfirmedRuns.getFirst().startId());
     for (Observation observation : observations.runs()) {
-      int index = history.findRunIndex(observation.lastReport().startId());
+      long startId = observation.lastReport().startId();
+      if (history.obsoleteStartIds().contains(startId)) {
+        continue;
+      }
+      int index = history.findRunIndex(startId);
       if (index < 0
           || (index >= firstIndex
               && observation.lastReport().durableSequence()

@@ -62,6 +62,11 @@ public final class DiskVerifier {
         .scheduleRepeatedly(
             CATALOG_RETRY_INTERVAL_NANOS, () -> requestGroupIdLimit(cluster, catalog));
     context.getScheduler().scheduleRepeatedly(WARNING_INTERVAL_NANOS, this::logAwaitedNodes);
+    context
+        .getScheduler()
+        .scheduleRepeatedly(
+            WITNESS_TIMEOUT_NANOS,
+            () -> history.runs().getLast().contactNodeIds().forEach(this::detectRollback));
     lostVoterDetector.start();
     new Witness(context, new WitnessedStarts(context, executor)).start();
     reporter.start(
@@ -143,7 +148,7 @@ public final class DiskVerifier {
 
   /** Asks each node at the first contact, which precedes any election with it. */
   private void detectRollback(int nodeId) {
-    if (comparableWithWitnesses && queriedNodeIds.add(nodeId)) {
+    if (queriedNodeIds.add(nodeId)) {
       queryWitnesses(
           List.of(nodeId),
           attestation -> {
@@ -157,8 +162,21 @@ public final class DiskVerifier {
   /** Repeats the query until the attestable replicas have caught up. */
   private void requestAttestation() {
     if (!listAttestableReplicas().isEmpty()) {
-      queryWitnesses(reporter.listWitnesses(), this::applyAttestation);
+      queryWitnesses(reporter.listWitnesses(), this::saveAttestation);
     }
+  }
+
+  /** The witnesses can exit as soon as a replica votes, so their result is stored first. */
+  private void saveAttestation(Attestation attestation) {
+    RunHistory updated = history;
+    for (Replica replica : listAttestableReplicas()) {
+      for (Member voter : replica.getRaft().listAwaitedVoters()) {
+        if (attestation.excludesNode(voter.nodeId())) {
+          updated = updated.excludeNode(voter.nodeId());
+        }
+      }
+    }
+    saveHistory(updated, () -> applyAttestation(attestation));
   }
 
   private void applyAttestation(Attestation attestation) {
@@ -185,7 +203,7 @@ public final class DiskVerifier {
         .toList();
   }
 
-  /** {@code callback} does not run if a witness exposes a rollback. */
+  /** If a witness exposes a rollback, no replica is attestable when {@code callback} runs. */
   private void queryWitnesses(List<Integer> nodeIds, Consumer<Attestation> callback) {
     context
         .getMessenger()
@@ -196,18 +214,20 @@ public final class DiskVerifier {
             WITNESS_TIMEOUT_NANOS,
             observations -> {
               var attestation = new Attestation(history, observations);
-              if (!comparableWithWitnesses) {
-                return;
-              }
-              if (attestation.exposesRollback()) {
+              if (comparableWithWitnesses && attestation.exposesRollback()) {
                 LOGGER.warn(
                     "A witness knows of writes that the data directory lacks, so its replicas vote"
                         + " only after they have caught up with the other voters: nodeId={}",
                     context.getNodeId());
                 handleRollback();
-              } else {
-                callback.accept(attestation);
               }
+              if (!comparableWithWitnesses) {
+                // The catch-up of this run covers every earlier one. This write follows the
+                // state's.
+                saveHistory(
+                    history.addObsoleteStarts(attestation.listObservedStartIds()), () -> {});
+              }
+              callback.accept(attestation);
             });
   }
 
@@ -224,6 +244,15 @@ public final class DiskVerifier {
               saveContacts(latestNodeIds);
             }
           });
+    }
+  }
+
+  private void saveHistory(RunHistory updated, Runnable callback) {
+    if (updated.equals(history)) {
+      callback.run();
+    } else {
+      history = updated;
+      writeHistory(callback);
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * down has missed reports, so that start can expose a rollback but confirms nothing.
  */
 final class Witness {
-  static final int MAX_RUN_COUNT = 16;
+  private static final int MAX_RUN_COUNT = 16;
   static final Endpoint<RunReport, Endpoint.Empty> REPORT_RUN =
       Endpoint.create("report-run", Lane.CONTROL, RunReport.class, Endpoint.Empty.class);
   static final Endpoint<Query, Observations> GET_OBSERVATIONS =

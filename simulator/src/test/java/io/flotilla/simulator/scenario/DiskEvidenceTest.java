@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.raft.Lifecycle;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -272,6 +273,79 @@ final class DiskEvidenceTest {
     cluster.startNode(restarted);
 
     assertGroupServes();
+  }
+
+  /** The follower hears the run that the rollback loses, but not the run that repairs it. */
+  @Test
+  void witnessOfRepairedRollbackDoesNotSuspendIntactDisk() {
+    crashProcesses(restarted);
+    takeBackup();
+    cluster.startNode(restarted);
+    cluster.runFor(ofSeconds(2));
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    frames.dropFrames(
+        frame ->
+            frame.isAddressedTo(follower)
+                && (frame.hasEndpoint("report-run") || frame.hasEndpoint("get-run-observations")));
+    restoreSnapshot(/* rebooted= */ false);
+    cluster.startNode(restarted);
+    cluster.runFor(ofSeconds(2));
+    cluster.waitForFullReplication();
+    cluster.waitUntil(restarted::isRunningOnConfirmedDisk);
+    crashProcesses(restarted, holder);
+    frames.stopDropping();
+    cluster.startNode(restarted);
+
+    assertGroupServes();
+  }
+
+  @Test
+  void manyStartsThatNoWitnessHearsDoNotSuspendIntactDisk() {
+    crashProcesses(holder);
+    cluster.isolateNode(restarted);
+    for (int startCount = 0; startCount < 70; startCount++) {
+      crashProcesses(restarted);
+      cluster.startNode(restarted);
+      cluster.runFor(ofMillis(50));
+    }
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(3));
+
+    assertGroupServes();
+  }
+
+  @Test
+  void attestationSurvivesRestartOfNodeAndItsWitnesses() {
+    holder.getMachine().losePower();
+    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.runFor(ofMillis(100));
+    cluster.waitUntil(
+        () -> restarted.getReplicaStatuses().get(groupId).lifecycle() == Lifecycle.ACTIVE);
+    crashProcesses(cluster.listNodes().toArray(SimulatedNode[]::new));
+    cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
+
+    assertGroupServes();
+  }
+
+  @Test
+  void snapshotWithStoredAttestationDoesNotVoteAfterReturnOfHolder() {
+    holder.getMachine().losePower();
+    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.runFor(ofMillis(100));
+    cluster.waitUntil(
+        () -> restarted.getReplicaStatuses().get(groupId).lifecycle() == Lifecycle.ACTIVE);
+    takeBackup();
+    cluster.startNode(holder);
+    cluster.waitForFullReplication();
+    crashProcesses(follower);
+    client.appendBatches(3);
+    crashProcesses(cluster.listNodes().toArray(SimulatedNode[]::new));
+    restoreSnapshot(/* rebooted= */ true);
+    cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
+
+    assertNoLeaderUntilHolderReturns();
   }
 
   private void dropReplicationToFollower() {
