@@ -41,7 +41,10 @@ public final class Wal {
   private final WalOptions options;
   private final Scheduler scheduler;
   private final IoExecutor writeExecutor;
-  private final IoExecutor backgroundExecutor;
+
+  /** A sync of the state disk that hangs must not keep the files of the data disk from reuse. */
+  private final IoExecutor markerExecutor;
+
   private final Marker marker;
   private final BatchWriter writer;
   private final FilePool filePool;
@@ -66,7 +69,8 @@ public final class Wal {
     this.options = options;
     this.scheduler = runtime.getScheduler();
     this.writeExecutor = runtime.createIoExecutor("wal");
-    this.backgroundExecutor = runtime.createIoExecutor("wal-files");
+    this.markerExecutor = runtime.createIoExecutor("wal-marker");
+    IoExecutor backgroundExecutor = runtime.createIoExecutor("wal-files");
     this.marker = log.marker();
     this.syncedMarkerValue = log.markerValue();
     this.identity = syncedMarkerValue.identity();
@@ -301,7 +305,7 @@ public final class Wal {
       scheduleMarkerSync();
       return;
     }
-    backgroundExecutor.submit(
+    markerExecutor.submit(
         () -> {
           marker.writeSynced(value);
           return value;

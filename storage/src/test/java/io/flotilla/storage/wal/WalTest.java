@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.simulated.Latency;
+import io.flotilla.simulated.SimulatedIoExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,30 @@ class WalTest {
 
     assertThat(durableSequences).containsExactly(10L);
     assertThat(fixture.wal.getPendingBytes()).isEqualTo(50);
+  }
+
+  @Test
+  void reusesFilesWhileSyncOfMarkerHangs() {
+    List<SimulatedIoExecutor> executors = fixture.process.getIoExecutors();
+    fixture.commitRecords(1, 100);
+    // Stalls the executor that syncs the marker, which is the only one with a pending callback.
+    fixture
+        .machine
+        .getStateDisk()
+        .setSyncListener(
+            () ->
+                fixture.process.execute(
+                    () -> executors.forEach(executor -> executor.setStalled(!executor.isIdle()))));
+    fixture.runUntilIdle();
+
+    for (int i = 0; i < 100; i++) {
+      fixture.commitRecords(20, 3000);
+      fixture.releaseAcknowledged();
+      fixture.runUntilIdle();
+    }
+
+    assertThat(executors).filteredOn(executor -> !executor.isIdle()).hasSize(1);
+    assertThat(fixture.machine.getDataDisk().getUsedBytes()).isLessThan(1 << 20);
   }
 
   @Test
