@@ -161,6 +161,22 @@ public final class OwnedPartition {
     return activeSegment;
   }
 
+  /**
+   * Returns whether the retention has dropped the segment {@code id}. One of another branch can
+   * have records that a recovery has given up, and never counts.
+   */
+  public boolean hasExpiredSegment(SegmentId id) {
+    SegmentId firstId =
+        Stream.concat(
+                remoteHistory.stream().flatMap(range -> range.segments().stream()),
+                closedSegments.stream())
+            .map(SegmentInfo::id)
+            .findFirst()
+            .orElseGet(this::getNextSegmentId);
+    return id.branchId() == branchId
+        && id.baseOffset() < Math.min(startOffset, firstId.baseOffset());
+  }
+
   boolean hasActiveRecordsBelow(long offset) {
     return activeSegment != null && activeSegment.getId().baseOffset() < offset;
   }

@@ -18,6 +18,7 @@ import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -214,6 +215,15 @@ public final class DataGroup implements HostedGroup, GroupListener {
   @Override
   public List<SegmentExtent> listIncomingSegments() {
     return StateSegments.listIncomingSegments(state);
+  }
+
+  /** A recovery can raise the start offset too, and begins a new branch only at the resumption. */
+  @Override
+  public boolean hasExpiredSegment(SegmentId id) {
+    OwnedPartition partition = getState().findPartition(id.partitionId());
+    return partition != null
+        && !getState().getRecovery().isReadOnly(id.partitionId())
+        && partition.hasExpiredSegment(id);
   }
 
   @Override

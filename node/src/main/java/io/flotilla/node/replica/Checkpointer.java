@@ -192,6 +192,13 @@ final class Checkpointer {
     writeRegistry(null, this::requestSweep);
   }
 
+  /** The deletion does not wait for the registry's write, which can need the space. */
+  void releaseExpiredSegments(Set<SegmentId> expiredIds) {
+    registry = registry.removeExpiredSegments(expiredIds);
+    writeRegistry(null, () -> {});
+    requestSweep();
+  }
+
   /** Starts a round of checkpoints when one is due, and deletes unreferenced segments. */
   void runMaintenance() {
     long position = log.getAppendedBytes();

@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -34,6 +35,13 @@ public interface HostedGroup extends StateMachine {
   /** Returns the segments of remote history, which are being copied here. */
   default List<SegmentExtent> listIncomingSegments() {
     return List.of();
+  }
+
+  /**
+   * Returns whether the group owns the partition of {@code id}, and its retention has dropped it.
+   */
+  default boolean hasExpiredSegment(SegmentId id) {
+    return false;
   }
 
   default Stream<SegmentExtent> streamSegments() {

@@ -63,6 +63,12 @@ record Registry(
     return new Registry(createdReplicaIds, deletedReplicaIds, retained);
   }
 
+  Registry removeExpiredSegments(Set<SegmentId> expiredIds) {
+    Map<Integer, List<SegmentId>> retained = new TreeMap<>(retainedSegments);
+    retained.replaceAll((_, ids) -> ids.stream().filter(id -> !expiredIds.contains(id)).toList());
+    return new Registry(createdReplicaIds, deletedReplicaIds, retained);
+  }
+
   List<SegmentId> listRetainedSegments() {
     return retainedSegments.values().stream().flatMap(List::stream).toList();
   }

@@ -147,6 +147,26 @@ final class SegmentReferences {
     copied = new SegmentSet(copiedIds, copied.endEntry);
   }
 
+  /**
+   * Gives up the closed segments that only a manifest names, and returns whether there were any.
+   * The replica has applied its whole log, so a replay drops them again.
+   */
+  boolean dropCapturedSegments() {
+    Set<SegmentId> keptIds = new HashSet<>(listSegmentIds(replica));
+    captures.forEach(capture -> keptIds.addAll(capture.openSegmentBytes.keySet()));
+    List<Capture> previousCaptures = List.copyOf(captures);
+    captures.clear();
+    for (Capture capture : previousCaptures) {
+      captures.add(
+          new Capture(
+              capture.number,
+              capture.walSequence,
+              capture.segmentIds.stream().filter(keptIds::contains).toList(),
+              capture.openSegmentBytes));
+    }
+    return !previousCaptures.equals(List.copyOf(captures));
+  }
+
   Set<SegmentId> collectReferencedIds() {
     Set<SegmentId> ids = new LinkedHashSet<>(listSegmentIds(replica));
     captures.forEach(capture -> ids.addAll(capture.segmentIds));

@@ -226,6 +226,49 @@ class DiskSpaceTest {
     assertThat(status.appliedIndex()).isLessThan(status.lastIndex());
   }
 
+  @ParameterizedTest(name = "availablePercent={0}")
+  @ValueSource(ints = {75, 125})
+  void rebuiltNodeDeletesExpiredSegmentsToMakeRoomForCurrentOnes(int availablePercent) {
+    cluster = ScenarioCluster.createWithTopic(19, 3, 1);
+    ScenarioClient kept = cluster.createTopic("kept", 1).getFirst();
+    kept.appendFillerBatches(100);
+    cluster.setRetentionBytes(TOPIC_NAME, 2_000_000);
+    cluster.getClient(0).appendFillerBatches(2000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    SimulatedNode node = cluster.getNode(3);
+    node.getMachine().losePower();
+    cluster.getDisk(3).listAllFiles().stream()
+        .filter(path -> path.startsWith("wal/"))
+        .forEach(cluster.getDisk(3)::loseFile);
+    List<String> expectedFiles = kept.listSegmentFiles(3);
+    cluster.setRetentionBytes(TOPIC_NAME, 1_000_000);
+    cluster.getClient(0).appendFillerBatches(2000);
+    node.setAvailableBytes(RESERVED_BYTES * availablePercent / 100);
+
+    cluster.startNode(node);
+
+    cluster.waitForFullReplication();
+    assertThat(kept.listSegmentFiles(3)).isNotEmpty().isEqualTo(expectedFiles);
+  }
+
+  @Test
+  void deletesExpiredSegmentsWhileNoManifestCanBeWritten() {
+    cluster = ScenarioCluster.createWithTopic(21, 3, 1);
+    cluster.getClient(0).appendFillerBatches(2000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    requireNonNull(cluster.getNode(3).getMachine().findProcess()).getIoExecutors().stream()
+        .filter(executor -> executor.getName().equals("manifest"))
+        .forEach(executor -> executor.setStalled(true));
+    cluster.setRetentionBytes(TOPIC_NAME, 10_000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    long usedBytes = cluster.getDisk(3).getUsedBytes();
+
+    setFreeBytes(3, RESERVED_BYTES * 2 / 5);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.getDisk(3).getUsedBytes()).isLessThan(usedBytes - 1_500_000);
+  }
+
   /**
    * Returns the node of a follower of group 1 that has 2 MB of segments and has stopped storing
    * entries.
