@@ -15,4 +15,4 @@ librdkafka can report that all brokers are down.
 **Limit.** Metadata of kafkajs does not count, because [a disconnection can lose its records](kafkajs-loses-records-in-moves.md).
 
 **Tests.** `ControlApiTest.isolatedNodeDisconnectsClientThatKeepsAsking`, `GroupHealthScenarioTest.formerLeaderThatIsCutOffIsIsolatedAndOffline`;
-the case `consumer_groups.leader_cut_off_from_peers`.
+the cases `consumer_groups.leader_cut_off_from_peers` and `minority_cut_off_from_peers`.

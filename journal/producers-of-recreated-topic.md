@@ -12,4 +12,4 @@ Accepting any first sequence was not built, because it can acknowledge a batch w
 **Cost.** Our client's first append takes 5 s. Both clients now also continue after a recovery that has lost their latest batches, as Java does.
 
 **Tests.** `ProduceTest.sequenceGapIsNotFatalForLibrdkafka`, `ProducerTest.continuesInRecreatedTopicThatLacksItsSequence`;
-the case `stock_clients.producers_after_recreation`.
+the cases `stock_clients.producers_after_recreation` and `producer_during_recreation`.

@@ -83,6 +83,26 @@ def test_leader_cut_off_from_peers(cluster):
 
 
 @mark_slow
+def test_minority_cut_off_from_peers(cluster):
+    """The former leader and a spare reach only each other. A control run kills them."""
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.create_topic("auth")
+    member = GroupMember(cluster, "settlement").wait_for_assignment()
+    producer = RecordingProducer(cluster, "auth").append_records(1)
+    wait_until("the first record is consumed", lambda: member.record_count == 1, 60)
+    time.sleep(6)
+    minority_ids = [cluster.get_leader().node_id, 4]
+    if cluster.is_control:
+        cluster.kill_nodes(minority_ids)
+    else:
+        cluster.cut_links(minority_ids)
+    acknowledged_count = producer.try_appends(1, 60)
+    poll_until(lambda: member.record_count >= 2, 60)
+    check_equal((acknowledged_count, member.record_count), (1, 2))
+
+
+@mark_slow
 def test_tool_with_node_down(cluster):
     """A spare node without replicas is down while kafka-consumer-groups lists the groups."""
     cluster.initialize(3, 1)

@@ -51,6 +51,24 @@ def test_producers_after_recreation(cluster):
     )
 
 
+def test_producer_during_recreation(cluster):
+    """librdkafka appends while the topic is absent. That record may fail, but no later one."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    producer = RecordingProducer(cluster, "auth").append_records(1)
+    cluster.run_command("topic delete auth --yes")
+    if not cluster.is_control:
+        producer.try_appends(1, 0.5)
+    cluster.create_topic("auth")
+    time.sleep(12)
+    try:
+        producer.try_appends(0, 30)
+        result = producer.try_appends(1, 30)
+    except (KafkaException, SystemError) as error:
+        result = repr(error.__cause__ or error)
+    check_equal(f"acknowledged={result}", "acknowledged=1")
+
+
 def test_documented_sarama_settings(cluster):
     """Sarama with the Version that docs/clients.md lists."""
     program = build_go_program(cluster, "sarama_listed_settings.go")
