@@ -28,6 +28,8 @@ Spin 6.5.2, one partition, three groups, one core of the 32-core machine. No run
 | 2 | 1 | 0 | 778,581 | | yes |
 | 3 | 1 | 0 | 31,216,253 | 165 s, 7.9 GB | no: too large for CI |
 
+`models/check` also verifies 3 moves with a deletion of the topic (979,997 states). At its end no group owns or holds anything.
+
 A search for cycles (`-DNP -DNOSTUTTER`, `pan -l`) with 2 moves, 1 replacement and 1 expiry found none in 4,209,953
 states. So at those bounds every execution ends, and it ends in a valid state.
 
@@ -38,6 +40,7 @@ Each defect removes one rule, and `models/check` requires the named assertion to
 | `Activate` ignores the highest epoch | 2 | two owners |
 | A cancellation undoes a seal | 1 | two owners |
 | A seal follows a cancellation | 1 | no owner at the end |
+| `DeletePartitions` is sent while a move is open | 1 | an owner remains |
 | A repeated `Prepare` replaces the base | 1 | the seal names another base |
 | A seal omits unadopted history | 2 | a copy is never released |
 | `ReleaseRange` does not name the epoch | 3 | segment not on all voters |
@@ -59,10 +62,12 @@ Each defect removes one rule, and `models/check` requires the named assertion to
 - **Contents.** An ownership writes at most one record. Producer state is a token that identifies the base.
 - **`ConfirmActivation`, `ConfirmRelease` and group deletion.** A message stays deliverable forever, which covers every
   repetition but assumes that the sender retries until it is applied.
+- **Recovery.** Fences, generations and history versions change a step only after `group recover`. They, and the verification
+  of copied bytes, are left to the simulator.
 - **Batches.** Commands name many partitions, but treat each independently.
 
 Nothing ties the model to the code: a change to `GroupState`, `AdoptionDriver` or `MembershipHandler` needs the same
-change here.
+change here. They were last compared for release 0.3, when only the deletion was missing.
 
 ## What went wrong
 

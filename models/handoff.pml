@@ -1,6 +1,7 @@
 /*
- * Handoff, adoption and release of one partition among three groups, with a voter replacement.
- * Run models/check. The step names are those of GroupCommand.
+ * Handoff, adoption, release and deletion of one partition among three groups, with a voter
+ * replacement. Run models/check. The step names are those of GroupCommand. No group is recovered,
+ * so the conditions of RecoveryLedger always hold.
  *
  * A group's committed log is one atomic state. Only AdoptRange and configurations have a stage
  * between append and apply, because their order in the log is what makes adoption safe.
@@ -22,6 +23,9 @@
 #endif
 #ifndef EXPIRIES
 #define EXPIRIES 0
+#endif
+#ifndef DELETIONS
+#define DELETIONS 0
 #endif
 
 #define LAST_EPOCH (MOVES + 1)
@@ -96,6 +100,8 @@ byte sentReleases;                 /* holder epochs */
 byte catalogEpoch = 1;
 byte catalogOwner;
 bool moveOpen;
+bool topicDeleted;
+byte sentDeletions;                /* groups */
 
 byte acknowledgedSegments;         /* without the expired ones */
 byte acknowledgedCount;
@@ -181,7 +187,15 @@ inline beginMove(destinationGroup) {
 }
 
 #define canBeginMove(destinationGroup) \
-  (environmentActive && !moveOpen && catalogEpoch < LAST_EPOCH && catalogOwner != destinationGroup)
+  (environmentActive && !topicDeleted && !moveOpen && catalogEpoch < LAST_EPOCH \
+   && catalogOwner != destinationGroup)
+
+/* PartitionTable.listDeletableIds */
+#ifdef DEFECT_DELETE_DURING_MOVE
+#define isDeletable topicDeleted
+#else
+#define isDeletable (topicDeleted && !moveOpen)
+#endif
 
 proctype runCatalog() {
 end:
@@ -190,6 +204,7 @@ end:
   :: d_step { canBeginMove(1) -> beginMove(1) }
   /* Groups 1 and 2 are symmetric before the first move. */
   :: d_step { canBeginMove(2) && catalogEpoch > 1 -> beginMove(2) }
+  :: d_step { DELETIONS > 0 && environmentActive && !topicDeleted -> topicDeleted = true }
   :: environmentActive = false; break
   od
 }
@@ -363,6 +378,19 @@ inline appendConfiguration() {
   sweepAndCheck()
 }
 
+/* OwnedPartition.expireSegments */
+inline dropExpiredSegments() {
+  G.localSegments = G.localSegments & acknowledgedSegments;
+  for (i : 1 .. LAST_EPOCH) {
+    if
+    :: G.remoteHistory[i] != 0 && (G.remoteHistory[i] & acknowledgedSegments) == 0 ->
+       sentReleases = sentReleases | BIT(i)
+    :: else
+    fi;
+    G.remoteHistory[i] = G.remoteHistory[i] & acknowledgedSegments
+  }
+}
+
 proctype runGroup(byte group) {
 end:
   do
@@ -386,15 +414,20 @@ end:
        environmentActive && expiriesLeft > 0 && G.ownedEpoch != 0 && acknowledgedSegments != 0 ->
        expiriesLeft--;
        acknowledgedSegments = acknowledgedSegments & (acknowledgedSegments - 1);
-       G.localSegments = G.localSegments & acknowledgedSegments;
-       for (i : 1 .. LAST_EPOCH) {
-         if
-         :: G.remoteHistory[i] != 0 && (G.remoteHistory[i] & acknowledgedSegments) == 0 ->
-            sentReleases = sentReleases | BIT(i)
-         :: else
-         fi;
-         G.remoteHistory[i] = G.remoteHistory[i] & acknowledgedSegments
-       }
+       dropExpiredSegments();
+       sweepAndCheck()
+     }
+
+  /* The controller sends DeletePartitions. */
+  :: d_step { isDeletable && sentDeletions == 0 && catalogOwner == group -> sentDeletions = BIT(group) }
+
+  /* DeletePartitions. The highest epoch stays. */
+  :: d_step {
+       (sentDeletions & BIT(group)) && G.ownedEpoch != 0 ->
+       acknowledgedSegments = 0;
+       dropExpiredSegments();
+       G.ownedEpoch = 0;
+       G.endOffset = 0;
        sweepAndCheck()
      }
 
@@ -514,7 +547,9 @@ init {
   timeout;
   d_step {
     assert(!moveOpen);
-    assert(groups[catalogOwner].ownedEpoch != 0);
+    for (i : 0 .. GROUP_COUNT - 1) {
+      assert((groups[i].ownedEpoch != 0) == (i == catalogOwner && !topicDeleted))
+    }
     for (i : 1 .. LAST_EPOCH) { assert(heldCopies[i] == 0) }
     for (i : 0 .. GROUP_COUNT - 1) {
       assert(groups[i].baseEpoch == 0);
