@@ -84,7 +84,7 @@ public final class SimulatedCluster {
   /** Switches {@code node} off for good without telling the cluster, and adds a spare. */
   public void destroyNode(SimulatedNode node) {
     machineDestroyed = true;
-    node.decommission();
+    node.destroyMachine();
     addNodes(1);
   }
 

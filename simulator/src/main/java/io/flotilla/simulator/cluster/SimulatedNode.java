@@ -28,6 +28,7 @@ public final class SimulatedNode {
   private long startNanos;
   private long lastSyncNanos;
   private boolean decommissioned;
+  private boolean destroyed;
   private boolean lost;
   private boolean replaced;
   private String zone = "";
@@ -154,9 +155,20 @@ public final class SimulatedNode {
     machine.losePower();
   }
 
-  /** Starts a decommissioned node again, with empty directories. */
+  void destroyMachine() {
+    destroyed = true;
+    decommission();
+  }
+
+  /** Returns whether the machine is gone without the retirement of its node. */
+  public boolean isDestroyed() {
+    return destroyed || lost;
+  }
+
+  /** Starts a destroyed node again, with empty directories. */
   public void replaceMachine() {
     decommissioned = false;
+    destroyed = false;
     lost = false;
     replaced = true;
     machine.getDataDisk().erase();

@@ -11,7 +11,8 @@ import java.util.Map;
 
 /**
  * Follows the manual for a group whose running majority waits for a destroyed machine, because
- * nothing can vouch for a rebooted disk: starts that node ID with empty directories.
+ * nothing can vouch for a rebooted disk: starts that node ID with empty directories. No group may
+ * depend on a retired machine.
  */
 final class MachineReplacement {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -32,7 +33,7 @@ final class MachineReplacement {
 
   private void replaceAwaitedMachines() {
     for (int nodeId : cluster.listDecommissionedNodeIds()) {
-      if (!isAwaited(nodeId)) {
+      if (!cluster.getNode(nodeId).isDestroyed() || !isAwaited(nodeId)) {
         waitSecondsByNode.remove(nodeId);
       } else if (waitSecondsByNode.merge(nodeId, 1, Integer::sum) > MAX_WAIT_SECONDS) {
         waitSecondsByNode.remove(nodeId);

@@ -1,5 +1,7 @@
 package io.flotilla.simulator.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
@@ -13,7 +15,7 @@ import java.util.Objects;
 
 /**
  * A node whose disks keep their synced data forgets no vote and no acknowledged entry, and never
- * has to be rebuilt. A rebuild would otherwise hide every missing fsync.
+ * has to be rebuilt or counts as rolled back. A rebuild would otherwise hide every missing fsync.
  */
 final class RestartKeepsResponses implements Invariant {
   private record Vote(long term, long candidateReplicaId) {}
@@ -27,6 +29,9 @@ final class RestartKeepsResponses implements Invariant {
   public void inspectMessage(SimulatedNode node, SentMessage sent) {
     if (node.hasDamagedDisk()) {
       return;
+    }
+    if (requireNonNull(node.findNode()).getDiskVerifier().awaitsGroupIdLimit()) {
+      throw new PromiseViolation("Intact disk counts as rolled back", "member=" + sent.sender());
     }
     if (sent.isGrantedVote()) {
       recordVote(
