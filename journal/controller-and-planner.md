@@ -92,5 +92,5 @@ Preventing that needs refusals in the catalog's log, which was not built.
 `RecreateGroup` updated only the plans of started operations. In seed 1525041 on a12380d, a move was accepted 1 ms before its
 destination got a new ID, and failed. `Fleet` now remembers each substitute, and the move is planned for that one
 (`pendingMoveFollowsSubstituteOfRecreatedGroup`). Rewriting the pending specs would miss a submission that commits just after the
-recreation. The map is not in the snapshot, which keeps both format versions unchanged. So the move still fails, with a clear reason,
-if its leader has loaded a snapshot from after the recreation.
+recreation. At first the map was not in the snapshot, so the move still failed on a leader that had loaded one from after the
+recreation. From format version 3 it is (`OperationConflictTest.queuedMoveFollowsRecreatedGroupAfterCatalogLoadsSnapshot`).

@@ -8,3 +8,6 @@ Found by a model-made test of membership changes on a974465.
 | `node retire` ran before an earlier, paused `move` | A move was ordered only against operations that move partitions | It is ordered against all but a later `node replace`, and overlaps only with the copying of a running one | `order_behind_paused_move` |
 
 The cost is that a `move` now waits behind a paused or queued retirement. `OperationConflictTest` has a test for each row.
+
+The simulator excused every failure of an operation that had overlapped with another or followed a destroyed node. `OperationRun` now
+accepts only reasons that these can cause: a destination that a resize has removed, too few nodes, or a successor that is taken or retired.

@@ -153,6 +153,19 @@ def test_shrink_without_quorum(cluster):
         check_success(cluster, operations[-1]["operation_id"], 75)
 
 
+def test_topic_beside_lost_group(cluster):
+    """Group 2 loses its majority, and except in a control run the catalog then elects a leader."""
+    cluster.create_separate_partition()
+    cluster.kill_nodes([4, 5])
+    if not cluster.is_control:
+        leader_ids = [cluster.get_status()["catalog"]["leader"]]
+        cluster.stop_nodes(leader_ids)
+        cluster.start_nodes(leader_ids)
+    time.sleep(5)
+    cluster.try_command("topic create later", timeout_seconds=60)
+    check_equal(cluster.call_admin("/v1/topics/later").get("name"), "later")
+
+
 def create_paused_move(cluster):
     """Returns a move of the topics auth and scratch, which was paused before it started."""
     create_slow_history(cluster, [4], group_count=2)

@@ -103,6 +103,25 @@ class OperationConflictTest {
         .isEqualTo("Waiting for operation 1, which is paused");
   }
 
+  @Test
+  void queuedMoveFollowsRecreatedGroupAfterCatalogLoadsSnapshot() throws IOException {
+    cluster.addNodes(4);
+    long growId = cluster.submitOperation(new Resize(3, List.of()));
+    cluster.simulation.runUntil(
+        () -> cluster.groups.containsKey(3), Duration.ofSeconds(5).toNanos());
+    cluster.getNode(4).kill();
+    cluster.getNode(5).kill();
+    long moveId = cluster.submitOperation(new Move(List.of("t:0"), 3));
+    cluster.execute(new AdminRequest.ControlOperation(moveId, Action.PAUSE));
+    cluster.waitForSuccess(growId);
+    cluster.groups.get(0).setLeader(null);
+
+    cluster.execute(new AdminRequest.ControlOperation(moveId, Action.RESUME));
+
+    cluster.waitForSuccess(moveId);
+    assertThat(cluster.groups.get(4).getPartitionIds()).contains(0);
+  }
+
   private long startWithoutCopying(OperationSpec spec) {
     cluster.copyingEnabled = false;
     long operationId = cluster.submitOperation(spec);

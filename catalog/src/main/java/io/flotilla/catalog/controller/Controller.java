@@ -60,6 +60,7 @@ public final class Controller {
             scheduler,
             environment.tuning(),
             nodes,
+            new StallMonitor(state, environment, nodes),
             new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
@@ -69,6 +70,7 @@ public final class Controller {
     reconcilers =
         List.of(
             context.lostEntries()::reconcile,
+            context.stalls()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
             replacements::reconcile,

@@ -26,6 +26,7 @@ record ControllerContext(
     Scheduler scheduler,
     CatalogTuning tuning,
     NodeMonitor nodes,
+    StallMonitor stalls,
     LostEntryDetector lostEntries,
     PartitionMonitor descriptions,
     Steps steps)
@@ -38,6 +39,7 @@ record ControllerContext(
         scheduler,
         tuning,
         nodes,
+        stalls,
         lostEntries,
         descriptions,
         new Steps(steps, admitsCommand));
@@ -120,6 +122,11 @@ record ControllerContext(
   @Override
   public boolean hasOutdatedRelease(int nodeId) {
     return nodes.hasOutdatedRelease(nodeId, steps.getMessenger().getFormatVersion());
+  }
+
+  @Override
+  public boolean isStalled(int nodeId) {
+    return stalls.isExcluded(nodeId);
   }
 
   @Override

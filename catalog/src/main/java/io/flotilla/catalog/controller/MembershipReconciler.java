@@ -107,7 +107,9 @@ final class MembershipReconciler {
           ReplicaPlacer.create(context.state(), context, List.of(group.groupId()))
               .placeSubstitute(group);
       steps.propose(
-          List.of("recreate"), new CatalogCommand.RecreateGroup(group.groupId(), nodeIds));
+          List.of("recreate"),
+          new CatalogCommand.RecreateGroup(
+              group.groupId(), nodeIds, steps.getMessenger().getFormatVersion() >= 3));
     } catch (RefusalException e) {
       LOGGER.debug(
           "Cannot recreate a group yet: groupId={} cause={}", group.groupId(), e.getMessage());

@@ -185,7 +185,8 @@ final class OperationReporter {
       }
     }
     boolean copiesHistory = leader.leadership().remoteBytes() > 0;
-    if ((copiesHistory || plan.createsGroup(group.groupId())) && !downMembers.isEmpty()) {
+    boolean needsAllVoters = copiesHistory || plan.createsGroup(group.groupId());
+    if (needsAllVoters && !downMembers.isEmpty()) {
       return "it needs every voter, and " + downText;
     }
     for (Member voter : group.configuration().voters()) {
@@ -193,7 +194,31 @@ final class OperationReporter {
         return "it needs every voter, and "
             + ExclusionReason.FULL_DISK.describeNode(voter.nodeId());
       }
+      if (needsAllVoters && context.stalls().hasTimedOut(voter)) {
+        return "it needs every voter, and " + context.stalls().describeTimeout(voter);
+      }
     }
-    return null;
+    return plan.partitionMoves().isEmpty() ? null : findHistoryReason(group);
+  }
+
+  private @Nullable String findHistoryReason(CatalogGroup group) {
+    GroupResponse.Partitions stalled = context.descriptions().findStalledHistory(group.groupId());
+    if (stalled == null) {
+      return null;
+    }
+    String reason =
+        stalled.adoptionBlockers().isEmpty()
+            ? "an earlier owner has not confirmed the release of moved history"
+            : "nodes %s have stopped copying moved history"
+                .formatted(Names.formatList(stalled.adoptionBlockers()));
+    List<Integer> leaderlessIds =
+        context.getFleet().listDataGroups().stream()
+            .map(CatalogGroup::groupId)
+            .filter(groupId -> context.nodes().findLeader(groupId) == null)
+            .toList();
+    return leaderlessIds.isEmpty()
+        ? reason
+        : "%s; groups %s can hold it, and have no leader"
+            .formatted(reason, Names.formatList(leaderlessIds));
   }
 }

@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,10 +27,14 @@ final class PartitionMonitor {
       GroupResponse.Partitions response,
       Int2ObjectMap<GroupResponse.PartitionStatus> statusesById) {}
 
+  /** What a group has yet to copy, adopt and release. */
+  private record Backlog(long uncopiedBytes, long unsettledCount) {}
+
   private final CatalogState state;
   private final ControllerEnvironment environment;
   private final Steps steps;
   private final Int2ObjectMap<Description> descriptions = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, Long> lastProgressNanos = new HashMap<>();
 
   PartitionMonitor(CatalogState state, ControllerEnvironment environment, Steps steps) {
     this.state = state;
@@ -101,6 +107,34 @@ final class PartitionMonitor {
     }
   }
 
+  /** Returns the description of a polled group whose history has stopped advancing, or null. */
+  GroupResponse.@Nullable Partitions findStalledHistory(int groupId) {
+    CatalogTuning tuning = environment.tuning();
+    Description description = findRecentDescription(groupId, tuning.downTimeoutNanos());
+    long nowNanos = environment.scheduler().getNanoTime();
+    return description != null
+            && computeBacklog(description.response()).unsettledCount() > 0
+            && nowNanos - lastProgressNanos.getOrDefault(groupId, nowNanos)
+                >= tuning.blockingTimeoutNanos()
+        ? description.response()
+        : null;
+  }
+
+  private void recordProgress(int groupId, GroupResponse.Partitions partitions) {
+    Description last = findRecentDescription(groupId, environment.tuning().downTimeoutNanos());
+    if (last == null || !computeBacklog(last.response()).equals(computeBacklog(partitions))) {
+      lastProgressNanos.put(groupId, environment.scheduler().getNanoTime());
+    }
+  }
+
+  private static Backlog computeBacklog(GroupResponse.Partitions response) {
+    return new Backlog(
+        response.partitions().stream()
+            .mapToLong(GroupResponse.PartitionStatus::uncopiedBytes)
+            .sum(),
+        response.partitions().stream().filter(status -> !status.settled()).count());
+  }
+
   private boolean isFresh(int groupId) {
     return findRecentDescription(groupId, environment.tuning().describeIntervalNanos()) != null;
   }
@@ -119,6 +153,7 @@ final class PartitionMonitor {
             for (GroupResponse.PartitionStatus status : partitions.partitions()) {
               description.statusesById().put(status.partitionId(), status);
             }
+            recordProgress(groupId, partitions);
             descriptions.merge(
                 groupId,
                 description,

@@ -75,7 +75,12 @@ final class ReplacementScheduler {
         continue;
       }
       for (Replacement replacement : group.replacements()) {
-        if (isObsolete(group, replacement, leader, running)
+        boolean stalled = hasStalledLearner(group, replacement, leader);
+        if (stalled) {
+          context.stalls().excludeNode(replacement.incoming().nodeId());
+        }
+        if (stalled
+            || isObsolete(group, replacement, leader, running)
             || hasStayedFull(group, replacement.incoming().nodeId())) {
           context
               .steps()
@@ -103,6 +108,22 @@ final class ReplacementScheduler {
         || ((replacement.operationId() == Replacement.REPAIR || context.isPaused(replacement))
             && running.stream()
                 .anyMatch(operation -> namesOtherSuccessor(operation, group, replacement)));
+  }
+
+  /**
+   * A silent learner can also have a failed link. So it is kept if no other node is eligible, or if
+   * the operator has named it and the group has all its voters.
+   */
+  private boolean hasStalledLearner(
+      CatalogGroup group, Replacement replacement, NodeMonitor.Leader leader) {
+    if (!context.stalls().hasTimedOut(replacement.incoming())
+        || hasRecentMaintenance(replacement.incoming().nodeId())) {
+      return false;
+    }
+    CatalogOperation operation = context.getOperations().findUnfinished(replacement.operationId());
+    boolean named = operation != null && operation.spec() instanceof OperationSpec.ReplaceNode;
+    return !(named && leader.isResponsive(replacement.outgoing()))
+        && getPlacer().hasAlternative(group, replacement);
   }
 
   /** Returns whether a repair would delete a voter that follows its leader again. */
@@ -177,10 +198,18 @@ final class ReplacementScheduler {
   private void beginNextReplacement(
       CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
     for (Member voter : group.configuration().voters()) {
+      if (group.findReplacement(voter.replicaId()) != null) {
+        continue;
+      }
       boolean failed = hasLostData(voter, leader) || nodes.isDown(voter.nodeId());
-      if (failed
-          && group.findReplacement(voter.replicaId()) == null
-          && (beginPlanned(group, voter, running) || beginRepair(group, leader, voter, running))) {
+      boolean stalled =
+          context.stalls().hasTimedOut(voter)
+              || (hasStayedFull(group, voter.nodeId()) && !leader.isCurrent(voter));
+      if ((failed || stalled)
+          && (beginPlanned(group, voter, running)
+              || (failed
+                  ? beginRepair(group, leader, voter, running)
+                  : beginEvacuation(group, leader, voter, running)))) {
         return;
       }
     }
@@ -267,7 +296,8 @@ final class ReplacementScheduler {
     for (Replacement replacement : group.replacements()) {
       String host = fleet.getNode(replacement.incoming().nodeId()).info().host();
       if (!replacement.isAddition()
-          && leader.isResponsive(replacement.outgoing())
+          && leader.isCurrent(replacement.outgoing())
+          && !leader.isCurrent(failed)
           && Collections.frequency(fleet.listOccupiedHosts(group, failed), host) == 1) {
         redirections.put(
             replacement, new Replacement(failed, replacement.incoming(), Replacement.REPAIR));
@@ -277,15 +307,23 @@ final class ReplacementScheduler {
     return false;
   }
 
-  /** Replaces a voter whose disk stays full, after the same delays as one whose node stays down. */
+  /** Replaces a voter that stays full or stalled, after the same delays as one that stays down. */
   private boolean beginEvacuation(
       CatalogGroup group, NodeMonitor.Leader leader, Member voter, List<CatalogOperation> running) {
-    return hasStayedFull(group, voter.nodeId())
-        && nodes.isUp(voter.nodeId())
-        && !context.getMaintenance().isInMaintenance(voter.nodeId())
-        && (needsAllVoters(group, leader, running)
-            || nodes.isFullFor(voter.nodeId(), context.getDeadTimeoutNanos()))
-        && beginOnBestNode(group, voter);
+    int nodeId = voter.nodeId();
+    boolean full = hasStayedFull(group, nodeId);
+    if (!(full || context.stalls().hasTimedOut(voter))
+        || !nodes.isUp(nodeId)
+        || context.getMaintenance().isInMaintenance(nodeId)) {
+      return false;
+    }
+    long deadNanos = context.getDeadTimeoutNanos();
+    boolean dead =
+        full
+            ? nodes.isFullFor(nodeId, deadNanos)
+            : context.stalls().hasHungDiskFor(nodeId, deadNanos) && !isOutage();
+    return (dead || needsAllVoters(group, leader, running))
+        && (beginOnBestNode(group, voter) || redirectReplacement(group, leader, voter));
   }
 
   /** Adoption, promotion and the completion of a new group each wait for every voter. */
@@ -313,7 +351,9 @@ final class ReplacementScheduler {
             .map(Member::nodeId)
             .distinct()
             .toList();
-    return memberNodeIds.stream().filter(nodes::isDown).count()
+    return memberNodeIds.stream()
+            .filter(id -> nodes.isDown(id) || context.stalls().hasHungDiskFor(id, 0))
+            .count()
         > Math.max(1, MAX_DOWN_FRACTION * memberNodeIds.size());
   }
 

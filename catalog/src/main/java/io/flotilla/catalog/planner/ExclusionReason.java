@@ -8,6 +8,7 @@ public enum ExclusionReason {
   DOWN("is down"),
   OUTDATED_RELEASE("runs an outdated release"),
   FULL_DISK("has a full disk"),
+  STALLED("has a hung disk or does not answer a group's leader"),
   INSUFFICIENT_SPACE("has too little disk space");
 
   private final String description;

@@ -19,6 +19,11 @@ public interface Measurements {
     return isUp(nodeId);
   }
 
+  /** Returns whether the node's disk hangs, or its learner has just been given up as silent. */
+  default boolean isStalled(int nodeId) {
+    return false;
+  }
+
   /** Returns the free space beyond the node's reserve, which is negative on a full disk. */
   long getUsableDiskBytes(int nodeId);
 

@@ -180,6 +180,15 @@ public final class ReplicaPlacer {
     return findBestNode(createConstraints(group, outgoing), outgoing);
   }
 
+  /** Returns whether a node other than the incoming one could carry out {@code replacement}. */
+  public boolean hasAlternative(CatalogGroup group, Replacement replacement) {
+    Constraints constraints = createConstraints(group, replacement.outgoing());
+    return candidates.values().stream()
+        .filter(node -> node.nodeId() != replacement.outgoing().nodeId())
+        .filter(node -> node.nodeId() != replacement.incoming().nodeId())
+        .anyMatch(node -> findExclusion(constraints, node) == null);
+  }
+
   /**
    * Returns the best node for a further voter of the recovered {@code group}, or null if none is
    * eligible. A former member reuses its segments, so a node without room is the last resort.
@@ -228,7 +237,10 @@ public final class ReplicaPlacer {
     if (measurements.hasOutdatedRelease(nodeId)) {
       return ExclusionReason.OUTDATED_RELEASE;
     }
-    return measurements.getUsableDiskBytes(nodeId) < 0 ? ExclusionReason.FULL_DISK : null;
+    if (measurements.getUsableDiskBytes(nodeId) < 0) {
+      return ExclusionReason.FULL_DISK;
+    }
+    return measurements.isStalled(nodeId) ? ExclusionReason.STALLED : null;
   }
 
   /** Returns why the nodes on free hosts cannot succeed {@code outgoing}, as a message's suffix. */

@@ -55,9 +55,12 @@ public sealed interface CatalogCommand {
   /**
    * Substitutes a group with a new ID for one that never had a leader. With the same ID, the first
    * replicas could return and form a second group.
+   *
+   * @param persistsSubstitute whether snapshots keep the new ID for the moves that name the old one
    */
   @Tag(0x504ff6b0)
-  record RecreateGroup(int groupId, List<Integer> nodeIds) implements CatalogCommand {}
+  record RecreateGroup(int groupId, List<Integer> nodeIds, @Since(3) boolean persistsSubstitute)
+      implements CatalogCommand {}
 
   /** Deletes a dropped group that was seen to be drained. */
   @Tag(0x1f38fb74)

@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.raft.Member;
+import io.flotilla.schema.Since;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +15,23 @@ import org.jspecify.annotations.Nullable;
 /** The nodes and groups of the catalog. */
 public final class Fleet {
   record Snapshot(
-      List<CatalogNode> nodes, List<CatalogGroup> groups, int nextGroupId, long nextReplicaId) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), CATALOG_GROUP_ID + 1, 1);
+      List<CatalogNode> nodes,
+      List<CatalogGroup> groups,
+      int nextGroupId,
+      long nextReplicaId,
+      @Since(3) Map<Integer, Integer> substituteIdsByGroup) {
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), CATALOG_GROUP_ID + 1, 1, Map.of());
   }
 
   private final SortedMap<Integer, CatalogNode> nodes = new TreeMap<>();
   private final SortedMap<Integer, CatalogGroup> groups = new TreeMap<>();
 
-  /** Not part of a snapshot, so only planning may read it, and no command. */
+  /** A snapshot can lack entries, so only planning may read it, and no command. */
   private final Map<Integer, Integer> substituteIdsByGroup = new HashMap<>();
+
+  /** The entries that snapshots keep, which needs format version 3. */
+  private final Map<Integer, Integer> persistentSubstituteIds = new TreeMap<>();
 
   private int nextGroupId;
   private long nextReplicaId;
@@ -32,10 +41,18 @@ public final class Fleet {
     snapshot.groups().forEach(this::putGroup);
     nextGroupId = snapshot.nextGroupId();
     nextReplicaId = snapshot.nextReplicaId();
+    snapshot
+        .substituteIdsByGroup()
+        .forEach((groupId, id) -> recordSubstitute(groupId, id, /* persistent= */ true));
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(listNodes(), listGroups(), nextGroupId, nextReplicaId);
+    return new Snapshot(
+        listNodes(),
+        listGroups(),
+        nextGroupId,
+        nextReplicaId,
+        new TreeMap<>(persistentSubstituteIds));
   }
 
   public List<CatalogNode> listNodes() {
@@ -73,7 +90,10 @@ public final class Fleet {
     return substituteId == null ? groupId : resolveSubstitute(substituteId);
   }
 
-  void recordSubstitute(int groupId, int substituteId) {
+  void recordSubstitute(int groupId, int substituteId, boolean persistent) {
+    if (persistent) {
+      persistentSubstituteIds.put(groupId, substituteId);
+    }
     substituteIdsByGroup.put(groupId, substituteId);
   }
 

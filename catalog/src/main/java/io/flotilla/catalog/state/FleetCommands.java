@@ -111,7 +111,7 @@ final class FleetCommands {
     fleet.removeGroup(group.groupId());
     Plan.NewGroup substitute =
         new Plan.NewGroup(fleet.addGroup(command.nodeIds()), command.nodeIds());
-    fleet.recordSubstitute(group.groupId(), substitute.groupId());
+    fleet.recordSubstitute(group.groupId(), substitute.groupId(), command.persistsSubstitute());
     for (CatalogOperation operation : operations.listUnfinished()) {
       if (operation.plan() != null) {
         operations.putOperation(

@@ -1,11 +1,16 @@
 package io.flotilla.simulator.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationRun {
   private static final int EARLY_CANCELLATION_PERIOD = 6;
+  private static final Pattern NODE_SHORTAGE =
+      Pattern.compile("^(No node can take the replica|A group needs running nodes)");
+  private static final Pattern UNUSABLE_SUCCESSOR =
+      Pattern.compile("already has a member of|because it is retiring or retired");
 
   private final SimulatedCluster cluster;
   private final AdminCaller admin;
   private final OperationSpec spec;
+  private final List<OperationSpec> overlappingSpecs = new ArrayList<>();
 
   private AdminResponse.@Nullable Operation latest;
-  private boolean overlapped;
   private boolean finished;
 
   public OperationRun(SimulatedCluster cluster, OperationSpec spec) {
@@ -33,8 +42,25 @@ public final class OperationRun {
   }
 
   /** Notes a concurrent operation, which can make the goal unreachable. */
-  void markOverlapped() {
-    overlapped = true;
+  void markOverlapped(OperationRun other) {
+    overlappingSpecs.add(other.spec);
+    other.overlappingSpecs.add(spec);
+  }
+
+  /** Returns whether a destroyed node or a concurrent operation can have caused {@code reason}. */
+  private boolean isFailureExplained(String reason) {
+    if (spec instanceof OperationSpec.Move move) {
+      return reason.startsWith("Group %d is not a data group".formatted(move.toGroup()))
+          && overlappingSpecs.stream().anyMatch(OperationSpec.Resize.class::isInstance);
+    }
+    if (NODE_SHORTAGE.matcher(reason).find()) {
+      return cluster.hasDestroyedNode()
+          || overlappingSpecs.stream()
+              .anyMatch(other -> !OperatorWorkload.listRetiredNodes(other).isEmpty());
+    }
+    return UNUSABLE_SUCCESSOR.matcher(reason).find()
+        && (cluster.hasDestroyedNode()
+            || !overlappingSpecs.stream().allMatch(OperationSpec.Move.class::isInstance));
   }
 
   public void start() {
@@ -117,7 +143,8 @@ public final class OperationRun {
     cluster
         .getLog()
         .recordEvent(spec.getClass().getSimpleName() + " " + operation.state() + ": {}", operation);
-    if (operation.state() == OperationState.FAILED && !overlapped && !cluster.hasDestroyedNode()) {
+    if (operation.state() == OperationState.FAILED
+        && !isFailureExplained(requireNonNull(operation.blockedReason()))) {
       throw new PromiseViolation("Operation failed", "operation=" + operation);
     }
     if (operation.state() == OperationState.SUCCEEDED) {

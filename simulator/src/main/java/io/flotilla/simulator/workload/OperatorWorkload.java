@@ -94,22 +94,20 @@ public final class OperatorWorkload implements Workload {
     start();
   }
 
-  /** Moves partitions whose topic can be deleted meanwhile, which may fail the operation. */
+  /** Moves partitions whose topic can be deleted meanwhile. */
   void moveTemporaryPartitions(List<String> partitions, int groupId) {
     if (!stopping) {
       runs.removeIf(OperationRun::isFinished);
       startOperation(new OperationSpec.Move(partitions, groupId));
-      runs.getLast().markOverlapped();
     }
   }
 
   private void startOperation(OperationSpec spec) {
     leavingNodeIds.addAll(listRetiredNodes(spec));
-    runs.add(new OperationRun(cluster, spec));
-    if (runs.size() > 1) {
-      runs.forEach(OperationRun::markOverlapped);
-    }
-    runs.getLast().start();
+    var run = new OperationRun(cluster, spec);
+    runs.forEach(run::markOverlapped);
+    runs.add(run);
+    run.start();
   }
 
   /** Queued moves begin at the previous handoff, and so before its history is adopted. */

@@ -1,0 +1,59 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node whose disk hangs keeps reporting, and blocks no operation for longer than a dead one. */
+final class HungDiskOperationTest {
+  private ScenarioCluster cluster;
+
+  @Test
+  void moveNamesHungVoterAndFinishesOnceItCanBeReplaced() {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 2);
+    cluster.getClient(1).appendFillerBatches(20);
+    int nodeId = cluster.waitForLeader(1).getNodeId() % 3 + 1;
+    stallDisk(nodeId);
+    cluster.runFor(ofSeconds(5));
+    cluster.getClient(1).appendFillerBatches(20);
+
+    long operationId =
+        cluster.submitOperation(new OperationSpec.Move(List.of(TOPIC_NAME + ":1"), 1));
+    cluster.runFor(ofSeconds(30));
+    assertThat(cluster.getOperation(operationId).blockedReason())
+        .contains("the disk of node %d hangs".formatted(nodeId));
+
+    cluster.addNodes(1);
+    cluster.waitForSuccess(operationId);
+    assertThat(cluster.listVoterNodeIds(1)).doesNotContain(nodeId);
+  }
+
+  @Test
+  void retirementSkipsHungSpare() {
+    createClusterWithHungSpare(2);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.RetireNodes(List.of(3))));
+    assertThat(cluster.listVoterNodeIds(1)).containsExactlyInAnyOrder(1, 2, 5);
+  }
+
+  @Test
+  void newGroupReplacesHungInitialVoter() {
+    createClusterWithHungSpare(4);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
+    assertThat(cluster.getNode(7).getReplicaStatuses()).hasSize(1);
+  }
+
+  private void createClusterWithHungSpare(int spareCount) {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 1);
+    cluster.addNodes(spareCount);
+    cluster.runFor(ofSeconds(3));
+    stallDisk(4);
+  }
+
+  private void stallDisk(int nodeId) {
+    cluster.getNode(nodeId).getMachine().findProcess().setIoStalled(true);
+  }
+}
