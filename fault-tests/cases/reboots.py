@@ -5,7 +5,7 @@ import time
 
 from harness import network, wire
 from harness.file_systems import copy_directory
-from harness.promise import check_equal, check_promise
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, poll_until
 
 
@@ -137,3 +137,41 @@ def test_restart_soon_after_reboot(cluster):
         cluster.kill_nodes([2, 3])
         cluster.start_nodes([2, 3])
         check_append(cluster, partition, "the restart of nodes 2 and 3")
+
+
+def check_reboot_after_isolated_start(cluster, is_first_start_reboot):
+    partition, _ = initialize_cluster(cluster, 6)
+    cluster.kill_nodes([6])
+    time.sleep(5)
+    check_append(cluster, partition, "the failure of node 6")
+    cluster.cut_links([5])
+    time.sleep(4)
+    if not cluster.is_control:
+        cluster.stop_nodes([5])
+        if is_first_start_reboot:
+            cluster.nodes[5].change_boot_id()
+        cluster.start_nodes([5])
+        time.sleep(2)
+    cluster.stop_nodes([5])
+    network.set_rules([])
+    cluster.nodes[5].change_boot_id()
+    cluster.start_nodes([5])
+    check_append(cluster, partition, "the reboot of node 5")
+
+
+@mark_slow
+def test_restart_without_link_then_reboot(cluster):
+    """Node 6 is dead. Node 5 loses its link, is restarted, and regains the link by a reboot.
+
+    A control run omits the restart.
+    """
+    check_reboot_after_isolated_start(cluster, is_first_start_reboot=False)
+
+
+@mark_slow
+def test_reboot_without_link_then_reboot(cluster):
+    """Node 6 is dead. Node 5 loses its link, and regains it only by a second reboot.
+
+    A control run omits the first reboot.
+    """
+    check_reboot_after_isolated_start(cluster, is_first_start_reboot=True)

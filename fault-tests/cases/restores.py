@@ -206,3 +206,32 @@ def test_backup_of_hard_links(cluster):
     cluster.run_command("topic delete auth --yes")
     wait_until("the segment file is deleted", is_segment_deleted, 90)
     check_equal(f"size_bytes={os.path.getsize(backup_path)}", f"{size_bytes=}")
+
+
+def back_up_idle_nodes(cluster, node_ids):
+    for node in map(cluster.get_node, node_ids):
+        back_up_with_tar(node, ("wal", "replicas", "segments"), lambda _: None)
+
+
+@mark_slow
+def test_destination_backup_before_move(cluster):
+    """Partitions move to group 2 after the backups of its nodes, and before those of group 1.
+
+    A control run takes all backups after the move.
+    """
+    destination_ids = [4, 5, 6]
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", len(PARTITIONS))
+    producer = append_records(cluster, 2000)
+    time.sleep(1)
+    back_up_idle_nodes(cluster, [] if cluster.is_control else destination_ids)
+    names = " ".join(f"auth:{index}" for index in PARTITIONS)
+    cluster.run_command(f"move {names} --to-group 2 --wait")
+    append_records(cluster, 400)
+    time.sleep(2)
+    back_up_idle_nodes(cluster, NODE_IDS + (destination_ids if cluster.is_control else []))
+    cluster.create_topic("after-backups", len(PARTITIONS))
+    RecordingProducer(cluster, "after-backups", PARTITIONS).append_records(400)
+    append_records(cluster, 400)
+    restore_nodes(cluster, NODE_IDS + destination_ids)
+    check_recovery(cluster, producer, 1, 2)
