@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
@@ -54,6 +55,7 @@ public final class AdminClient implements TopicService {
   private final TopicClient topics;
   private final UpgradeClient upgrades;
   private final TopicNameResolver topicNames;
+  private final KnownSurvivors catalogSurvivors;
   private final RequestSender sender;
   private final long maxHeapBytes;
 
@@ -64,6 +66,7 @@ public final class AdminClient implements TopicService {
     this.upgrades = new UpgradeClient(cluster, messenger);
     this.topics = new TopicClient(cluster, scheduler);
     this.topicNames = new TopicNameResolver(cluster, scheduler, topics, messenger.getLocalNodeId());
+    this.catalogSurvivors = new KnownSurvivors();
     this.sender = RequestSender.LOCAL;
     this.maxHeapBytes = maxHeapBytes;
   }
@@ -75,6 +78,7 @@ public final class AdminClient implements TopicService {
     this.upgrades = parent.upgrades;
     this.topics = parent.topics;
     this.topicNames = parent.topicNames;
+    this.catalogSurvivors = parent.catalogSurvivors;
     this.sender = sender;
     this.maxHeapBytes = parent.maxHeapBytes;
   }
@@ -229,7 +233,7 @@ public final class AdminClient implements TopicService {
               AdminResponse.FailureKind.REFUSED,
               "At format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first"));
     } else if (request.group() == CATALOG_GROUP_ID) {
-      new CatalogRecoveryClient(cluster, messenger, createCaller())
+      new CatalogRecoveryClient(cluster, messenger, createCaller(), scheduler, catalogSurvivors)
           .recoverCatalog(request, callback);
     } else if (request.dryRun() || request.planId() != null) {
       forwardRequest(request, callback);

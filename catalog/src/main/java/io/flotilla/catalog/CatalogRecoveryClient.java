@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -15,6 +16,7 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.List;
@@ -28,8 +30,17 @@ final class CatalogRecoveryClient {
   private final Cluster cluster;
   private final Messenger messenger;
   private final FencedCaller caller;
+  private final Scheduler scheduler;
+  private final KnownSurvivors survivors;
 
-  CatalogRecoveryClient(Cluster cluster, Messenger messenger, FencedCaller caller) {
+  CatalogRecoveryClient(
+      Cluster cluster,
+      Messenger messenger,
+      FencedCaller caller,
+      Scheduler scheduler,
+      KnownSurvivors survivors) {
+    this.scheduler = scheduler;
+    this.survivors = survivors;
     this.cluster = cluster;
     this.messenger = messenger;
     this.caller = caller;
@@ -77,6 +88,7 @@ final class CatalogRecoveryClient {
       throws RefusalException {
     Topology topology = cluster.getTopology();
     Recovery.ReplicaPosition survivor = survey.findSurvivor(/* minTerm= */ 0);
+    survivors.recordSurvey(survey, topology.version(), scheduler.getNanoTime());
     // The command that founds the cluster follows the initial configuration and a no-op.
     if (survivor == null || survivor.lastEntry().index() <= 2) {
       throw new RefusalException(
@@ -95,7 +107,7 @@ final class CatalogRecoveryClient {
             survey.listLostNodeIds(CatalogState.listNodeIds(survivor.configuration().listVoters())),
             List.of(),
             Recovery.getGeneration(index),
-            ReplicaSurvey.computePlanId(
+            survey.computePlanId(
                 survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()));
     if (request.dryRun()) {
       callback.accept(plan);
@@ -105,6 +117,7 @@ final class CatalogRecoveryClient {
         || (request.generation() != null && !request.generation().equals(plan.generation()))) {
       throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
     }
+    survivors.checkAllAnswered(CATALOG_GROUP_ID, scheduler.getNanoTime());
     var configuration =
         new Configuration(
             index,

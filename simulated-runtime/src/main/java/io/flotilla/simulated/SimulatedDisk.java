@@ -134,6 +134,11 @@ public final class SimulatedDisk implements Disk {
 
   /** Changes only by {@link #restoreFilesFrom}. */
   @Override
+  public boolean hasOtherLinks(String path) {
+    return false;
+  }
+
+  @Override
   public long getChangeTime(String path) throws IOException {
     return namespace.getFile(path).getChangeTime();
   }

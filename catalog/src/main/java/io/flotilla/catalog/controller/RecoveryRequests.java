@@ -34,20 +34,28 @@ import java.util.stream.Collectors;
 final class RecoveryRequests {
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** No group restarts empty while a voter has been silent for less, as in a pause or restart. */
+  private static final long MIN_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** When a group was first seen without a successor of its leader of {@code lastLeaderTerm}. */
   private record Outage(long lastLeaderTerm, long startNanos) {}
 
   private final Map<Integer, Outage> outagesByGroup;
+  private final KnownSurvivors survivors;
   private final ControllerContext context;
   private final Messenger messenger;
   private final RecoveryTable recovery;
 
   RecoveryRequests(ControllerContext context, Messenger messenger) {
-    this(context, messenger, new TreeMap<>());
+    this(context, messenger, new TreeMap<>(), new KnownSurvivors());
   }
 
   private RecoveryRequests(
-      ControllerContext context, Messenger messenger, Map<Integer, Outage> outagesByGroup) {
+      ControllerContext context,
+      Messenger messenger,
+      Map<Integer, Outage> outagesByGroup,
+      KnownSurvivors survivors) {
+    this.survivors = survivors;
     this.outagesByGroup = outagesByGroup;
     this.context = context;
     this.messenger = messenger;
@@ -73,7 +81,7 @@ final class RecoveryRequests {
 
   /** Returns an instance for one request, which shares the observed outages. */
   RecoveryRequests withContext(ControllerContext requestContext) {
-    return new RecoveryRequests(requestContext, messenger, outagesByGroup);
+    return new RecoveryRequests(requestContext, messenger, outagesByGroup, survivors);
   }
 
   AdminResponse describeRecovery() {
@@ -225,7 +233,9 @@ final class RecoveryRequests {
               .formatted(groupId));
     }
     if (!repeated) {
-      checkAllNodesAnswered(survey);
+      survivors.recordSurvey(
+          survey, context.nodes().getLastLeaderTerm(groupId), context.scheduler().getNanoTime());
+      checkNodesAnswered(survey, context::isUp);
     }
     long survivingIndex = survivor == null ? 0 : survivor.lastEntry().index();
     int nodeId;
@@ -244,7 +254,7 @@ final class RecoveryRequests {
             listNames(listAffectedPartitions(context.getPartitions(), groupId)::contains),
             Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
             createPlanId(
-                groupId, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex));
+                survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex));
     if (request.dryRun() || repeated) {
       callback.handleResponse(plan);
       return;
@@ -260,6 +270,13 @@ final class RecoveryRequests {
           "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"
               .formatted(groupId, Names.formatList(plan.lostNodes()), plan.generation()));
     }
+    survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
+    if (survivor == null) {
+      checkNodesAnswered(
+          survey,
+          id ->
+              plan.lostNodes().contains(id) && !context.nodes().isSilentFor(id, MIN_SILENCE_NANOS));
+    }
 
     context.nodes().getAbsences().acceptLoss(plan.lostNodes());
     context
@@ -271,16 +288,18 @@ final class RecoveryRequests {
   }
 
   /** Any node can have the most recent replica, which a recovery without it would give up. */
-  private void checkAllNodesAnswered(ReplicaSurvey survey) throws RefusalException {
+  private void checkNodesAnswered(ReplicaSurvey survey, IntPredicate isRequired)
+      throws RefusalException {
     List<Integer> silentIds =
         context.getFleet().listNodes().stream()
             .map(CatalogNode::getNodeId)
-            .filter(nodeId -> context.isUp(nodeId) && !survey.hasAnswered(nodeId))
+            .filter(nodeId -> !survey.hasAnswered(nodeId))
+            .filter(isRequired::test)
             .toList();
     if (!silentIds.isEmpty()) {
       throw new RefusalException(
           AdminResponse.FailureKind.UNAVAILABLE,
-          "Nodes %s are up, but have not reported their replicas in time; try again"
+          "Nodes %s can be running, but have not reported their replicas in time; try again"
               .formatted(Names.formatList(silentIds)));
     }
   }
@@ -305,10 +324,10 @@ final class RecoveryRequests {
    * was absent or there is none. A new controller has not seen earlier leaders, so its term counts
    * too.
    */
-  private UUID createPlanId(int groupId, long survivingIndex) {
-    return ReplicaSurvey.computePlanId(
+  private UUID createPlanId(ReplicaSurvey survey, long survivingIndex) {
+    return survey.computePlanId(
         context.steps().getCatalogTerm(),
-        context.nodes().getLastLeaderTerm(groupId),
+        context.nodes().getLastLeaderTerm(survey.getGroupId()),
         survivingIndex);
   }
 

@@ -50,9 +50,9 @@ public final class ReplicaSurvey {
         inspections -> callback.accept(new ReplicaSurvey(groupId, inspections)));
   }
 
-  /** Returns a digest of the terms and log indexes on which a plan depends. */
-  public static UUID computePlanId(long... values) {
-    return UUID.nameUUIDFromBytes(Arrays.toString(values).getBytes(UTF_8));
+  /** Returns a digest of the survivors, and of the terms and indexes on which a plan depends. */
+  public UUID computePlanId(long... values) {
+    return UUID.nameUUIDFromBytes((Arrays.toString(values) + listReplicaNodeIds()).getBytes(UTF_8));
   }
 
   /** {@code plan} follows from a newer survey than the plan that {@code request} names. */
@@ -60,13 +60,21 @@ public final class ReplicaSurvey {
       AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan) {
     return new RefusalException(
         AdminResponse.FailureKind.REFUSED,
-        "The plan for %s is outdated, because a leader or the surviving log has changed: generation=%d plan_id=%s, and a new plan has generation=%d plan_id=%s. Check 'flotilla status', and begin again with a dry run"
+        "The plan for %s is outdated, because a leader, a survivor or the surviving log has changed: generation=%d plan_id=%s, and a new plan has generation=%d plan_id=%s. Check 'flotilla status', and begin again with a dry run"
             .formatted(
                 Names.formatGroup(plan.group()),
                 request.generation(),
                 request.planId(),
                 plan.generation(),
                 plan.planId()));
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  List<Integer> listReplicaNodeIds() {
+    return listNodeIds(inspection -> inspection.replica() != null);
   }
 
   public boolean hasAnswered(int nodeId) {

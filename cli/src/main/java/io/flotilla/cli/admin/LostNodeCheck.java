@@ -4,7 +4,13 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
+import io.flotilla.server.admin.AdminCall;
 import io.flotilla.server.transport.HostAndPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +21,8 @@ import java.util.function.Function;
  * appends, so nothing in the cluster can stop them, but their admin ports can still be reachable.
  */
 final class LostNodeCheck {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
   private LostNodeCheck() {}
 
   /** Throws if a node that is lost according to {@code plan} and {@code status} is running. */
@@ -26,9 +34,13 @@ final class LostNodeCheck {
     List<Integer> runningIds = new ArrayList<>();
     for (AdminResponse.NodeStatus node : status.nodes()) {
       Optional<HostAndPort> address = HostAndPort.parseAddress(node.adminAddress());
-      if (plan.lostNodes().contains(node.id())
-          && node.state() == AdminResponse.NodeState.DOWN
-          && address.isPresent()
+      if (!plan.lostNodes().contains(node.id())
+          || address.isEmpty()
+          || !acceptsConnections(address.get())) {
+        continue;
+      }
+      checkNotPaused(node.id(), address.get());
+      if (node.state() == AdminResponse.NodeState.DOWN
           && isRunning(node.id(), plan.node(), status, connectionFactory.apply(address.get()))) {
         runningIds.add(node.id());
       }
@@ -37,6 +49,29 @@ final class LostNodeCheck {
       throw new CommandException(
           "nodes %s are not lost: they answer on their admin ports, but do not reach the other nodes. They could acknowledge appends that the recovered group never gets. Repair their peer connections, or stop them."
               .formatted(Formats.formatValue(runningIds)));
+    }
+  }
+
+  private static boolean acceptsConnections(HostAndPort address) {
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** The kernel accepts connections for a paused process, whose disk can have a replica. */
+  private static void checkNotPaused(int nodeId, HostAndPort address) {
+    try {
+      AdminHttp.checkHealth(address, AdminCall.LIVENESS_PATH, PROBE_TIMEOUT);
+    } catch (SocketTimeoutException _) {
+      throw new CommandException(
+          "node %d is not lost: %s accepts connections but does not answer, so the process is paused or hangs. Resume or restart it. If its disk is lost, kill it."
+              .formatted(nodeId, address));
+    } catch (IOException _) {
+      // Another program listens there, or a proxy whose node is gone.
     }
   }
 

@@ -65,6 +65,9 @@ public interface Disk {
    */
   long getChangeTime(String path) throws IOException;
 
+  /** Returns whether the existing file has a further hard link, such as one in a backup. */
+  boolean hasOtherLinks(String path) throws IOException;
+
   /** Returns the sorted names in {@code directory}; "" is the root. */
   List<String> list(String directory) throws IOException;
 

@@ -126,6 +126,11 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public boolean hasOtherLinks(String path) throws IOException {
+    return (int) Files.getAttribute(root.resolve(path), "unix:nlink") > 1;
+  }
+
+  @Override
   public long getChangeTime(String path) throws IOException {
     return ((FileTime) Files.getAttribute(root.resolve(path), "unix:ctime")).to(NANOSECONDS);
   }

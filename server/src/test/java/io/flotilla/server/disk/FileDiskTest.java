@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.flotilla.common.runtime.DiskFile;
+import io.flotilla.storage.file.GradualRemoval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -52,6 +53,19 @@ class FileDiskTest {
       file.truncate(5);
       assertThat(file.getSize()).isEqualTo(5);
     }
+  }
+
+  @Test
+  void gradualRemovalKeepsContentsOfOtherHardLink() throws IOException {
+    byte[] contents = createContents(5_000_000);
+    Path backup =
+        Files.createLink(
+            temporaryDirectory.resolve("backup"), Files.write(root.resolve("file"), contents));
+
+    GradualRemoval.deleteFile(disk, "file");
+
+    assertThat(disk.exists("file")).isFalse();
+    assertThat(backup).hasSize(contents.length).hasBinaryContent(contents);
   }
 
   @Test

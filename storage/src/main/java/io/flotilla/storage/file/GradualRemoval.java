@@ -13,11 +13,16 @@ public final class GradualRemoval {
 
   private GradualRemoval() {}
 
-  /** Blocks. A crash can leave a prefix of the file, so nothing may depend on its contents. */
+  /**
+   * Blocks. A crash can leave a prefix of the file, so nothing may depend on its contents. Other
+   * hard links keep the whole file.
+   */
   public static void deleteFile(Disk disk, String path) throws IOException {
     if (disk.exists(path)) {
       try (DiskFile file = disk.open(path)) {
-        for (long size = file.getSize() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
+        for (long size = file.getSize() - STEP_BYTES;
+            size > 0 && !disk.hasOtherLinks(path);
+            size -= STEP_BYTES) {
           file.truncate(size);
         }
       }

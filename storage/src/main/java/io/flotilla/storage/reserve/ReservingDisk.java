@@ -81,6 +81,11 @@ record ReservingDisk(Disk disk, SpaceReserve reserve) implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(String path) throws IOException {
+    return disk.hasOtherLinks(path);
+  }
+
+  @Override
   public long getChangeTime(String path) throws IOException {
     return disk.getChangeTime(path);
   }

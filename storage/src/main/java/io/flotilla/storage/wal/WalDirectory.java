@@ -129,7 +129,11 @@ final class WalDirectory {
   SpareFile recycleFile(long oldFileNumber, long newFileNumber) throws IOException {
     // The file holds nothing that is needed, so its loss must not stop the node.
     if (disk.exists(getPath(oldFileNumber))) {
-      disk.rename(getPath(oldFileNumber), getPath(newFileNumber));
+      if (disk.hasOtherLinks(getPath(oldFileNumber))) {
+        deleteFile(oldFileNumber);
+      } else {
+        disk.rename(getPath(oldFileNumber), getPath(newFileNumber));
+      }
     }
     DiskFile file = openFile(newFileNumber);
     disk.syncDirectory(DIRECTORY);

@@ -1,0 +1,63 @@
+package io.flotilla.catalog.controller;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.RefusalException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The nodes on which surveys have found a replica during the present outage of its group. They have
+ * survived the failure, so a later plan must not list them as lost because they miss its survey.
+ */
+public final class KnownSurvivors {
+  /** A survivor can be lost too, so it is not awaited without a limit. */
+  private static final long TIMEOUT_NANOS = MINUTES.toNanos(5);
+
+  private record Outage(long outageId, Map<Integer, Long> silentSinceNanos, Set<Integer> nodeIds) {}
+
+  private final Map<Integer, Outage> outagesByGroup = new TreeMap<>();
+
+  /**
+   * Records the replicas of {@code survey}, and the earlier survivors that have not answered it.
+   *
+   * @param outageId changes when the group has had a leader again
+   */
+  public void recordSurvey(ReplicaSurvey survey, long outageId, long nowNanos) {
+    Outage outage =
+        outagesByGroup.merge(
+            survey.getGroupId(),
+            new Outage(outageId, new TreeMap<>(), new TreeSet<>()),
+            (known, current) -> known.outageId == outageId ? known : current);
+    outage.silentSinceNanos.keySet().removeIf(survey::hasAnswered);
+    outage.nodeIds.removeIf(survey::hasAnswered);
+    outage.nodeIds.forEach(nodeId -> outage.silentSinceNanos.putIfAbsent(nodeId, nowNanos));
+    outage.nodeIds.addAll(survey.listReplicaNodeIds());
+  }
+
+  /** Throws if a survivor has not answered the last recorded survey of {@code groupId}. */
+  public void checkAllAnswered(int groupId, long nowNanos) throws RefusalException {
+    Outage outage = outagesByGroup.get(groupId);
+    if (outage == null || outage.silentSinceNanos.isEmpty()) {
+      return;
+    }
+    long remainingNanos =
+        TIMEOUT_NANOS - (nowNanos - Collections.max(outage.silentSinceNanos.values()));
+    if (remainingNanos > 0) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.UNAVAILABLE,
+          "Nodes %s had a replica of %s in an earlier plan, but do not answer now. Start or resume them. If they are lost too, repeat the request in %d s"
+              .formatted(
+                  Names.formatList(List.copyOf(outage.silentSinceNanos.keySet())),
+                  Names.formatGroup(groupId),
+                  NANOSECONDS.toSeconds(remainingNanos) + 1));
+    }
+  }
+}
