@@ -195,3 +195,31 @@ def test_unreachable_majority(cluster):
         return True
 
     check_cut_off_majority(cluster, try_recovery)
+
+
+def test_uncommitted_append_at_lost_offset(cluster):
+    """The survivor alone has an append. The other voters commit another one, and are then lost."""
+    partition = cluster.create_separate_partition()
+    check_condition(wire.append_values(cluster, partition, [b"first"]), "No first append")
+    survivor = cluster.get_leader(2)
+    lost_ids = [node.node_id for node in cluster.list_followers(2)]
+    network.set_rules(
+        network.create_entry_drop_rules(survivor.node_id, lost_ids, survivor.ports["peer"])
+    )
+    if not cluster.is_control:
+        values = wire.create_values("uncommitted", 1, 1000)
+        start_thread(wire.append_values, cluster, partition, values, 0.5, [survivor.node_id])
+    time.sleep(1)
+    cluster.kill_nodes([survivor.node_id])
+    time.sleep(5)
+    network.run_command(*network.get_command_prefix(survivor.node_id), "ss", "--kill", "--tcp")
+    network.set_rules([])
+    acknowledged = wire.append_values(cluster, partition, [b"committed"], node_ids=lost_ids)
+    check_condition(list(acknowledged) == [1], f"{acknowledged=}")
+    cluster.kill_nodes(lost_ids)
+    cluster.start_nodes([survivor.node_id])
+    time.sleep(5)
+    cluster.recover_group(2)
+    stored = wire.read_values(cluster, partition)
+    check_condition(0 in stored, "The first append is not readable")
+    check_equal(stored.get(1, b"committed")[:20], b"committed")

@@ -235,3 +235,18 @@ def test_destination_backup_before_move(cluster):
     append_records(cluster, 400)
     restore_nodes(cluster, NODE_IDS + destination_ids)
     check_recovery(cluster, producer, 1, 2)
+
+
+def test_offsets_after_restore_on_new_machines(cluster):
+    """An append follows the backups. A control run keeps the state directories."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.stop_nodes(NODE_IDS)
+    for node in cluster.nodes.values():
+        copy_directory(node.data_directory, node.directory / "backup")
+    cluster.start_nodes(NODE_IDS)
+    lost = wire.append_values(cluster, 0, [b"lost"], 60)
+    check_condition(lost, "The append was not acknowledged")
+    restore_nodes(cluster, NODE_IDS, *([] if cluster.is_control else ["state"]))
+    later = wire.append_values(cluster, 0, [b"later"], 30)
+    check_equal(f"reused_offsets={sorted(lost.keys() & later.keys())}", "reused_offsets=[]")

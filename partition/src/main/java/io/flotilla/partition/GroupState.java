@@ -28,6 +28,10 @@ public final class GroupState {
   public static final long PRODUCER_ID_STRIDE = 1L << 21;
 
   private static final long MAX_PRODUCER_ID_TIME_MILLIS = 3L << 40;
+  private static final long PRODUCER_IDS_PER_GENERATION = 1L << 34;
+
+  /** Keeps producer IDs below 2^63. */
+  private static final long MAX_PRODUCER_ID_GENERATION = 32;
 
   /** One entry advances the clock by at most this, so a wrong wall clock expires no producer. */
   private static final long MAX_CLOCK_STEP_MILLIS = 10_000;
@@ -117,6 +121,17 @@ public final class GroupState {
   /** Returns the first ID of the block that the latest AllocateProducerIds reserved. */
   public long getLatestProducerIdBlock() {
     return (nextProducerNumber - PRODUCER_ID_BLOCK_SIZE) * PRODUCER_ID_STRIDE + groupId;
+  }
+
+  /**
+   * For a group that restarts empty in {@code generation}: continues above the IDs that any clock
+   * can have caused. {@code wallClockMillis} separates two recoveries from one catalog backup.
+   */
+  public void skipUnknownProducerIds(long generation, long wallClockMillis) {
+    nextProducerNumber =
+        MAX_PRODUCER_ID_TIME_MILLIS
+            + Math.min(generation, MAX_PRODUCER_ID_GENERATION) * PRODUCER_IDS_PER_GENERATION
+            + Math.floorMod(wallClockMillis, PRODUCER_IDS_PER_GENERATION / 2);
   }
 
   void skipProducerIds(long idCount) {

@@ -4,6 +4,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -19,11 +20,17 @@ final class CatalogRecovery {
   /** Exceeds the replica IDs that lost entries can have issued. */
   private static final long REPLICA_ID_MARGIN = 1 << 20;
 
+  /** Exceeds the operations that lost entries can have submitted. */
+  private static final long OPERATION_ID_MARGIN = 1_000_000;
+
   private CatalogRecovery() {}
 
   static void recoverCatalog(CatalogState state, CatalogCommand.RecoverCatalog command) {
     Fleet fleet = state.getFleet();
     cancelOperations(state, "The catalog was recovered; submit the operation again");
+    state
+        .getOperations()
+        .skipIds(Recovery.getGeneration(command.configuration().index()) * OPERATION_ID_MARGIN);
     // The index of a generation exceeds all replica IDs of the earlier ones, and is the survivor's.
     fleet.skipIds(command.topology().nextGroupId(), command.configuration().index() + 1);
     if (command.topology().version() > state.getTopologyVersion()) {

@@ -77,6 +77,10 @@ public final class OperationTable {
         .anyMatch(o -> o.getPlanOrEmpty().droppedGroupIds().contains(groupId));
   }
 
+  void skipIds(long idCount) {
+    nextId += idCount;
+  }
+
   void submitOperation(CatalogCommand.SubmitOperation command) {
     if (unfinished.size() < MAX_UNFINISHED_COUNT && findByRequestId(command.requestId()) == null) {
       putOperation(

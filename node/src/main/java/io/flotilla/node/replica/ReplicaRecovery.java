@@ -9,6 +9,7 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.HardState;
@@ -241,6 +242,11 @@ public final class ReplicaRecovery {
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();
+    } else if (request.groupId() != CATALOG_GROUP_ID) {
+      var emptyState = new GroupState(request.groupId(), context.getStore(), snapshot);
+      emptyState.skipUnknownProducerIds(
+          Recovery.getGeneration(index), context.getScheduler().getWallClockMillis());
+      snapshot = emptyState.captureSnapshot().get();
     }
     var state =
         new RaftState(
