@@ -35,7 +35,6 @@ public final class KafkaServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
-  private static final long DRAIN_TIMEOUT_MILLIS = 1000;
 
   private final EventLoopGroup eventLoops;
   private final ExecutorService validationExecutor;
@@ -139,8 +138,8 @@ public final class KafkaServer implements AutoCloseable {
   @Override
   public void close() {
     if (listener.isActive()) {
-      listener.close().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
-      acceptor.drainConnections(DRAIN_TIMEOUT_MILLIS);
+      listener.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      acceptor.drainConnections();
     }
     eventLoops
         .shutdownGracefully(/* quietPeriod= */ 0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)

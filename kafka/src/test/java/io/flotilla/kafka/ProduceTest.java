@@ -164,6 +164,23 @@ class ProduceTest {
   }
 
   @Test
+  void stoppingNodeAnswersRequestsThatKafkajsHasQueued() throws IOException {
+    RawClient client = servers.connectClient();
+    client.call(createProduce("auth", 0, createBatch(10)), 7, ProduceResponseData.class);
+    CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> servers.stopServer(1));
+
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < 1_000_000_000L) {
+      client.sendRequest(createProduce("auth", 0, createBatch(10)), 7);
+      assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.NONE);
+    }
+
+    assertThat(client.readUntilClosed()).isZero();
+    client.shutDownOutput();
+    stop.join();
+  }
+
+  @Test
   void kafkajsGetsPermanentErrorAtItsFirstAttempt() throws IOException {
     RawClient client = servers.connectClient();
 

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -277,6 +278,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException | OutOfMemoryError e) {
       closeAfterFailure(e);
     }
+  }
+
+  void startDrain(DuplexChannel duplexChannel) {
+    new ConnectionDrain(duplexChannel, responses, () -> isIdle() && input.isEmpty())
+        .pollConnection();
   }
 
   private boolean isIdle() {

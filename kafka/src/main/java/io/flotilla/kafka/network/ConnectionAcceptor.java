@@ -40,8 +40,9 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
     targetsByEventLoop.put(group.eventLoop, new Target(group, processorFactory));
   }
 
-  /** Blocks for up to {@code timeoutMillis}. See {@link ConnectionGroup#drainConnections}. */
-  public void drainConnections(long timeoutMillis) {
+  /** Blocks until each {@link ConnectionDrain} has ended or timed out. */
+  public void drainConnections() {
+    long timeoutMillis = ConnectionDrain.TIMEOUT_MILLIS;
     ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     for (Target target : targetsByEventLoop.values()) {
       target.group().drainConnections(channels).awaitUninterruptibly(timeoutMillis);

@@ -83,10 +83,7 @@ public final class ConnectionGroup {
     connection.getChannel().attr(DRAIN_REQUIRED).set(true);
   }
 
-  /**
-   * Ends the output of the connections that require it, and adds them to {@code drainedChannels}.
-   * Each still executes its requests, and closes when the client has closed it too.
-   */
+  /** Drains the connections that require it, and adds them to {@code drainedChannels}. */
   public Future<?> drainConnections(ChannelGroup drainedChannels) {
     return eventLoop.submit(
         () -> {
@@ -94,7 +91,7 @@ public final class ConnectionGroup {
             if (connection.getChannel() instanceof DuplexChannel channel
                 && channel.hasAttr(DRAIN_REQUIRED)) {
               drainedChannels.add(channel);
-              var _ = channel.shutdownOutput();
+              connection.startDrain(channel);
             }
           }
         });

@@ -35,6 +35,18 @@ final class AppendQueue {
     long deadlineNanos;
     long index;
     long term;
+    boolean directAppendsFailed;
+
+    int countOpenAppends() {
+      return directAppendsFailed
+          ? (int) callbacks.stream().filter(ForwardedAppendCallback.class::isInstance).count()
+          : callbacks.size();
+    }
+
+    boolean isExpired(long nowNanos) {
+      return directAppendsFailed
+          && (countOpenAppends() == 0 || nowNanos - createdNanos >= COMMIT_TIMEOUT_NANOS);
+    }
   }
 
   private final NodeContext context;
@@ -125,6 +137,22 @@ final class AppendQueue {
     }
   }
 
+  /**
+   * Called when the application of entries has reached {@code term}. An unapplied proposal of an
+   * earlier term can no longer be committed, so its forwarded appends can be repeated.
+   */
+  void refuseSupersededProposals(long term) {
+    while (!proposed.isEmpty() && proposed.getFirst().term < term) {
+      Burst burst = proposed.removeFirst();
+      failDirectAppends(burst);
+      for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
+        if (burst.callbacks.get(batchIndex) instanceof ForwardedAppendCallback) {
+          redirectAppend(burst, batchIndex);
+        }
+      }
+    }
+  }
+
   /** Selects the callbacks for the entry that is about to be applied. */
   void beginEntry(long index, long term) {
     while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
@@ -193,7 +221,12 @@ final class AppendQueue {
 
   void expireBursts() {
     long nowNanos = context.getNanoTime();
-    while (!proposed.isEmpty() && proposed.getFirst().deadlineNanos - nowNanos <= 0) {
+    // A forwarded append waits for its outcome also after the loss of the leadership.
+    proposed.stream()
+        .takeWhile(burst -> burst.deadlineNanos - nowNanos <= 0)
+        .toList()
+        .forEach(this::failDirectAppends);
+    while (!proposed.isEmpty() && proposed.getFirst().isExpired(nowNanos)) {
       failBurst(proposed.removeFirst(), LogError.OUTCOME_UNKNOWN);
     }
     while (!unproposed.isEmpty() && unproposed.getFirst().deadlineNanos - nowNanos <= 0) {
@@ -216,8 +249,24 @@ final class AppendQueue {
         burst.callbacks.get(batchIndex));
   }
 
+  /** Reports the appends that are not forwarded as unknown, and discards their later outcomes. */
+  private void failDirectAppends(Burst burst) {
+    if (burst.directAppendsFailed) {
+      return;
+    }
+    burst.directAppendsFailed = true;
+    for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
+      LogService.AppendCallback callback = burst.callbacks.get(batchIndex);
+      if (!(callback instanceof ForwardedAppendCallback)) {
+        burst.callbacks.set(batchIndex, (_, _, _, _) -> {});
+        context.getMetrics().recordAppendErrors(LogError.OUTCOME_UNKNOWN, 1);
+        callback.completeAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
+      }
+    }
+  }
+
   private void failBurst(Burst burst, LogError error) {
-    context.getMetrics().recordAppendErrors(error, burst.callbacks.size());
+    context.getMetrics().recordAppendErrors(error, burst.countOpenAppends());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
   }
 }

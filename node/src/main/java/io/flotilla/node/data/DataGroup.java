@@ -117,6 +117,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public void applyCommand(long index, long term, byte[] command) {
+    appends.refuseSupersededProposals(term);
     appends.beginEntry(index, term);
     state.applyCommand(command, term, replica.getAppliedConfiguration().index(), this);
     appends.endEntry();
@@ -282,6 +283,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public void runMaintenance() {
+    appends.refuseSupersededProposals(replica.getAppliedTerm());
     appends.expireBursts();
     producerLimiter.runMaintenance(appends.countNewProducers());
     copier.runMaintenance(state);

@@ -79,6 +79,16 @@ final class ForwardingScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void proposalOfDeposedLeaderIsRepeatedAtItsSuccessor() {
+    cluster.isolateNode(node);
+    appendUntil(() -> !results.isEmpty());
+    cluster.runFor(ofSeconds(2));
+    cluster.getNetwork().heal();
+
+    assertAppendsSucceed();
+  }
+
+  @Test
   void repeatedFrameStoresNothingTwice() {
     ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
     ProducedBatch batch = other.createFillerBatch();
