@@ -15,4 +15,4 @@ only at commands, and timed out because the new leader had written only its empt
 cut. To repeat it safely, the receiver would have to keep its outcomes.
 
 **Tests.** `ForwardingScenarioTest.proposalOfDeposedLeaderIsRepeatedAtItsSuccessor`.
-`forwarded_appends.kafkajs_send_to_cut_off_leader` is expected to fail.
+`forwarded_appends.kafkajs_send_to_cut_off_leader` held in four of four runs. The open part has no case yet.
