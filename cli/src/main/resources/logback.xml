@@ -1,7 +1,6 @@
 <configuration>
   <!-- Standard output belongs to the command's result. -->
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
-    <target>System.err</target>
+  <appender name="stderr" class="io.flotilla.cli.StandardErrorAppender">
     <encoder>
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %-5level [%thread] %logger{0}: %msg%n</pattern>
     </encoder>

@@ -210,7 +210,8 @@ final class FakeNode implements Cluster.Listener {
               /* divergedReplicas= */ List.of(),
               /* producerLimitReached= */ false,
               TopologySummary.create(membership.getTopology()),
-              maxHeapBytes);
+              maxHeapBytes,
+              /* stallCause= */ null);
       membership
           .getGroupClient()
           .call(

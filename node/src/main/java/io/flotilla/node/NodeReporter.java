@@ -19,15 +19,21 @@ import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
+import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
 import io.flotilla.storage.wal.Wal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends the node's state to the catalog's leader, periodically and after each change. */
 final class NodeReporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeReporter.class);
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long UNKNOWN_LAG_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -41,6 +47,7 @@ final class NodeReporter {
   private boolean scheduled;
   private boolean repetitionScheduled;
   private boolean stopping;
+  private @Nullable StallCause stallCause;
   private @Nullable TopologySummary topologySummary;
 
   NodeReporter(
@@ -71,7 +78,20 @@ final class NodeReporter {
     long pendingNanos = wal.getPendingBytes() > 0 ? wal.getSyncLatencyNanos() : 0;
     syncLatencyNanos =
         Math.max(wal.takeMaxSyncLatencyNanos(), pendingNanos >= INTERVAL_NANOS ? pendingNanos : 0);
+    updateStallCause();
     requestReport();
+  }
+
+  private void updateStallCause() {
+    StallCause cause =
+        host.listReplicas().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.findStallCause()))
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    if (cause != null && cause != stallCause) {
+      LOGGER.warn("A replica is stalled: nodeId={} cause={}", context.getNodeId(), cause);
+    }
+    stallCause = cause;
   }
 
   void reportStopping() {
@@ -114,7 +134,8 @@ final class NodeReporter {
             context.getMessenger().getFormatVersion() >= 2 ? summarizeTopology() : null,
             context.getMessenger().getFormatVersion() >= 3
                 ? context.getTuning().catalog().maxHeapBytes()
-                : 0);
+                : 0,
+            context.getMessenger().getFormatVersion() >= 3 ? stallCause : null);
     context
         .getGroupClient()
         .call(

@@ -37,7 +37,7 @@ final class CandidateState implements RoleState {
   }
 
   boolean isExpired() {
-    return context.getNowNanos() >= deadlineNanos;
+    return context.getNowNanos() >= deadlineNanos + context.estimateVoteSyncNanos();
   }
 
   boolean hasWon() {
@@ -51,9 +51,14 @@ final class CandidateState implements RoleState {
     }
   }
 
-  /** Retries early, because a rival in the same term may leave both without a quorum. */
-  void handleRivalCandidate() {
-    if (!splitVoteSeen) {
+  /**
+   * Retries early, because a rival in the same term may leave both without a quorum. After repeated
+   * failures only one of them does, since a message can take longer than the random delay.
+   */
+  void handleRivalCandidate(Member rival) {
+    if (!splitVoteSeen
+        && (context.backoff().getMultiplier() == 1
+            || context.self().replicaId() < rival.replicaId())) {
       splitVoteSeen = true;
       long staggerNanos = context.options().electionStaggerNanos();
       long delayNanos =

@@ -13,6 +13,7 @@ final class FollowerState implements RoleState {
   private @Nullable Member leader;
   private long leaderContactNanos;
   private long electionDeadlineNanos;
+  private boolean leaderSeen;
 
   /** The log is known to match the leader's up to this index. */
   private long verifiedIndex;
@@ -44,7 +45,8 @@ final class FollowerState implements RoleState {
   }
 
   boolean isElectionDue() {
-    return context.getNowNanos() >= electionDeadlineNanos;
+    return context.getNowNanos()
+        >= electionDeadlineNanos + (leaderSeen ? 0 : context.estimateVoteSyncNanos());
   }
 
   void resetElectionDeadline() {
@@ -125,6 +127,7 @@ final class FollowerState implements RoleState {
               .formatted(context.getTerm(), leader, sender));
     }
     leader = sender;
+    leaderSeen = true;
     leaderContactNanos = context.getNowNanos();
     resetElectionDeadline();
   }

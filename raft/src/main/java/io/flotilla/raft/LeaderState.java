@@ -9,11 +9,16 @@ final class LeaderState implements RoleState {
   private final ReplicaContext context;
   private final Replicator replicator;
   private final MembershipChanger membership;
+  private final CommitMonitor commits;
+
+  /** The first responses can take as long as the votes did. */
+  private final long firstQuorumCheckNanos;
 
   /** The index of this term's no-op. Earlier entries commit only together with it. */
   private final long firstIndex;
 
   private @Nullable LeadershipTransfer transfer;
+  private @Nullable Member failedTransferTarget;
 
   /** Leaves time for proposals between the attempts that this leader starts by itself. */
   private long nextAutomaticTransferNanos;
@@ -29,6 +34,10 @@ final class LeaderState implements RoleState {
             : EntryId.NO_LEADERSHIP_ID;
     this.firstIndex = context.appendPayload(new Payload.NoOp(leadershipId));
     this.lastVoterNanos = context.getNowNanos();
+    this.commits = new CommitMonitor(context, replicator);
+    this.firstQuorumCheckNanos =
+        context.getNowNanos()
+            + context.backoff().getMultiplier() * context.options().minElectionTimeoutNanos();
     this.membership =
         new MembershipChanger(context, replicator, () -> hasCommittedInTerm() && transfer == null);
     replicator.updateStreams();
@@ -66,14 +75,26 @@ final class LeaderState implements RoleState {
 
   /** Returns whether this leader has lost its quorum, or is demoted and has found no successor. */
   boolean mustStepDown() {
-    return !replicator.hasRecentQuorum()
+    return (context.getNowNanos() >= firstQuorumCheckNanos && !replicator.hasRecentQuorum())
         || (isDemoted()
             && context.getNowNanos() - lastVoterNanos
                 > context.options().maxElectionTimeoutNanos());
   }
 
+  void handleStepDown() {
+    context.reads().failReads();
+    if (commits.isStalled() && replicator.hasRecentQuorum()) {
+      context.stalls().recordReplicationFailure(context.getNowNanos());
+    }
+  }
+
   /** Starts a transfer to {@code target}, or to the most advanced voter if it is null. */
   boolean startTransfer(@Nullable Member target) {
+    return startTransfer(target, 2 * commits.getLagNanos());
+  }
+
+  /** {@code extraLagNanos} raises the limits on the target's lag, for a quorum that is slow too. */
+  private boolean startTransfer(@Nullable Member target, long extraLagNanos) {
     if (transfer != null) {
       return false;
     }
@@ -81,11 +102,25 @@ final class LeaderState implements RoleState {
     transfer =
         replicator.getStreams().stream()
             .filter(stream -> target == null || stream.getMember().equals(target))
-            .filter(stream -> voters.contains(stream.getMember()) && stream.isKeepingUp())
-            .max(Comparator.comparingLong(ReplicationStream::getMatchIndex))
-            .map(stream -> new LeadershipTransfer(context, stream))
+            .filter(
+                stream ->
+                    voters.contains(stream.getMember())
+                        && canTakeOver(stream.getStatus(), extraLagNanos))
+            .max(
+                Comparator.comparing(
+                        (ReplicationStream stream) ->
+                            !stream.getMember().equals(failedTransferTarget))
+                    .thenComparingLong(ReplicationStream::getMatchIndex))
+            .map(stream -> new LeadershipTransfer(context, stream, extraLagNanos))
             .orElse(null);
     return transfer != null;
+  }
+
+  private boolean canTakeOver(MemberStatus voter, long extraLagNanos) {
+    return voter.responsive()
+        && voter.matchIndex() > 0
+        && !voter.snapshotNeeded()
+        && voter.lagNanos() <= context.options().maxPromotionLagNanos() + extraLagNanos;
   }
 
   void handlePeerDeath(int nodeId) {
@@ -105,6 +140,7 @@ final class LeaderState implements RoleState {
     if (context.reads().hasUnconfirmedReads()) {
       context.reads().confirmReads(replicator.computeConfirmedReadRound());
     }
+    commits.checkProgress();
     advanceTransfer();
   }
 
@@ -123,10 +159,16 @@ final class LeaderState implements RoleState {
     if (!demoted) {
       lastVoterNanos = nowNanos;
     }
-    if ((demoted || context.isDiskStalled()) && nowNanos >= nextAutomaticTransferNanos) {
-      startTransfer(null);
+    if (nowNanos >= nextAutomaticTransferNanos) {
+      if (context.isDiskStalled()) {
+        // Voters whose disks are all slow would otherwise pass the leadership around.
+        startTransfer(null, /* extraLagNanos= */ 0);
+      } else if (demoted || context.stalls().isHostStalled(nowNanos)) {
+        startTransfer(null);
+      }
     }
     if (transfer != null && !transfer.advance()) {
+      failedTransferTarget = transfer.getTarget();
       transfer = null;
       nextAutomaticTransferNanos = nowNanos + context.options().minElectionTimeoutNanos();
     }

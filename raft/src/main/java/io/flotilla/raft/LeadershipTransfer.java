@@ -9,14 +9,21 @@ import io.flotilla.raft.RaftMessage.TimeoutNow;
 final class LeadershipTransfer {
   private final ReplicaContext context;
   private final ReplicationStream target;
+  private final long extraLagNanos;
   private long deadlineNanos;
+  private long blockingSinceNanos;
   private long nextTimeoutNowNanos;
   private boolean blocking;
 
-  LeadershipTransfer(ReplicaContext context, ReplicationStream target) {
+  LeadershipTransfer(ReplicaContext context, ReplicationStream target, long extraLagNanos) {
     this.context = context;
     this.target = target;
+    this.extraLagNanos = extraLagNanos;
     this.deadlineNanos = context.getNowNanos() + context.options().minElectionTimeoutNanos();
+  }
+
+  Member getTarget() {
+    return target.getMember();
   }
 
   boolean isBlockingProposals() {
@@ -30,13 +37,19 @@ final class LeadershipTransfer {
     if (nowNanos >= deadlineNanos || !target.isResponsive()) {
       return false;
     }
-    if (!blocking && target.getLagNanos() <= options.heartbeatIntervalNanos()) {
+    if (!blocking && target.getLagNanos() <= options.heartbeatIntervalNanos() + extraLagNanos) {
       blocking = true;
-      deadlineNanos = nowNanos + options.minElectionTimeoutNanos() / 2;
+      blockingSinceNanos = nowNanos;
+      deadlineNanos = nowNanos + options.minElectionTimeoutNanos() / 2 + extraLagNanos;
     }
     if (blocking
         && target.getMatchIndex() == context.log().getLastIndex()
         && nowNanos >= nextTimeoutNowNanos) {
+      if (nextTimeoutNowNanos == 0) {
+        // The target's response takes no longer than its last acknowledgment did.
+        long drainNanos = nowNanos - blockingSinceNanos;
+        deadlineNanos = nowNanos + Math.max(options.minElectionTimeoutNanos() / 2, 2 * drainNanos);
+      }
       nextTimeoutNowNanos = nowNanos + options.heartbeatIntervalNanos();
       context.outbox().addMessage(target.getMember(), new TimeoutNow(context.getTerm()));
     }

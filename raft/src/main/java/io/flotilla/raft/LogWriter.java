@@ -23,6 +23,7 @@ final class LogWriter {
   private HardState hardState;
   private long nextSequence = 1;
   private long durableSequence;
+  private long lastWriteNanos;
 
   /** The write that carries {@code hardState}; {@code nextSequence} until it is emitted. */
   private long hardStateSequence;
@@ -79,6 +80,11 @@ final class LogWriter {
     return pendingWrites.isEmpty() ? 0 : nowNanos - pendingWrites.getFirst().startNanos;
   }
 
+  /** Returns how long the last durable write took. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
+  }
+
   /** Removes the entries after {@code index}. Pending writes no longer vouch for those indexes. */
   void truncateAfter(long index) {
     log.truncateAfter(index);
@@ -112,13 +118,14 @@ final class LogWriter {
     output.writeLog(sequence, hardStateSequence == sequence ? hardState : null, entries);
   }
 
-  void handleWriteDurable(long sequence) {
+  void handleWriteDurable(long sequence, long nowNanos) {
     if (sequence >= nextSequence) {
       throw new RaftInvariantError(
           "Completion of an unknown write: sequence=%d nextSequence=%d"
               .formatted(sequence, nextSequence));
     }
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
+      lastWriteNanos = getPendingNanos(nowNanos);
       durableIndex = Math.max(durableIndex, pendingWrites.removeFirst().lastIndex);
     }
     durableSequence = Math.max(durableSequence, sequence);

@@ -5,6 +5,7 @@ package io.flotilla.raft;
  *
  * @param electionStaggerNanos the delay between the campaigns of followers whose leader is dead
  * @param diskStallTimeoutNanos the age of a pending write at which a leader transfers leadership
+ * @param progressTimeoutNanos how long a leader can be blocked or commit nothing before it does so
  * @param maxPromotionLagNanos the highest lag at which a member counts as keeping up
  * @param promotionIntervalNanos how long a learner must keep up before its promotion
  * @param maxMessageBytes the limit of one append request; a larger entry travels alone
@@ -16,6 +17,7 @@ public record RaftOptions(
     long maxElectionTimeoutNanos,
     long electionStaggerNanos,
     long diskStallTimeoutNanos,
+    long progressTimeoutNanos,
     long maxPromotionLagNanos,
     long promotionIntervalNanos,
     int maxMessageBytes,
@@ -28,6 +30,7 @@ public record RaftOptions(
     requireAbove("maxElectionTimeoutNanos", maxElectionTimeoutNanos, minElectionTimeoutNanos);
     requireAbove("electionStaggerNanos", electionStaggerNanos, 0);
     requireAbove("diskStallTimeoutNanos", diskStallTimeoutNanos, 0);
+    requireAbove("progressTimeoutNanos", progressTimeoutNanos, 2 * diskStallTimeoutNanos);
     requireAbove("maxPromotionLagNanos", maxPromotionLagNanos, 0);
     requireAbove("promotionIntervalNanos", promotionIntervalNanos, 0);
     requireAbove("maxMessageBytes", maxMessageBytes, 0);
@@ -41,6 +44,7 @@ public record RaftOptions(
         500 * MILLISECOND_NANOS,
         20 * MILLISECOND_NANOS,
         1_000 * MILLISECOND_NANOS,
+        5_000 * MILLISECOND_NANOS,
         300 * MILLISECOND_NANOS,
         1_000 * MILLISECOND_NANOS,
         256 << 10,
@@ -54,6 +58,7 @@ public record RaftOptions(
         maxElectionTimeoutNanos,
         electionStaggerNanos,
         diskStallTimeoutNanos,
+        progressTimeoutNanos,
         maxPromotionLagNanos,
         promotionIntervalNanos,
         maxMessageBytes,

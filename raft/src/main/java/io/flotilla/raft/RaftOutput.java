@@ -42,6 +42,11 @@ public interface RaftOutput {
     return true;
   }
 
+  /** Returns what keeps the host from storing entries or from reading at this moment, or null. */
+  default @Nullable StallCause findBlockingCause() {
+    return null;
+  }
+
   /** Returns false to veto a configuration entry. Leaving a joint configuration is retried. */
   default boolean canAppendConfiguration() {
     return true;

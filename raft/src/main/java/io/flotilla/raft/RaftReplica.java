@@ -45,7 +45,17 @@ public final class RaftReplica {
     var clock = new ReplicaClock(2 * options.heartbeatIntervalNanos(), nowNanos);
     this.context =
         new ReplicaContext(
-            options, self, random, output, clock, log, writer, new Outbox(writer), new ReadQueue());
+            options,
+            self,
+            random,
+            output,
+            clock,
+            log,
+            writer,
+            new Outbox(writer),
+            new ReadQueue(),
+            new StallTracker(options),
+            new ElectionBackoff(log));
     this.roles = new RoleMachine(context, diskStatus);
     this.reportedTerm = state.hardState().term();
   }
@@ -98,7 +108,7 @@ public final class RaftReplica {
 
   /** Reports that all writes up to {@code sequence} are durable. */
   public void handleWriteDurable(long sequence) {
-    context.writer().handleWriteDurable(sequence);
+    context.writer().handleWriteDurable(sequence, context.getNowNanos());
     flushDue = true;
   }
 
@@ -154,7 +164,7 @@ public final class RaftReplica {
   /**
    * Starts one attempt to make {@code target} the leader, or the most advanced voter if it is null.
    * Returns false if this replica is not the leader, an attempt is running, or the target is not a
-   * voter that keeps up. A failed attempt ends silently within two election timeouts.
+   * voter that keeps up. A failed attempt ends silently.
    */
   public boolean transferLeadership(@Nullable Member target) {
     boolean started =
@@ -202,6 +212,11 @@ public final class RaftReplica {
     flushing = true;
     do {
       flushDue = false;
+      context
+          .stalls()
+          .recordHostState(
+              context.isDiskStalled() ? StallCause.WRITES : context.output().findBlockingCause(),
+              context.getNowNanos());
       roles.prepareFlush();
       context.writer().emitWrite(context.output(), context.getNowNanos());
       context.outbox().emitMessages(context.output());
@@ -239,6 +254,11 @@ public final class RaftReplica {
    */
   public boolean isCaughtUpSinceStart() {
     return roles.getGuard().isCaughtUp();
+  }
+
+  /** Returns what has blocked this replica for the progress timeout, or recently deposed it. */
+  public @Nullable StallCause findStallCause() {
+    return context.stalls().findCause(context.getNowNanos());
   }
 
   /** Returns the silent voters that this replica waits for, because its disk can be outdated. */

@@ -12,7 +12,9 @@ record ReplicaContext(
     RaftLog log,
     LogWriter writer,
     Outbox outbox,
-    ReadQueue reads) {
+    ReadQueue reads,
+    StallTracker stalls,
+    ElectionBackoff backoff) {
 
   long getNowNanos() {
     return clock.getElapsedNanos();
@@ -26,9 +28,22 @@ record ReplicaContext(
     return log.getConfiguration();
   }
 
+  void enterTerm(long term, long votedFor) {
+    backoff.recordTerm(term);
+    writer.setHardState(new HardState(term, votedFor));
+  }
+
   long drawElectionDeadline() {
     return getNowNanos()
-        + random.nextLong(options.minElectionTimeoutNanos(), options.maxElectionTimeoutNanos());
+        + backoff.getMultiplier()
+            * random.nextLong(options.minElectionTimeoutNanos(), options.maxElectionTimeoutNanos());
+  }
+
+  /**
+   * Estimates the consecutive fsyncs of a candidate and a voter. The backoff covers slower ones.
+   */
+  long estimateVoteSyncNanos() {
+    return 2 * Math.min(writer.getLastWriteNanos(), options.diskStallTimeoutNanos());
   }
 
   boolean isDiskStalled() {

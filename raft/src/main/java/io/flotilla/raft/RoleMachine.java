@@ -126,7 +126,8 @@ final class RoleMachine {
       case VoteRequest request -> handleVoteRequest(sender, request);
       case VoteResponse response -> handleVoteResponse(sender, response);
       case TimeoutNow(long term) -> {
-        if (term == context.getTerm()) {
+        if (term == context.getTerm()
+            && !context.stalls().refusesLeadership(context.getNowNanos())) {
           startCampaign(RaftMessage.VoteKind.TRANSFER);
         }
       }
@@ -234,7 +235,7 @@ final class RoleMachine {
     if (considered && !preVote) {
       observeTerm(request.term());
       if (request.term() == context.getTerm() && state instanceof CandidateState candidate) {
-        candidate.handleRivalCandidate();
+        candidate.handleRivalCandidate(sender);
       }
     }
     if (!considered || !canGrantVote(sender, request)) {
@@ -326,7 +327,7 @@ final class RoleMachine {
       return false;
     }
     if (kind != RaftMessage.VoteKind.PRE_VOTE) {
-      context.writer().setHardState(new HardState(term, context.self().replicaId()));
+      context.enterTerm(term, context.self().replicaId());
     }
     changeState(new CandidateState(context, kind, term));
     return true;
@@ -355,7 +356,7 @@ final class RoleMachine {
 
   private void observeTerm(long term) {
     if (term > context.getTerm()) {
-      context.writer().setHardState(new HardState(term, HardState.NO_VOTE));
+      context.enterTerm(term, HardState.NO_VOTE);
       becomeFollower();
     }
   }
@@ -384,8 +385,8 @@ final class RoleMachine {
   }
 
   private void changeState(RoleState next) {
-    if (state instanceof LeaderState) {
-      context.reads().failReads();
+    if (state instanceof LeaderState leader) {
+      leader.handleStepDown();
     }
     state = next;
   }

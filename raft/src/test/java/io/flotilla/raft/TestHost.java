@@ -15,6 +15,7 @@ final class TestHost implements RaftOutput {
 
   int diskLatencyMillis = 1;
   boolean diskStalled;
+  StallCause blockingCause;
   boolean paused;
   boolean destroyed;
   DiskStatus diskStatus = DiskStatus.CURRENT;
@@ -194,5 +195,10 @@ final class TestHost implements RaftOutput {
   @Override
   public String toString() {
     return member + (replica == null ? " down" : " " + getStatus());
+  }
+
+  @Override
+  public StallCause findBlockingCause() {
+    return blockingCause;
   }
 }

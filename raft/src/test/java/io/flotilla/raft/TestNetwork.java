@@ -15,6 +15,7 @@ final class TestNetwork {
   private record Delivery(long dueMillis, long sequence, Packet packet) {}
 
   final List<Predicate<Packet>> dropRules = new ArrayList<>();
+  int baseDelayMillis;
   int maxDelayMillis = 1;
   double lossProbability;
   double duplicationProbability;
@@ -60,7 +61,7 @@ final class TestNetwork {
         || group.random.nextDouble() < lossProbability) {
       return;
     }
-    enqueuePacket(packet, 1 + group.random.nextInt(maxDelayMillis));
+    enqueuePacket(packet, baseDelayMillis + 1 + group.random.nextInt(maxDelayMillis));
     if (group.random.nextDouble() < duplicationProbability) {
       enqueuePacket(packet, 1 + group.random.nextInt(2_000));
     }

@@ -6,6 +6,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+import org.slf4j.MarkerFactory;
 
 /**
  * Records administrative calls and refused access, one line each. Thread-safe.
@@ -22,6 +24,9 @@ public final class AuditLog {
   }
 
   public static final String NO_PRINCIPAL = "";
+
+  /** Marks the lines that an appender must not drop. */
+  public static final Marker REQUIRED = MarkerFactory.getMarker("REQUIRED");
 
   private static final Logger LOGGER = LoggerFactory.getLogger("io.flotilla.audit");
   private static final int MAX_VALUE_LENGTH = 2000;
@@ -89,6 +94,7 @@ public final class AuditLog {
   private static void writeLine(
       String event, Port port, Channel channel, String principal, String detail) {
     LOGGER.info(
+        event.equals("admin_call") ? REQUIRED : null,
         "event={} port={} remoteAddress={} principal={} detail={}",
         event,
         port.name().toLowerCase(Locale.ROOT),

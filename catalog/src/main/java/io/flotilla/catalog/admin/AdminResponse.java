@@ -191,6 +191,9 @@ public sealed interface AdminResponse {
     DISK_FULL,
     @Tag(0xc397a0bf)
     NODE_DOWN,
+    @Tag(130)
+    @Since(3)
+    NODE_STALLED,
     @Tag(0xa9fdf66f)
     MISSING_VOTER,
     @Tag(0x02ea22b1)

@@ -86,6 +86,7 @@ final class LeaderBalancer {
                     && group.findReplacement(voter.replicaId()) == null
                     && context.state().acceptsReplicas(voter.nodeId())
                     && context.getMaintenance().mayLead(voter.nodeId())
+                    && !nodes.hasResignedRecently(voter.nodeId())
                     && nodes.isServingFor(
                         voter.nodeId(), 2 * context.tuning().leaderBalanceIntervalNanos()));
   }

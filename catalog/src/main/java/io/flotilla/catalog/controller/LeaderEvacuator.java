@@ -47,9 +47,12 @@ final class LeaderEvacuator {
                         new GroupRequest.TransferLeadership(group.groupId(), voter.replicaId())));
   }
 
-  /** A degraded node is a better leader than one that is about to be switched off. */
+  /** Any node is a better leader than one that is about to be switched off. */
   private int getPenalty(int nodeId) {
     if (context.getMaintenance().isInMaintenance(nodeId)) {
+      return 3;
+    }
+    if (nodes.isResigning(nodeId)) {
       return 2;
     }
     return context.getMaintenance().isDegraded(nodeId) ? 1 : 0;

@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -13,11 +14,14 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the reports say about nodes and group leaders. A new catalog leader starts without it. */
 final class NodeMonitor {
+  private static final long RESIGNATION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** The leader of a group according to its latest report. */
   record Leader(int nodeId, long term, NodeReport.Leadership leadership) {
     NodeReport.@Nullable MemberStatus findStatus(Member member) {
@@ -55,6 +59,7 @@ final class NodeMonitor {
   private final AbsentNodes absences = new AbsentNodes();
   private final IntSet unreachableIds = new IntOpenHashSet();
   private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
+  private final Int2LongMap lastResigningNanos = new Int2LongOpenHashMap();
 
   /** When the first report of format version 2 arrived. Only such a report names a release. */
   private @Nullable Long firstReleaseNanos;
@@ -98,6 +103,9 @@ final class NodeMonitor {
       fullSinceNanos.putIfAbsent(nodeId, now);
     } else {
       fullSinceNanos.remove(nodeId);
+    }
+    if (isResigning(nodeId)) {
+      lastResigningNanos.put(nodeId, now);
     }
     for (NodeReport.Replica replica : report.replicas()) {
       Leader known = leaders.get(replica.groupId());
@@ -215,6 +223,20 @@ final class NodeMonitor {
     return contact == null
         ? 0
         : contact.report().freeDiskBytes() - contact.report().reservedDiskBytes();
+  }
+
+  @Nullable StallCause findStallCause(int nodeId) {
+    return isUp(nodeId) ? contacts.get(nodeId).report().stallCause() : null;
+  }
+
+  /** Returns whether the node hands over its leaderships by itself: it is full or stalled. */
+  boolean isResigning(int nodeId) {
+    return isFullFor(nodeId, 0) || findStallCause(nodeId) != null;
+  }
+
+  boolean hasResignedRecently(int nodeId) {
+    return lastResigningNanos.containsKey(nodeId)
+        && scheduler.getNanoTime() - lastResigningNanos.get(nodeId) < RESIGNATION_EXPIRY_NANOS;
   }
 
   boolean isFullFor(int nodeId, long durationNanos) {

@@ -11,6 +11,7 @@ import io.flotilla.catalog.state.RecoveryTable;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.StallCause;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
@@ -48,6 +49,7 @@ final class ProblemReporter {
     new PlacementProblems(context.getFleet(), problems, messenger.getFormatVersion()).addProblems();
     addRecoveryProblems(problems);
     addFullDisks(problems);
+    context.getFleet().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
     context.getFleet().listNodes().forEach(node -> addOutdatedRelease(problems, node));
     addConsumerGroupLimits(problems);
     context.getFleet().listNodes().forEach(node -> addProducerLimit(problems, node.getNodeId()));
@@ -137,6 +139,26 @@ final class ProblemReporter {
             "flotilla node retire " + nodeId);
       }
     }
+  }
+
+  private void addStall(ProblemCollector problems, int nodeId) {
+    StallCause cause = context.nodes().findStallCause(nodeId);
+    if (cause == null || context.nodes().isFullFor(nodeId, 0)) {
+      return;
+    }
+    String description =
+        switch (cause) {
+          case WRITES -> "its writes do not finish. Check its disk and its free inodes";
+          case READS -> "a read does not finish. Check its disk";
+          case REPLICATION ->
+              "within the last 10 minutes, its entries did not reach voters that answered its heartbeats. Check the MTU and the packet loss of its links";
+        };
+    problems.addProblem(
+        AdminResponse.ProblemKind.NODE_STALLED,
+        "Node %d cannot serve as a leader: %s, and retire the node if that lasts"
+            .formatted(nodeId, description),
+        problems.selectPartitionsOfNode(nodeId),
+        "flotilla node retire " + nodeId);
   }
 
   private void addOutdatedRelease(ProblemCollector problems, CatalogNode node) {

@@ -11,6 +11,7 @@ import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.StallCause;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -144,6 +145,11 @@ final class StatusReporter {
     return group.isCreated() ? nodes.findLeader(group.groupId()) : null;
   }
 
+  private boolean hasStalledDisk(int nodeId) {
+    StallCause cause = nodes.findStallCause(nodeId);
+    return cause == StallCause.WRITES || cause == StallCause.READS;
+  }
+
   private boolean isHealthy(CatalogGroup group) {
     NodeMonitor.Leader leader = findLeader(group);
     return leader != null
@@ -151,6 +157,7 @@ final class StatusReporter {
             .allMatch(
                 voter ->
                     nodes.isUp(voter.nodeId())
+                        && !hasStalledDisk(voter.nodeId())
                         && leader.isCurrent(voter)
                         && getRemainingCopyBytes(group, voter) == 0
                         && !context.getFleet().hasLostDirectory(voter));

@@ -2,6 +2,7 @@ package io.flotilla.cluster.protocol;
 
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
 import io.flotilla.schema.Since;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param nearlyFullOffsetsPartitions by partition ID, the percentage of their memory limit that the
  *     consumer groups use
  * @param producerLimitReached the groups of the node refuse new producers for lack of its memory
+ * @param stallCause why a replica of the node should not lead, or null
  */
 public record NodeReport(
     NodeInfo node,
@@ -37,7 +39,8 @@ public record NodeReport(
     @Since(2) List<DivergedReplica> divergedReplicas,
     @Since(2) boolean producerLimitReached,
     @Since(2) @Nullable TopologySummary topology,
-    @Since(3) long maxHeapBytes) {
+    @Since(3) long maxHeapBytes,
+    @Since(3) @Nullable StallCause stallCause) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

@@ -21,6 +21,7 @@ import io.flotilla.raft.RaftOutput;
 import io.flotilla.raft.RaftReplica;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.raft.StallCause;
 import io.flotilla.storage.segment.SegmentExtent;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -119,6 +120,10 @@ public final class Replica implements ReplicatedLog {
 
   public RaftStatus getStatus() {
     return raft.getStatus();
+  }
+
+  public @Nullable StallCause findStallCause() {
+    return raft.findStallCause();
   }
 
   @Override
@@ -460,6 +465,17 @@ public final class Replica implements ReplicatedLog {
     public boolean canApplyEntry() {
       return applyEnabled
           && (groupId == Topology.CATALOG_GROUP_ID || !context.getStore().isOverloaded());
+    }
+
+    @Override
+    public @Nullable StallCause findBlockingCause() {
+      if (host.refusesEntries(Replica.this)) {
+        return StallCause.WRITES;
+      }
+      return context.getStore().getBlockedReadNanos()
+              > context.getTuning().raft().diskStallTimeoutNanos()
+          ? StallCause.READS
+          : null;
     }
 
     @Override

@@ -239,6 +239,11 @@ public final class ReplicaHost {
         || (checkpointer.isOverdue() && !checkpointer.isWaitingForReplay(replica));
   }
 
+  boolean refusesEntries(Replica replica) {
+    return replica.getGroupId() != Topology.CATALOG_GROUP_ID
+        && (isOverloaded(replica) || context.isReserveExhausted());
+  }
+
   void requestFlush(Replica replica) {
     unflushedReplicas.add(replica);
     if (!flushScheduled) {
@@ -324,9 +329,7 @@ public final class ReplicaHost {
       return;
     }
     // An overloaded follower drops entries. The leader sends them again and commits without it.
-    if (envelope.message() instanceof RaftMessage.AppendRequest
-        && envelope.groupId() != Topology.CATALOG_GROUP_ID
-        && (isOverloaded(replica) || context.isReserveExhausted())) {
+    if (envelope.message() instanceof RaftMessage.AppendRequest && refusesEntries(replica)) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -46,6 +46,7 @@ public final class SegmentStore {
   private final SegmentWriter writer;
   private final SegmentSyncer syncer;
   private final SegmentReader reader;
+  private final List<MonitoredExecutor> readExecutors;
   private long nextFileId;
   private long totalBytes;
   private byte[] scratchArray = new byte[0];
@@ -76,11 +77,14 @@ public final class SegmentStore {
             clusterId,
             writer,
             this::removeFile);
-    List<IoExecutor> readExecutors =
+    readExecutors =
         IntStream.range(0, READ_THREAD_COUNT)
-            .mapToObj(index -> runtime.createIoExecutor("segment-read-" + index))
+            .mapToObj(
+                index ->
+                    new MonitoredExecutor(
+                        runtime.createIoExecutor("segment-read-" + index), runtime.getScheduler()))
             .toList();
-    reader = new SegmentReader(options, files, readExecutors);
+    reader = new SegmentReader(options, files, List.copyOf(readExecutors));
     nextFileId = inventory.getNextFileId();
     inventory.listEntries().forEach(this::loadEntry);
   }
@@ -227,6 +231,15 @@ public final class SegmentStore {
   /** Returns the number of segments that have bytes in memory only. */
   public int getBufferedSegmentCount() {
     return writer.getDirtySegmentCount();
+  }
+
+  /** Returns the age of the oldest running read of a file, or 0. */
+  public long getBlockedReadNanos() {
+    long blockedNanos = 0;
+    for (MonitoredExecutor executor : readExecutors) {
+      blockedNanos = Math.max(blockedNanos, executor.getBlockedNanos());
+    }
+    return blockedNanos;
   }
 
   /** Returns whether writers should wait for the disk. Writes are accepted regardless. */
