@@ -3,6 +3,7 @@ package io.flotilla.catalog;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.StatusRecords;
 import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
@@ -26,6 +27,7 @@ final class StaleStatus {
   private final Cluster cluster;
   private final Topology topology;
   private final Set<Integer> upNodeIds;
+  private final Map<Integer, Integer> leaders = new HashMap<>();
 
   private StaleStatus(Cluster cluster, Topology topology, Set<Integer> upNodeIds) {
     this.cluster = cluster;
@@ -43,7 +45,24 @@ final class StaleStatus {
         new Endpoint.Empty(),
         PING_TIMEOUT_NANOS,
         responses ->
-            callback.accept(new StaleStatus(cluster, topology, responses.keySet()).createStatus()));
+            new StaleStatus(cluster, topology, responses.keySet())
+                .collectLeaders(messenger, callback));
+  }
+
+  /** A group without partitions has no route that names its leader. */
+  private void collectLeaders(Messenger messenger, Consumer<AdminResponse.Status> callback) {
+    messenger.callAll(
+        messenger.getFormatVersion() >= 3 ? List.copyOf(upNodeIds) : List.of(),
+        ControlEndpoints.LIST_LEADERSHIPS,
+        new Endpoint.Empty(),
+        PING_TIMEOUT_NANOS,
+        responses -> {
+          responses.forEach(
+              (nodeId, leaderships) ->
+                  leaderships.groupIds().forEach(groupId -> leaders.put(groupId, nodeId)));
+          leaders.remove(Topology.CATALOG_GROUP_ID);
+          callback.accept(createStatus());
+        });
   }
 
   private AdminResponse.Status createStatus() {
@@ -81,14 +100,14 @@ final class StaleStatus {
   private List<AdminResponse.GroupStatus> describeGroups() {
     ClusterView view = cluster.getView();
     Int2IntOpenHashMap partitionCounts = new Int2IntOpenHashMap();
-    Map<Integer, Integer> leaders = new HashMap<>();
+
     for (Topic topic : topology.topics()) {
       for (int partitionId : topic.partitionIds()) {
         Route route = view.findRoute(partitionId);
         if (route != null) {
           partitionCounts.addTo(route.groupId(), 1);
           if (upNodeIds.contains(route.leaderNodeId())) {
-            leaders.put(route.groupId(), route.leaderNodeId());
+            leaders.putIfAbsent(route.groupId(), route.leaderNodeId());
           }
         }
       }

@@ -54,6 +54,7 @@ final class Discovery {
   private static final int STARTUP_ANNOUNCE_INTERVAL_COUNT = 3;
   private static final int CONTACT_EXPIRY_INTERVAL_COUNT = 15;
   private static final int MAX_CONTACT_COUNT = 10_000;
+  private static final int ANNOUNCEMENT_EXPIRY_INTERVAL_COUNT = 3;
 
   private enum Phase {
     SEARCHING,
@@ -77,6 +78,9 @@ final class Discovery {
   private final Map<String, Long> contactNanos = new LinkedHashMap<>();
 
   private final Set<Long> foreignClusterIds = new HashSet<>();
+
+  /** When each node last announced an address other than the topology's. */
+  private final Map<Integer, Long> unlistedAddressNanos = new LinkedHashMap<>();
 
   private Phase phase = Phase.SEARCHING;
   private boolean clusterConfirmedBySeed;
@@ -233,6 +237,11 @@ final class Discovery {
         && peer.clusterId() == identity.getClusterId()) {
       // A node whose address has changed may be needed for the quorum that records the change.
       messenger.setAddress(peerNodeId, peer.node().peerAddress());
+      if (isAtRecordedAddress(peer.node())) {
+        unlistedAddressNanos.remove(peerNodeId);
+      } else {
+        unlistedAddressNanos.put(peerNodeId, context.scheduler().getNanoTime());
+      }
       topologies.offerVersion(peerNodeId, peer.topologyVersion());
     }
   }
@@ -470,9 +479,35 @@ final class Discovery {
     }
     announce();
     checkNodeIdFree(topologies.getTopology(), 1, () -> {});
+    probeListedAddresses();
     if (routeDistribution.areRelaysUnreachable() || (isStartingUp() && !clusterConfirmedBySeed)) {
       probeSeeds();
     }
+  }
+
+  /** A node that returns to its listed address announces that only to its successors. */
+  private void probeListedAddresses() {
+    Topology topology = topologies.getTopology();
+    long expiryNanos = ANNOUNCEMENT_EXPIRY_INTERVAL_COUNT * tuning.announceIntervalNanos();
+    unlistedAddressNanos.keySet().removeIf(topology.retiredNodeIds()::contains);
+    unlistedAddressNanos.forEach(
+        (nodeId, announcedNanos) -> {
+          NodeInfo listed = Topologies.findNode(topology, nodeId);
+          if (listed != null
+              && !addresses.isExcluded(listed.peerAddress())
+              && context.scheduler().getNanoTime() - announcedNanos >= expiryNanos) {
+            messenger.callAddress(
+                listed.peerAddress(),
+                HELLO,
+                createStatus(),
+                tuning.callTimeoutNanos(),
+                peer -> {
+                  if (peer != null) {
+                    handleStatus(peer);
+                  }
+                });
+          }
+        });
   }
 
   /** Until the catalog has recorded a changed address, every node needs the announcement. */

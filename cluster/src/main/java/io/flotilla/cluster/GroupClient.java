@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Attempts are hedged, not abandoned: while one member is silent the others are asked, and the
  * first answer other than NotLeader wins. So a silent leader costs one hedge delay, and a slow one
- * is still heard. A request can therefore be executed more than once.
+ * is still heard. A request can therefore be executed more than once. A member that names a leader
+ * from which nothing arrives is asked to forward the call.
  */
 public final class GroupClient {
   /** Two members with stale hints can name each other, so the rotation resumes after a few. */
@@ -32,6 +33,7 @@ public final class GroupClient {
   private final Messenger messenger;
   private final Scheduler scheduler;
   private final ClusterTuning tuning;
+  private final CallForwarder forwarder;
   private final Int2IntMap leadersByGroup = new Int2IntOpenHashMap();
   private final Int2ObjectMap<List<Integer>> membersByGroup = new Int2ObjectOpenHashMap<>();
 
@@ -39,6 +41,7 @@ public final class GroupClient {
     this.messenger = messenger;
     this.scheduler = scheduler;
     this.tuning = tuning;
+    this.forwarder = new CallForwarder(messenger);
     leadersByGroup.defaultReturnValue(NO_LEADER);
   }
 
@@ -97,6 +100,7 @@ public final class GroupClient {
     private long backoffNanos = tuning.hedgeDelayNanos() / INITIAL_BACKOFF_DIVISOR;
     private int failedNodeId = NO_LEADER;
     private int rotationIndex;
+    private long nextForwardNanos = scheduler.getNanoTime() + tuning.hedgeDelayNanos();
     private int redirectCount;
     private boolean completed;
 
@@ -174,9 +178,32 @@ public final class GroupClient {
           restartTimer(0);
           return;
         }
+        forwardIfUnreachable(nodeId, hintedNodeId);
       }
       restartTimer(backoffNanos);
       backoffNanos = Math.min(backoffNanos * 3 / 2, tuning.hedgeDelayNanos() / 2);
+    }
+
+    private void forwardIfUnreachable(int memberNodeId, int leaderNodeId) {
+      if (messenger.getFormatVersion() < 3
+          || memberNodeId == messenger.getLocalNodeId()
+          || scheduler.getNanoTime() - nextForwardNanos < 0
+          || !unansweredSinceNanos.containsKey(leaderNodeId)
+          || !messenger.isSilentFor(leaderNodeId, tuning.resendIntervalNanos())) {
+        return;
+      }
+      nextForwardNanos = scheduler.getNanoTime() + tuning.resendIntervalNanos();
+      forwarder.forwardCall(
+          memberNodeId,
+          leaderNodeId,
+          endpoint,
+          request,
+          getRemainingNanos(),
+          response -> {
+            if (response != null) {
+              handleResponse(leaderNodeId, response);
+            }
+          });
     }
 
     private void restartTimer(long delayNanos) {

@@ -35,6 +35,7 @@ class GroupClientTest {
   /** The leader according to each node, by node ID. */
   private final int[] leaderNodeIds = new int[6];
 
+  private final List<Messenger> messengers = new ArrayList<>();
   private long responseDelayNanos;
   private GroupClient client;
 
@@ -76,6 +77,16 @@ class GroupClientTest {
   }
 
   @Test
+  void memberForwardsCallToUnreachableLeader() {
+    Arrays.fill(leaderNodeIds, 1);
+    messengers.forEach(messenger -> messenger.raiseFormatVersion(3));
+    messengers.getLast().setAddressFilter(address -> !address.equals(TestCluster.getAddress(1)));
+    assertThat(callLeader()).isEqualTo(ACCEPTED);
+    assertThat(askedNodeIds).containsOnlyOnce(1);
+    assertThat(client.getLeaderHint(GROUP_ID)).isEqualTo(1);
+  }
+
+  @Test
   void slowLeaderIsHeardWithoutRepetition() {
     Arrays.fill(leaderNodeIds, 1);
     responseDelayNanos = MILLISECONDS.toNanos(400);
@@ -104,6 +115,7 @@ class GroupClientTest {
     SimulatedProcess process = machines.getLast().startProcess();
     Messenger messenger = Messenger.create(nodeId, TestCluster.getAddress(nodeId), process);
     messenger.setClusterId(1);
+    messengers.add(messenger);
     IntStream.rangeClosed(1, 5).forEach(id -> messenger.setAddress(id, TestCluster.getAddress(id)));
     messenger.serve(
         ENDPOINT,

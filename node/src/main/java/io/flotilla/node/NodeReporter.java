@@ -62,7 +62,17 @@ final class NodeReporter {
   void start() {
     context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::finishInterval);
     context.monitorHealth(this::getVoterStatuses);
+    context
+        .getMessenger()
+        .serve(
+            ControlEndpoints.LIST_LEADERSHIPS,
+            (_, _, responder) -> responder.accept(listLeaderships()));
     requestReport();
+  }
+
+  private ControlEndpoints.Leaderships listLeaderships() {
+    return new ControlEndpoints.Leaderships(
+        host.listReplicas().stream().filter(Replica::isLeading).map(Replica::getGroupId).toList());
   }
 
   private Map<Integer, RaftStatus> getVoterStatuses() {

@@ -68,7 +68,10 @@ public sealed interface AdminResponse {
   record CatalogStatus(
       @Nullable Integer leader, long term, List<Integer> voters, List<Integer> learners) {}
 
-  /** A node. {@code replicaCount} includes a catalog replica. */
+  /**
+   * A node. {@code replicaCount} includes a catalog replica. {@code running} is set only in
+   * maintenance, where {@code state} does not show it.
+   */
   record NodeStatus(
       int id,
       NodeState state,
@@ -78,10 +81,34 @@ public sealed interface AdminResponse {
       String kafkaAddress,
       String adminAddress,
       int replicaCount,
-      @Since(2) @Nullable Release release) {
+      @Since(2) @Nullable Release release,
+      @Since(3) @Nullable Boolean running) {
     public NodeStatus withRelease(@Nullable Release newRelease) {
       return new NodeStatus(
-          id, state, host, zone, peerAddress, kafkaAddress, adminAddress, replicaCount, newRelease);
+          id,
+          state,
+          host,
+          zone,
+          peerAddress,
+          kafkaAddress,
+          adminAddress,
+          replicaCount,
+          newRelease,
+          running);
+    }
+
+    public NodeStatus withRunning(@Nullable Boolean newRunning) {
+      return new NodeStatus(
+          id,
+          state,
+          host,
+          zone,
+          peerAddress,
+          kafkaAddress,
+          adminAddress,
+          replicaCount,
+          release,
+          newRunning);
     }
   }
 

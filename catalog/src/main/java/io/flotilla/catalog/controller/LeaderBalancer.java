@@ -9,16 +9,28 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * Spreads leaders over the nodes. A transfer delays appends briefly, so a node gives up or takes at
- * most one leadership per round, and only if that narrows a difference of two or more.
+ * most one leadership per round, and only if that narrows a difference of two or more. It also
+ * moves a leader that cannot reach a member for which a replacement or an adoption waits.
  */
 final class LeaderBalancer {
+  private static final long LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MAX_BACKOFF_EXPONENT = 7;
+
   private final ControllerContext context;
   private final NodeMonitor nodes;
+  private final Map<Integer, Long> failedLinkSinceNanos = new HashMap<>();
+
+  /** By group ID, until its work ends. Balancing would undo these transfers. */
+  private final Int2IntOpenHashMap linkTransferCounts = new Int2IntOpenHashMap();
+
   private long lastRoundNanos;
 
   LeaderBalancer(ControllerContext context) {
@@ -29,12 +41,55 @@ final class LeaderBalancer {
 
   void reconcile() {
     long now = context.scheduler().getNanoTime();
+    context.getFleet().listGroups().forEach(group -> avoidFailedLink(group, now));
     if (now - lastRoundNanos >= context.tuning().leaderBalanceIntervalNanos()
         && context.getPartitions().listOpenMoves().isEmpty()) {
       lastRoundNanos = now;
       balanceDataLeaders();
       moveCatalogLeader();
     }
+  }
+
+  private void avoidFailedLink(CatalogGroup group, long nowNanos) {
+    int groupId = group.groupId();
+    NodeMonitor.Leader leader = nodes.findLeader(groupId);
+    if (leader == null) {
+      return;
+    }
+    boolean hasWork = !group.replacements().isEmpty() || leader.leadership().remoteBytes() > 0;
+    if (!hasWork) {
+      linkTransferCounts.remove(groupId);
+    }
+    if (!hasWork || !hasFailedLink(group, leader)) {
+      failedLinkSinceNanos.remove(groupId);
+      return;
+    }
+    int transferCount = linkTransferCounts.get(groupId);
+    long failedNanos = nowNanos - failedLinkSinceNanos.computeIfAbsent(groupId, _ -> nowNanos);
+    if (failedNanos >= LINK_TIMEOUT_NANOS << Math.min(transferCount, MAX_BACKOFF_EXPONENT)) {
+      // The next node ID in cyclic order, so that repeated transfers try every voter.
+      streamSuccessors(group, leader)
+          .filter(voter -> voter.nodeId() != leader.nodeId())
+          .min(
+              Comparator.comparingLong(
+                  voter -> Integer.toUnsignedLong(voter.nodeId() - leader.nodeId())))
+          .ifPresent(
+              voter -> {
+                failedLinkSinceNanos.remove(groupId);
+                linkTransferCounts.addTo(groupId, 1);
+                transferLeadership(group, voter);
+              });
+    }
+  }
+
+  private boolean hasFailedLink(CatalogGroup group, NodeMonitor.Leader leader) {
+    return leader.leadership().members().stream()
+        .anyMatch(
+            status ->
+                !status.responsive()
+                    && !status.regressed()
+                    && nodes.isServing(status.member().nodeId())
+                    && nodes.findReplica(group.groupId(), status.member()) != null);
   }
 
   private void balanceDataLeaders() {
@@ -49,7 +104,9 @@ final class LeaderBalancer {
     IntSet usedNodeIds = new IntOpenHashSet();
     for (CatalogGroup group : groups) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
-      if (leader == null || usedNodeIds.contains(leader.nodeId())) {
+      if (leader == null
+          || usedNodeIds.contains(leader.nodeId())
+          || linkTransferCounts.containsKey(group.groupId())) {
         continue;
       }
       streamSuccessors(group, leader)

@@ -36,6 +36,7 @@ public final class StatusRecords {
         node.kafkaHost() + ":" + node.kafkaPort(),
         node.adminAddress(),
         replicaCount,
-        /* release= */ null);
+        /* release= */ null,
+        /* running= */ null);
   }
 }

@@ -53,7 +53,8 @@ final class StatusReporter {
                 node ->
                     StatusRecords.createNodeStatus(
                             node.info(), getState(node), replicaCounts.get(node.getNodeId()))
-                        .withRelease(nodes.findRelease(node.getNodeId())))
+                        .withRelease(nodes.findRelease(node.getNodeId()))
+                        .withRunning(findRunning(node)))
             .toList(),
         fleet.listGroups().stream().map(this::describeGroup).toList());
   }
@@ -120,6 +121,14 @@ final class StatusReporter {
                       topic.retention().maxBytes(),
                       partitions));
             });
+  }
+
+  private @Nullable Boolean findRunning(CatalogNode node) {
+    if (getState(node) != AdminResponse.NodeState.MAINTENANCE
+        || context.steps().getMessenger().getFormatVersion() < 3) {
+      return null;
+    }
+    return !nodes.isDown(node.getNodeId());
   }
 
   private AdminResponse.NodeState getState(CatalogNode node) {

@@ -24,7 +24,16 @@ class LostNodeCheckTest {
   private static void checkLostNode(int adminPort) throws InterruptedException {
     var node =
         new AdminResponse.NodeStatus(
-            4, AdminResponse.NodeState.DOWN, "", "", "", "", "localhost:" + adminPort, 1, null);
+            4,
+            AdminResponse.NodeState.DOWN,
+            "",
+            "",
+            "",
+            "",
+            "localhost:" + adminPort,
+            1,
+            null,
+            /* running= */ null);
     LostNodeCheck.checkLostNodes(
         new AdminResponse.RecoveryPlan(2, 1, false, List.of(4), List.of(), null, null),
         new AdminResponse.Status(

@@ -48,7 +48,14 @@ public final class ControlEndpoints {
 
   public static final Codec<Topology> TOPOLOGY_CODEC = Codec.create(Topology.class);
 
+  /** Asks a node which groups it leads. Needs format version 3. */
+  public static final Endpoint<Endpoint.Empty, Leaderships> LIST_LEADERSHIPS =
+      Endpoint.create("list-leaderships", Lane.CONTROL, Endpoint.Empty.class, Leaderships.class);
+
   private ControlEndpoints() {}
+
+  /** The groups that a node leads. */
+  public record Leaderships(List<Integer> groupIds) {}
 
   /** The settings that an operator has set. */
   public record Settings(Map<ClusterSetting, Long> values) {

@@ -7,6 +7,8 @@ import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.Transport;
 import io.flotilla.schema.FormatVersion;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -67,6 +69,7 @@ public final class Messenger implements Transport.Listener {
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<String> addresses = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+  private final Int2LongMap lastFrameNanos = new Int2LongOpenHashMap();
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
   private Predicate<String> addressFilter = _ -> true;
@@ -153,6 +156,18 @@ public final class Messenger implements Transport.Listener {
     register(new Service<>(endpoint, handler, true));
   }
 
+  /** Returns the endpoint that this node serves under {@code name}, or null. */
+  public @Nullable Endpoint<?, ?> findEndpoint(String name) {
+    Service<?, ?> service = services.get(name.hashCode());
+    return service == null ? null : service.endpoint;
+  }
+
+  /** Returns whether no frame of {@code nodeId} has arrived in the last {@code durationNanos}. */
+  public boolean isSilentFor(int nodeId, long durationNanos) {
+    return !lastFrameNanos.containsKey(nodeId)
+        || scheduler.getNanoTime() - lastFrameNanos.get(nodeId) >= durationNanos;
+  }
+
   /** Sends a one-way message, or drops it if the address of {@code nodeId} is unknown. */
   public <Q> void send(int nodeId, Endpoint<Q, ?> endpoint, Q message) {
     String address = addresses.get(nodeId);
@@ -229,6 +244,7 @@ public final class Messenger implements Transport.Listener {
     }
     if (sameCluster) {
       addresses.putIfAbsent(senderNodeId, senderAddress);
+      lastFrameNanos.put(senderNodeId, scheduler.getNanoTime());
       raiseFormatVersion(Codec.peekVersion(source));
     }
     if (callId < 0) {

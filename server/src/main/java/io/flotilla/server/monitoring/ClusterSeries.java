@@ -3,6 +3,7 @@ package io.flotilla.server.monitoring;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationState;
 import java.util.List;
+import java.util.Objects;
 
 /** The series that only the catalog's leader exports. They cover nodes that cannot be scraped. */
 final class ClusterSeries {
@@ -17,7 +18,7 @@ final class ClusterSeries {
       output.addGauge(
           "cluster_nodes",
           "Nodes by state.",
-          status.nodes().stream().filter(node -> node.state() == state).count(),
+          status.nodes().stream().filter(node -> hasState(node, state)).count(),
           "state",
           state);
     }
@@ -29,6 +30,12 @@ final class ClusterSeries {
           "group",
           group.id());
     }
+  }
+
+  /** A node that is down in maintenance counts in both states. */
+  private static boolean hasState(AdminResponse.NodeStatus node, AdminResponse.NodeState state) {
+    return node.state() == state
+        || (state == AdminResponse.NodeState.DOWN && Objects.equals(node.running(), false));
   }
 
   static void addOperations(Exposition output, List<AdminResponse.Operation> operations) {

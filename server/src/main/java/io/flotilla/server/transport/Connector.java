@@ -13,12 +13,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Opens peer connections without blocking the node thread. */
@@ -37,14 +34,13 @@ final class Connector implements AutoCloseable {
   private final @Nullable NodeTls tls;
   private final TransportOptions options;
 
-  /** A connection has at most one lookup in progress, and a slow one delays no other. */
-  private final ExecutorService resolverExecutor =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", /* daemon= */ true));
+  private final HostResolver resolver;
 
   Connector(NodeThread nodeThread, @Nullable NodeTls tls, TransportOptions options) {
     this.nodeThread = nodeThread;
     this.tls = tls;
     this.options = options;
+    this.resolver = new HostResolver(nodeThread::execute, InetAddress::getAllByName);
   }
 
   static boolean isRefusal(Throwable cause) {
@@ -58,16 +54,34 @@ final class Connector implements AutoCloseable {
       connectResolved(bootstrap, new InetSocketAddress(literal, address.port()), callback);
       return;
     }
-    resolverExecutor.execute(
-        () -> {
-          var resolved = new InetSocketAddress(address.host(), address.port());
-          nodeThread.execute(() -> connectResolved(bootstrap, resolved, callback));
-        });
+    resolver.resolveHost(
+        address.host(),
+        addresses ->
+            connectResolved(
+                bootstrap,
+                addresses.isEmpty()
+                    ? InetSocketAddress.createUnresolved(address.host(), address.port())
+                    : new InetSocketAddress(addresses.getFirst(), address.port()),
+                callback));
+  }
+
+  /** Closes {@code channel} if its IP address is no longer one of {@code address}. */
+  void closeIfMoved(HostAndPort address, Channel channel) {
+    if (NetUtil.createInetAddressFromIpAddressString(address.host()) == null
+        && channel.remoteAddress() instanceof InetSocketAddress remote) {
+      resolver.resolveHost(
+          address.host(),
+          addresses -> {
+            if (!addresses.contains(remote.getAddress())) {
+              var _ = channel.close();
+            }
+          });
+    }
   }
 
   @Override
   public void close() {
-    resolverExecutor.shutdown();
+    resolver.close();
   }
 
   private ChannelHandler createInitializer(HostAndPort address, ChannelHandler handler) {

@@ -86,6 +86,13 @@ final class OutboundConnection implements Connector.Callback {
     return true;
   }
 
+  /** Another node at the peer's former IP address would discard the frames and never close. */
+  void closeIfMoved() {
+    if (channel != null) {
+      context.connector().closeIfMoved(address, channel);
+    }
+  }
+
   @Override
   public void handleConnected(Channel newChannel) {
     state = State.CONNECTED;

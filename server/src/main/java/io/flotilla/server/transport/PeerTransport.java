@@ -36,6 +36,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
   /** The sender closes an idle connection first. The receiver closes those of vanished senders. */
   private static final int INBOUND_IDLE_TIMEOUT_FACTOR = 3;
 
+  private static final long ADDRESS_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final NodeThread nodeThread;
   private final @Nullable NodeTls tls;
   private final OutboundConnection.Context context;
@@ -85,6 +87,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
           binding.cause());
     }
     nodeThread.scheduleRepeatedly(options.idleTimeout().toNanos(), transport::closeIdleConnections);
+    nodeThread.scheduleRepeatedly(ADDRESS_CHECK_INTERVAL_NANOS, transport::closeMovedConnections);
     return transport;
   }
 
@@ -139,6 +142,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
     if (listener != null) {
       listener.handleConnectionRefused(address);
     }
+  }
+
+  private void closeMovedConnections() {
+    connections.values().forEach(lane -> lane.values().forEach(OutboundConnection::closeIfMoved));
   }
 
   private void closeIdleConnections() {

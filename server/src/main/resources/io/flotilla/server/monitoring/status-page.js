@@ -62,7 +62,7 @@ function renderHeader() {
   const point = activity.latency.findLast(({ time_ms }) => time_ms > activity.now_ms - 4000);
   const allLeadersAnswered = status.groups.every((group) => findGroupActivity(group.id));
   const figures = [
-    ["nodes running", `${nodes.filter((node) => node.state !== "down").length} of ${nodes.length}`],
+    ["nodes running", `${nodes.filter((node) => node.running ?? node.state !== "down").length} of ${nodes.length}`],
     ["groups", formatCount(status.groups.length)],
     ["partitions", formatCount(sumField(status.groups, "partition_count"))],
     ["stored", allLeadersAnswered ? formatBytes(sumField(activity.groups, "stored_bytes")) : "unknown"],
