@@ -191,9 +191,14 @@ public final class NodeContext {
     return diskSpace;
   }
 
-  /** Returns whether even half of the reserve is used, so that no entries should be accepted. */
+  /** Returns whether even half of the reserve is used, so that no appends should be stored. */
   public boolean isReserveExhausted() {
     return runtime.getLastFreeDataBytes() < tuning.reservedDiskBytes() / 2;
+  }
+
+  /** The last eighth of the reserve is for the catalog, for checkpoints and for a start. */
+  public boolean hasSpaceForControlEntries() {
+    return runtime.getLastFreeDataBytes() >= tuning.reservedDiskBytes() / 8;
   }
 
   /** Returns whether only the reserve is left, which is not for appends or copies. */

@@ -220,7 +220,11 @@ final class Checkpointer {
     }
     if (sweepNeeded) {
       sweepNeeded = false;
-      context.getStore().delete(listUnreferencedSegments());
+      if (context.isReserveExhausted()) {
+        context.getStore().deleteUrgently(listUnreferencedSegments());
+      } else {
+        context.getStore().delete(listUnreferencedSegments());
+      }
     }
   }
 

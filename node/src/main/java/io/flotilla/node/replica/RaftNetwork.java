@@ -59,6 +59,10 @@ final class RaftNetwork {
     return nodeId == context.getNodeId() ? context.isDiskFull() : fullNodeIds.contains(nodeId);
   }
 
+  boolean hasFullPeer() {
+    return !fullNodeIds.isEmpty();
+  }
+
   void queueEnvelope(int nodeId, Envelope envelope) {
     boolean control = envelope.message.isControl();
     List<Envelope> envelopes =

@@ -14,6 +14,7 @@ import io.flotilla.raft.EntryId;
 import io.flotilla.raft.HardState;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.MembershipResult;
 import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftMessage;
@@ -46,6 +47,7 @@ public final class Replica implements ReplicatedLog {
   private final Member member;
   private final RaftReplica raft;
   private final CommitRecorder commits;
+  private final ReserveAdmission admission;
 
   /** A learner must verify the copies that are older than this sequence of the store. */
   private final long startSequence;
@@ -87,6 +89,7 @@ public final class Replica implements ReplicatedLog {
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
     commits = new CommitRecorder(context, host.getLog(), manifest);
+    admission = new ReserveAdmission(context);
     startSequence = context.getStore().advanceVerificationSequence();
   }
 
@@ -174,10 +177,31 @@ public final class Replica implements ReplicatedLog {
         && !host.isOverloaded(this);
   }
 
-  /** Returns whether this node and a quorum have disk space beyond their reserves. */
+  /**
+   * Returns whether this node and a quorum have disk space beyond their reserves. If a voter is
+   * full, a silent one does not count, since the full one would have to store the entries.
+   */
   public boolean hasDiskSpace() {
-    return !context.isDiskFull()
-        && appliedConfiguration.hasQuorum(voter -> !host.getNetwork().isDiskFull(voter.nodeId()));
+    if (context.isDiskFull()) {
+      return false;
+    }
+    RaftNetwork network = host.getNetwork();
+    if (!network.hasFullPeer()
+        || appliedConfiguration.listVoters().stream()
+            .noneMatch(voter -> network.isDiskFull(voter.nodeId()))) {
+      return true;
+    }
+    List<Member> silentMembers =
+        getStatus().members().stream()
+            .filter(status -> !status.responsive())
+            .map(MemberStatus::member)
+            .toList();
+    return appliedConfiguration.hasQuorum(
+        voter -> !network.isDiskFull(voter.nodeId()) && !silentMembers.contains(voter));
+  }
+
+  boolean admitRequest(RaftMessage.AppendRequest request) {
+    return admission.admitRequest(request, raft.getLastIndex());
   }
 
   /** Returns the index of the new entry. Requires {@link #canPropose}. */

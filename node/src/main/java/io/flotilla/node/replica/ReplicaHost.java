@@ -329,7 +329,9 @@ public final class ReplicaHost {
       return;
     }
     // An overloaded follower drops entries. The leader sends them again and commits without it.
-    if (envelope.message() instanceof RaftMessage.AppendRequest && refusesEntries(replica)) {
+    if (envelope.message() instanceof RaftMessage.AppendRequest request
+        && refusesEntries(replica)
+        && (isOverloaded(replica) || !replica.admitRequest(request))) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -2,6 +2,7 @@ package io.flotilla.simulator.scenario;
 
 import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Full disks, and the deletions that free them. */
@@ -267,6 +269,78 @@ class DiskSpaceTest {
     cluster.runFor(ofSeconds(5));
 
     assertThat(cluster.getDisk(3).getUsedBytes()).isLessThan(usedBytes - 1_500_000);
+  }
+
+  @ParameterizedTest(name = "exhaustedCount={0} appendPending={1} thirdVoterDead={2}")
+  @CsvSource({
+    "2,false,false",
+    "2,true,false",
+    "3,false,false",
+    "3,true,false",
+    "1,false,true",
+    "1,true,true"
+  })
+  void quorumWithExhaustedVotersElectsLeaderAndAppliesRetention(
+      int exhaustedCount, boolean appendPending, boolean thirdVoterDead) {
+    cluster = ScenarioCluster.createWithTopic(18, 3, 1);
+    ScenarioClient client = cluster.getClient(0);
+    client.appendFillerBatches(2000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> voters = cluster.listVoters(1).reversed();
+    SimulatedNode leader = voters.getLast();
+    long endOffset = client.getOffsets(leader).endOffset();
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    if (appendPending) {
+      frames.dropFrames(frame -> frame.hasEndpoint("raft-replication"));
+      var _ = client.sendAppend(leader, client.createFillerBatch());
+    }
+    voters
+        .subList(0, exhaustedCount)
+        .forEach(node -> node.setAvailableBytes(RESERVED_BYTES * 2 / 5));
+    cluster.runFor(ofMillis(1200));
+    if (thirdVoterDead) {
+      voters.get(1).getMachine().crashProcess();
+    }
+    frames.stopDropping();
+    leader.getMachine().crashProcess();
+    cluster.startNode(leader);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(client.getOffsets(cluster.waitForLeader(1)).endOffset())
+        .isGreaterThanOrEqualTo(endOffset);
+    var refused = client.sendAppend(cluster.waitForLeader(1), client.createFillerBatch());
+    assertThat(cluster.waitForResult(refused).error()).isEqualTo(LogError.UNAVAILABLE);
+    cluster.setAdminNode(leader);
+    cluster.setRetentionBytes(TOPIC_NAME, 10_000);
+    client.appendFillerBatches(100);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {1, 3})
+  void deletesExpiredSegmentsWhileCheckpointExceedsReserve(int nodeCount) {
+    cluster = ScenarioCluster.createWithTopic(20, 3, 1);
+    cluster.getClient(0).appendFillerBatches(4000);
+    cluster.createTopic("wide", 2000).forEach(client -> client.appendBatches(1));
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> nodes = cluster.listVoters(1).reversed().subList(0, nodeCount);
+    nodes.forEach(node -> node.setAvailableBytes(RESERVED_BYTES / 6));
+    cluster.runFor(ofSeconds(3));
+    if (nodeCount == 1) {
+      cluster.getClient(0).appendFillerBatches(10);
+      cluster.setRetentionBytes(TOPIC_NAME, 1L << 30);
+      nodes.getFirst().setAvailableBytes(RESERVED_BYTES / 32);
+      cluster.runFor(ofSeconds(3));
+    }
+
+    cluster.setRetentionBytes(TOPIC_NAME, 10_000);
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(cluster.getEventCount("The reserve is used up, so a write waits for space"))
+        .isPositive();
+    cluster.getClient(0).appendFillerBatches(100);
+    cluster.waitForFullReplication();
+    cluster.restartAfterPowerLoss(cluster.listNodes());
+    cluster.waitForFullReplication();
   }
 
   /**

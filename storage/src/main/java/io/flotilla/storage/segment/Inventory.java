@@ -64,7 +64,12 @@ final class Inventory {
       }
     }
     // A full disk can lack the space to replace a large inventory. An empty one may be absent.
-    if (storedEntries.isEmpty() || !storedEntries.equals(inventory.listEntries())) {
+    // The entry of a missing file is harmless, because its file ID is not used again.
+    List<Entry> presentEntries =
+        storedEntries.stream()
+            .filter(entry -> fileNames.contains(SegmentFiles.getName(entry.id, entry.fileId)))
+            .toList();
+    if (storedEntries.isEmpty() || !presentEntries.equals(inventory.listEntries())) {
       inventory.commit(clusterId, List.of(), List.of());
     }
     return inventory;

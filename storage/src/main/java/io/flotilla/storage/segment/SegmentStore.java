@@ -349,6 +349,20 @@ public final class SegmentStore {
     removeSegments(ids, syncer::commitDeletions);
   }
 
+  /**
+   * Like {@link #delete}, but removes the files without pending writes before the inventory's
+   * commit, which can need their space. After a crash the store has a prefix of each, or nothing.
+   */
+  public void deleteUrgently(Collection<SegmentId> ids) {
+    for (SegmentId id : ids) {
+      StoredSegment segment = segments.get(id);
+      if (segment != null && segment.durableLength == segment.getLength()) {
+        removeFile(segment);
+      }
+    }
+    delete(ids);
+  }
+
   /** Like {@link #delete}, but keeps the written bytes in files that the store ignores. */
   public void setAside(Collection<SegmentId> ids) {
     removeSegments(

@@ -1,0 +1,55 @@
+package io.flotilla.node.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.partition.AppendCommand;
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.Payload;
+import io.flotilla.raft.RaftMessage.AppendRequest;
+
+/**
+ * Selects the requests that one follower accepts below half of its node's reserve. Elections and
+ * deletions need commits, so it takes entries other than appends, and whatever precedes them if its
+ * group commits nothing without it. Such a group refuses new appends.
+ */
+final class ReserveAdmission {
+  private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private final NodeContext context;
+
+  /** The leader's commit index in the latest refused request that ended beyond it. */
+  private long refusedCommitIndex = -1;
+
+  private long firstRefusalNanos;
+
+  ReserveAdmission(NodeContext context) {
+    this.context = context;
+  }
+
+  /** {@code lastIndex} is the end of the follower's log. */
+  boolean admitRequest(AppendRequest request, long lastIndex) {
+    if (!context.hasSpaceForControlEntries()) {
+      return false;
+    }
+    // The rejection of a request beyond lastIndex would make the leader send the appends again.
+    long previousIndex = request.previousEntry().index();
+    if (previousIndex <= lastIndex
+        && request.entries().stream().noneMatch(ReserveAdmission::isAppend)) {
+      return true;
+    }
+    if (request.commitIndex() != refusedCommitIndex) {
+      if (previousIndex + request.entries().size() <= request.commitIndex()) {
+        return false;
+      }
+      refusedCommitIndex = request.commitIndex();
+      firstRefusalNanos = context.getNanoTime();
+    }
+    return context.getNanoTime() - firstRefusalNanos >= COMMIT_TIMEOUT_NANOS;
+  }
+
+  private static boolean isAppend(Entry entry) {
+    return entry.payload() instanceof Payload.Command command
+        && AppendCommand.isAppendCommand(command.data());
+  }
+}
