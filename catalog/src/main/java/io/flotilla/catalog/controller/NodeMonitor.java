@@ -229,6 +229,11 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().stallCause() : null;
   }
 
+  boolean hasStalledDisk(int nodeId) {
+    StallCause cause = findStallCause(nodeId);
+    return cause == StallCause.WRITES || cause == StallCause.READS;
+  }
+
   /** Returns whether the node hands over its leaderships by itself: it is full or stalled. */
   boolean isResigning(int nodeId) {
     return isFullFor(nodeId, 0) || findStallCause(nodeId) != null;

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Times the nodes that report and do no work. A hung disk shows as a WAL write that does not end,
- * or before the first write as a replica that never answers its leader.
+ * as a reported stall, or before the first write as a replica that never answers its leader.
  */
 final class StallMonitor {
   /** A node stays excluded while this many other nodes can time out as successors. */
@@ -59,8 +59,10 @@ final class StallMonitor {
     unresponsiveSinceNanos = unresponsive;
   }
 
+  /** A full node refuses writes too, but has its own rules for replacement. */
   private boolean reportsHungDisk(int nodeId) {
-    return nodes.getSyncLatencyNanos(nodeId) >= tuning.downTimeoutNanos();
+    return nodes.getSyncLatencyNanos(nodeId) >= tuning.downTimeoutNanos()
+        || (nodes.hasStalledDisk(nodeId) && !nodes.isFullFor(nodeId, 0));
   }
 
   boolean hasHungDiskFor(int nodeId, long durationNanos) {

@@ -11,7 +11,6 @@ import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
-import io.flotilla.raft.StallCause;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -154,11 +153,6 @@ final class StatusReporter {
     return group.isCreated() ? nodes.findLeader(group.groupId()) : null;
   }
 
-  private boolean hasStalledDisk(int nodeId) {
-    StallCause cause = nodes.findStallCause(nodeId);
-    return cause == StallCause.WRITES || cause == StallCause.READS;
-  }
-
   private boolean isHealthy(CatalogGroup group) {
     NodeMonitor.Leader leader = findLeader(group);
     return leader != null
@@ -166,7 +160,7 @@ final class StatusReporter {
             .allMatch(
                 voter ->
                     nodes.isUp(voter.nodeId())
-                        && !hasStalledDisk(voter.nodeId())
+                        && !nodes.hasStalledDisk(voter.nodeId())
                         && leader.isCurrent(voter)
                         && getRemainingCopyBytes(group, voter) == 0
                         && !context.getFleet().hasLostDirectory(voter));
