@@ -37,7 +37,7 @@ also keeps a count that was correct when it asked: kafkajs for `metadataMaxAge`,
 **Cases on real processes:** `false_results.partition_count_after_restart` and `partition_count_of_cut_off_node`.
 
 **A list of all topics** had the old count too, and Sarama and kafka-python route by it. Clients that have not sent ApiVersions 3 now get
-`LEADER_NOT_AVAILABLE` for each topic (`nodeThatIsCutOffListsTopicsWithoutPartitionCounts`).
+`LEADER_NOT_AVAILABLE` for each topic (`nodeThatIsCutOffListsTopicsWithoutPartitionCounts`), [except kafka-python](empty-topic-list.md).
 
 **Why nodes that are cut off together remain.** They receive the same messages whether the other nodes are down or have extended a topic. In the first
 case they must give routes to new clients, and Metadata has no routes without a count. So the extension would have to fail while any two nodes are

@@ -7,5 +7,3 @@ All were found by model-made tests. None has a confirmed cause, a fix or a case.
   `DivergedReplicas.runExport` keeps only the segments in the present state of other replicas, and that of group 1 can have been replaying.
 - **Recreating a topic four times under load stopped 3 of 10 idempotent librdkafka producers,** despite [the fix](producers-of-recreated-topic.md).
   A stale acknowledgment in `LibrdkafkaGapErrors` on a former leader's connection was suspected, but a directed test of that held.
-- **2 of 8 kafka-python 2.3 consumers listed no topics while one node was cut off,** without an exception. The suspect is the
-  `LEADER_NOT_AVAILABLE` with which such a node answers a request for all topics, instead of an old partition count.

@@ -5,6 +5,7 @@ import contextlib
 import signal
 import socket
 import subprocess
+import sys
 import time
 
 from confluent_kafka import KafkaException, TopicPartition
@@ -69,6 +70,29 @@ def test_partition_count_of_cut_off_node(cluster):
     for producer in producers:
         producer.read_remaining_lines(90)
     check_equal(expected - set(wire.read_values(cluster, 1).values()), set())
+
+
+def test_topic_list_of_cut_off_node(cluster):
+    """Consumers of kafka-python 2.0.2 and 2.3 list the topics, some of them at node 3."""
+
+    def count_listings():
+        for driver in drivers:
+            driver.write_line()
+        return dict(collections.Counter(driver.read_line() for driver in drivers))
+
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 2)
+    drivers = [
+        start_python("topic_listing.py", cluster.get_bootstrap(), interpreter=interpreter)
+        for interpreter in ("/usr/bin/python3", sys.executable) * 8
+    ]
+    expected = {"['auth'] [0, 1]": len(drivers)}
+    check_equal(count_listings(), expected)
+    if not cluster.is_control:
+        cluster.cut_links([3])
+    for _ in range(5):
+        time.sleep(2)
+        check_equal(count_listings(), expected)
 
 
 def test_list_groups_in_move(cluster):

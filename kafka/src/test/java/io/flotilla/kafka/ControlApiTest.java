@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The APIs other than Produce and Fetch. */
@@ -186,6 +187,21 @@ class ControlApiTest {
 
     assertThat(response.topics().find("auth").errorCode())
         .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  /** The versions of kafka-python 2.0.2, 2.2 and 2.3. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "7, true", "8, true", "8, false"})
+  void nodeThatIsCutOffListsStoredTopicsForKafkaPython(int version, boolean allowsCreation)
+      throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+    var body = new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(allowsCreation);
+
+    var listed = client.call(body, version, MetadataResponseData.class).topics().find("auth");
+
+    assertThat(listed.errorCode()).isEqualTo(Errors.NONE.code());
+    assertThat(listed.partitions()).hasSize(200);
   }
 
   @Test

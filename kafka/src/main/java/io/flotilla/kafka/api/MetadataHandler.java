@@ -86,9 +86,12 @@ final class MetadataHandler implements ApiHandler {
   }
 
   private void sendAllTopics(Request request, MetadataRequestData body, TopicLookup lookup) {
-    // Sarama and kafka-python route by a listing. Java and librdkafka producers name their topics.
+    // Sarama routes by a listing. Java and librdkafka producers name their topics.
     boolean refusing =
-        !lookup.view().isRecent() && !lookup.confirmed() && !request.client().softwareNamed;
+        !lookup.view().isRecent()
+            && !lookup.confirmed()
+            && !request.client().softwareNamed
+            && !canBeKafkaPython(request.version(), body);
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
     encoding.sendResponse(
         request,
@@ -103,6 +106,18 @@ final class MetadataHandler implements ApiHandler {
             .toList(),
         body.includeClusterAuthorizedOperations());
     checkIsolation(request, lookup.view());
+  }
+
+  /**
+   * kafka-python omits a listed topic that has an error, and raises none. Sarama shares version 7
+   * with it, but disallows topic creation in a listing.
+   */
+  private static boolean canBeKafkaPython(short version, MetadataRequestData body) {
+    return switch (version) {
+      case 0, 1, 8 -> true;
+      case 7 -> body.allowAutoTopicCreation();
+      default -> false;
+    };
   }
 
   private static void checkIsolation(Request request, ClusterView view) {
