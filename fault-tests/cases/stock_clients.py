@@ -5,7 +5,7 @@ import time
 from confluent_kafka import KafkaException
 
 from harness.drivers import Driver, build_go_program, start_java, start_python
-from harness.librdkafka import RecordingProducer
+from harness.librdkafka import RecordingProducer, create_producer
 from harness.promise import check_equal, check_promise, mark_slow
 
 
@@ -67,6 +67,50 @@ def test_producer_during_recreation(cluster):
     except (KafkaException, SystemError) as error:
         result = repr(error.__cause__ or error)
     check_equal(f"acknowledged={result}", "acknowledged=1")
+
+
+def check_recreation_at_former_leader(cluster, appends_after_move):
+    """The partition moves to group 2, and is created again in group 1. A control has no move."""
+
+    def move_partition(group_id):
+        if cluster.list_partitions("auth")[0]["group"] != group_id:
+            cluster.run_command(f"move auth:0 --to-group {group_id} --wait")
+        time.sleep(1)
+
+    def append_record():
+        results = []
+        producer.produce("auth", "value", on_delivery=lambda error, _: results.append(error))
+        producer.flush(30)
+        return f"errors={results}"
+
+    cluster.initialize(3, 2)
+    cluster.create_topic("auth")
+    cluster.wait_for_distinct_leaders()
+    move_partition(1)
+    producer = create_producer(cluster)
+    append_record()
+    move_partition(1 if cluster.is_control else 2)
+    # As after the periodic refresh, the former leader does not have to refuse a batch.
+    producer.list_topics("auth", 30)
+    if appends_after_move:
+        append_record()
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    move_partition(1)
+    try:
+        append_record()
+        result = append_record()
+    except (KafkaException, SystemError) as error:
+        result = repr(error.__cause__ or error)
+    check_equal(result, "errors=[None]")
+
+
+def test_recreation_at_former_leader(cluster):
+    check_recreation_at_former_leader(cluster, appends_after_move=True)
+
+
+def test_recreation_at_former_leader_of_idle_partition(cluster):
+    check_recreation_at_former_leader(cluster, appends_after_move=False)
 
 
 def test_documented_sarama_settings(cluster):

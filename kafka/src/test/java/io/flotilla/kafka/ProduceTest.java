@@ -277,6 +277,35 @@ class ProduceTest {
     }
   }
 
+  /** Either change means that the batch can have failed at another node. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, UNKNOWN_PRODUCER_ID",
+    "true, 0, NOT_ENOUGH_REPLICAS",
+    "false, 1, NOT_ENOUGH_REPLICAS"
+  })
+  void librdkafkaGetsNoUnknownProducerIdAfterChangeOfLeaderOrEpoch(
+      boolean changesLeader, short producerEpoch, Errors expectedError) throws IOException {
+    int partitionId = cluster.createTopic("recreated", 1).partitionIds()[0];
+    RawClient client = servers.connectClient();
+    client.call(
+        new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+        3,
+        ApiVersionsResponseData.class);
+    assertThat(getError(client.appendBatch("recreated", 0, createIdempotentBatch(7, 0))))
+        .isEqualTo(Errors.NONE);
+    if (changesLeader) {
+      cluster.moveLeader(partitionId, 2);
+    }
+    cluster.createTopic("recreated", 1);
+    byte[] batch =
+        TestBatches.copyBytes(
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, 7, producerEpoch, 1, new SimpleRecord(new byte[10])));
+
+    assertThat(getError(client.appendBatch("recreated", 0, batch))).isEqualTo(expectedError);
+  }
+
   @Test
   void responsesKeepRequestOrderWhenAppendsCompleteInReverse() throws IOException {
     cluster.holdAppends = true;

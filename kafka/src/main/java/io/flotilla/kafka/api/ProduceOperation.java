@@ -154,8 +154,9 @@ final class ProduceOperation extends PipelinedResponse {
       long nowNanos = System.nanoTime();
       appends.forEach(append -> client.acknowledgments.checkAppend(append, arrivalNanos, nowNanos));
     }
-    if (client.gapErrors != null) {
-      appends.forEach(client.gapErrors::checkAppend);
+    LibrdkafkaGapErrors gapErrors = client.gapErrors;
+    if (gapErrors != null) {
+      appends.forEach(append -> gapErrors.checkAppend(append, backend));
     }
     if (acks != 0) {
       ProduceCodec.writeResponse(this, backend.clusterViews(), output);
