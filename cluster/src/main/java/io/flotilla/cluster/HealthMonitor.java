@@ -35,6 +35,9 @@ final class HealthMonitor {
    */
   private static final int MIN_ROUND_COUNT = 3;
 
+  /** Longer than the start of a node, and than the restart of its peers. */
+  private static final int POLICY_EXPIRY_ROUND_COUNT = 30;
+
   private enum DefectKind {
     LEADERLESS,
     OUT_OF_SYNC,
@@ -60,6 +63,10 @@ final class HealthMonitor {
   private final Map<Integer, Integer> silentRoundCounts = new TreeMap<>();
 
   private int isolatedRoundCount;
+
+  /** The isolated rounds in which the node has also heard no other node. */
+  private int disconnectedRoundCount;
+
   private Map<Integer, GroupHealth> publishedHealth = Map.of();
 
   HealthMonitor(
@@ -163,6 +170,8 @@ final class HealthMonitor {
     boolean majorityAnswered = hasMajority(summariesByNode, relayNodeIds);
     boolean isolated = !majorityAnswered && observations.stream().noneMatch(Observation::hasLeader);
     isolatedRoundCount = isolated ? isolatedRoundCount + 1 : 0;
+    disconnectedRoundCount =
+        isolated && !table.getView().isRecent() ? disconnectedRoundCount + 1 : 0;
     Set<Integer> silentNodeIds = new TreeSet<>();
     if (majorityAnswered) {
       summariesByNode.values().forEach(summary -> silentNodeIds.addAll(summary.silentNodeIds()));
@@ -173,7 +182,11 @@ final class HealthMonitor {
     silentRoundCounts.keySet().retainAll(silentNodeIds);
     silentNodeIds.forEach(nodeId -> silentRoundCounts.merge(nodeId, 1, Integer::sum));
     silentNodeIds.removeIf(nodeId -> silentRoundCounts.getOrDefault(nodeId, 0) < MIN_ROUND_COUNT);
-    table.setConnectivity(new Connectivity(isolatedRoundCount >= MIN_ROUND_COUNT, silentNodeIds));
+    table.setConnectivity(
+        new Connectivity(
+            isolatedRoundCount >= MIN_ROUND_COUNT,
+            silentNodeIds,
+            disconnectedRoundCount >= POLICY_EXPIRY_ROUND_COUNT));
   }
 
   private static boolean hasMajority(

@@ -138,7 +138,8 @@ public final class RouteTable {
             connectivity.isolated(),
             connectivity.offlineNodeIds().stream()
                 .filter(nodeId -> routeCountsByLeader.get(nodeId.intValue()) == 0)
-                .collect(Collectors.toUnmodifiableSet()));
+                .collect(Collectors.toUnmodifiableSet()),
+            connectivity.accessPolicyExpired());
     return filtered.equals(base.getConnectivity()) ? base : base.withConnectivity(filtered);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Permission;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
@@ -206,6 +208,23 @@ class AuthorizationTest {
             AuthorizationCases.getVersion(Api.LIST_OFFSETS));
       }
       assertThat(client.readUntilClosed()).isZero();
+    }
+  }
+
+  @Test
+  void nodeWithExpiredPolicyDisconnectsAuthenticatedUser() throws IOException {
+    setGrants(AuthorizationCases.listRequiredGrants(Api.METADATA));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      assertThat(callApi(client, Api.METADATA)).doesNotMatch(DENIAL_PATTERN);
+      servers.cluster.setConnectivity(
+          new Connectivity(true, Set.of(), /* accessPolicyExpired= */ true));
+
+      client.sendRequest(
+          AuthorizationCases.createBody(Api.METADATA), AuthorizationCases.getVersion(Api.METADATA));
+
+      assertThat(client.readUntilClosed()).isZero();
+    } finally {
+      servers.cluster.setConnectivity(Connectivity.COMPLETE);
     }
   }
 

@@ -8,7 +8,14 @@ import java.util.Set;
  * @param isolated whether the local node reaches no majority of the catalog's members, and none of
  *     its voters knows a leader
  * @param offlineNodeIds the nodes that such a majority does not hear, and that lead no partition
+ * @param accessPolicyExpired whether the local node has been isolated, and has heard no other node,
+ *     for 30 s. It then serves no partition, and can have missed the deletion of a user
  */
-public record Connectivity(boolean isolated, Set<Integer> offlineNodeIds) {
+public record Connectivity(
+    boolean isolated, Set<Integer> offlineNodeIds, boolean accessPolicyExpired) {
   public static final Connectivity COMPLETE = new Connectivity(false, Set.of());
+
+  public Connectivity(boolean isolated, Set<Integer> offlineNodeIds) {
+    this(isolated, offlineNodeIds, /* accessPolicyExpired= */ false);
+  }
 }

@@ -96,6 +96,8 @@ final class Authenticator {
     if (policy == null) {
       // Clients treat a refusal as fatal, but try another node after a disconnection.
       connection.closeWithReason("This node has not received the users from the catalog yet");
+    } else if (backend.getView().getConnectivity().accessPolicyExpired()) {
+      connection.closeWithReason("This node reaches no other node, so its users have expired");
     } else if (exchange == null && request.api() == Api.SASL_HANDSHAKE) {
       startExchange(request);
     } else if (exchange != null && !exchange.isComplete()) {

@@ -26,6 +26,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +39,16 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
   static final AttributeKey<String> PRINCIPAL = AttributeKey.valueOf("admin-principal");
 
   private static final String BASIC_PREFIX = "Basic ";
+  private static final String EXPIRED_POLICY_MESSAGE =
+      "This node has reached no other node for 30 s and can have missed the deletion of a user, so it accepts only an operator certificate";
 
   private final Supplier<@Nullable AccessPolicy> policies;
+  private final BooleanSupplier isPolicyExpired;
   private @Nullable Failure refusal;
 
-  AdminAccessHandler(Supplier<@Nullable AccessPolicy> policies) {
+  AdminAccessHandler(Supplier<@Nullable AccessPolicy> policies, BooleanSupplier isPolicyExpired) {
     this.policies = policies;
+    this.isPolicyExpired = isPolicyExpired;
   }
 
   static Role getRequiredRole(HttpMethod method, String path) {
@@ -90,7 +95,8 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     if (requiredRole == Role.NONE) {
       return null;
     }
-    AccessPolicy policy = policies.get();
+    boolean expired = isPolicyExpired.getAsBoolean();
+    AccessPolicy policy = expired ? AccessPolicy.EMPTY : policies.get();
     User user;
     try {
       user = authenticate(channel, request, Objects.requireNonNullElse(policy, AccessPolicy.EMPTY));
@@ -100,7 +106,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
             FailureKind.NOT_INITIALIZED,
             "This node has not received the users from the catalog, so it accepts only an operator certificate");
       }
-      String reason = String.valueOf(e.getMessage());
+      String reason = expired ? EXPIRED_POLICY_MESSAGE : String.valueOf(e.getMessage());
       AuditLog.recordFailedAuthentication(AuditLog.Port.ADMIN, channel, e.principal, reason);
       return new Failure(FailureKind.UNAUTHENTICATED, reason);
     }

@@ -65,6 +65,12 @@ public final class AdminServer implements AutoCloseable {
       return null;
     }
 
+    /** See {@link io.flotilla.common.log.Connectivity#accessPolicyExpired}. */
+    default boolean isAccessPolicyExpired() {
+      ClusterView view = findClusterView();
+      return view != null && view.getConnectivity().accessPolicyExpired();
+    }
+
     /** Returns the view from which the sizes of responses are estimated, if there is one. */
     default @Nullable ClusterView findClusterView() {
       return null;
@@ -155,7 +161,8 @@ public final class AdminServer implements AutoCloseable {
       NodeTls tls = backend.findTls();
       if (tls != null) {
         pipeline.addFirst(new TlsDetector(tls));
-        pipeline.addLast(new AdminAccessHandler(backend::findAccessPolicy));
+        pipeline.addLast(
+            new AdminAccessHandler(backend::findAccessPolicy, backend::isAccessPolicyExpired));
       }
       pipeline.addLast(
           new AdminRequestLimits(bodyBudget),

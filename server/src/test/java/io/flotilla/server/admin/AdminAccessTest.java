@@ -38,7 +38,7 @@ class AdminAccessTest {
     "DELETE, /v1/topics"
   })
   void requestWithoutCredentialsReachesNoHandler(String method, String path) {
-    var channel = new EmbeddedChannel(new AdminAccessHandler(() -> null));
+    var channel = new EmbeddedChannel(new AdminAccessHandler(() -> null, () -> false));
     channel.writeInbound(
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), path));
     assertThat(channel.inboundMessages()).isEmpty();

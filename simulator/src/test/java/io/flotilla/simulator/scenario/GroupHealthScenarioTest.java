@@ -93,6 +93,30 @@ class GroupHealthScenarioTest extends ScenarioBase {
     assertThat(getConnectivity(follower)).isEqualTo(Connectivity.COMPLETE);
   }
 
+  @Test
+  void accessPolicyExpiresOnlyWhileNodeHearsNoOtherNode() {
+    SimulatedNode cutOffNode = cluster.listVoters(SOURCE).getLast();
+    // The remaining voter of the destination has no leader, but hears the voters of the source.
+    stopNodes(cluster.listVoters(DESTINATION).subList(0, 2));
+    stopNodes(cluster.listVoters(CATALOG));
+    cluster.runFor(MAX_DELAY);
+    cluster.isolateNode(cutOffNode);
+
+    cluster.runFor(ofSeconds(25));
+    assertThat(listNodesWithExpiredPolicy()).isEmpty();
+    cluster.runFor(ofSeconds(15));
+    assertThat(listNodesWithExpiredPolicy()).containsExactly(cutOffNode);
+    cluster.getNetwork().heal();
+    cluster.runFor(MAX_DELAY);
+    assertThat(listNodesWithExpiredPolicy()).isEmpty();
+  }
+
+  private List<SimulatedNode> listNodesWithExpiredPolicy() {
+    return cluster.listNodes().stream()
+        .filter(node -> node.findNode() != null && getConnectivity(node).accessPolicyExpired())
+        .toList();
+  }
+
   private static Connectivity getConnectivity(SimulatedNode node) {
     return node.findNode().getClusterView().getConnectivity();
   }
