@@ -149,6 +149,41 @@ def test_deleted_user_on_cut_off_node(cluster):
     check_equal(f"http_status={get_http_status()}", "http_status=401")
 
 
+@mark_slow
+def test_recovery_at_node_with_expired_users(cluster):
+    """The last node of three is recovered with the operator's certificate."""
+    check_recovery_after_expiry(cluster, uses_password=False)
+
+
+@mark_slow
+def test_recovery_with_password_after_restart(cluster):
+    """An operator without a certificate restarts that node, as the refusal advises."""
+    check_recovery_after_expiry(cluster, uses_password=True)
+
+
+def check_recovery_after_expiry(cluster, uses_password):
+    def get_http_status():
+        return node.call_admin("/metrics", None, 30, cluster.create_tls_context(), headers)[0]
+
+    start_secure_cluster(cluster)
+    node, password = cluster.nodes[1], "correct-horse-battery"
+    headers, flags = create_basic_headers("carol", password), "--accept-data-loss"
+    cluster.require_admin("/v1/users", users.encode_creation("carol", "operator", password))
+    cluster.kill_nodes([2, 3])
+    if not cluster.is_control:
+        wait_until("the users have expired", lambda: get_http_status() == 401, 90, 1)
+    if uses_password:
+        (cluster.directory / "password").write_text(password)
+        flags += f" --user carol --password-file {cluster.directory / 'password'}"
+        cluster.stop_nodes([1])
+        cluster.start_nodes([1])
+    results = [cluster.try_command(f"group recover {name} {flags}") for name in ("catalog", "1")]
+    check_equal([result.returncode for result in results], [0, 0])
+    # The node still has no peer, but is the only voter now.
+    time.sleep(40)
+    check_equal(f"http_status={get_http_status()}", "http_status=200")
+
+
 def test_bodies_without_credentials(cluster):
     """Unfinished bodies of 8 MiB go to /health/live, or in a control run to /v1/status."""
 

@@ -40,7 +40,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
 
   private static final String BASIC_PREFIX = "Basic ";
   private static final String EXPIRED_POLICY_MESSAGE =
-      "This node has reached no other node for 30 s and can have missed the deletion of a user, so it accepts only an operator certificate";
+      "This node has reached no other node for 30 s and can have missed the deletion of a user, so it accepts only an operator certificate. A restart makes it accept its users for another 30 s";
 
   private final Supplier<@Nullable AccessPolicy> policies;
   private final BooleanSupplier isPolicyExpired;
