@@ -113,17 +113,25 @@ def test_idempotent_kafkajs_after_restart(cluster):
     check_kafkajs_sends(cluster, modes, check_progress)
 
 
-def test_kafkajs_send_to_cut_off_leader(cluster):
-    """A leader is cut off from its peers for 2 s. No node stops, and no connection closes."""
-
+def check_sends_to_cut_off_leaders(cluster, cut_seconds, modes):
     def cut_off_leaders(_):
         for group_id in (1, 2):
             cluster.wait_for_distinct_leaders()
             if not cluster.is_control:
                 cluster.cut_links([cluster.get_leader(group_id).node_id])
-            time.sleep(2)
+            time.sleep(cut_seconds)
             network.set_rules([])
             time.sleep(5)
 
     initialize_three_leaders(cluster)
-    check_kafkajs_sends(cluster, ["explicit", "awaited", "single"], cut_off_leaders)
+    check_kafkajs_sends(cluster, modes, cut_off_leaders)
+
+
+def test_kafkajs_send_to_cut_off_leader(cluster):
+    """A leader is cut off from its peers for 2 s. No node stops, and no connection closes."""
+    check_sends_to_cut_off_leaders(cluster, 2, ["explicit", "awaited", "single"])
+
+
+def test_kafkajs_send_in_long_cut(cluster):
+    """The cut outlasts the 5 s for which a node holds an append."""
+    check_sends_to_cut_off_leaders(cluster, 15, ["explicit", "keyless", "awaited", "single"])

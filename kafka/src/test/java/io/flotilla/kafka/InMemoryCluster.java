@@ -108,6 +108,11 @@ final class InMemoryCluster implements TopicService {
 
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
+  volatile boolean forwardingEnabled = true;
+
+  /** Reports each forwardable append as stored with an unknown outcome. */
+  volatile boolean refreshRequested;
+
   volatile boolean holdAppends;
   volatile boolean holdTimestampLookups;
   final AtomicInteger timestampLookupCount = new AtomicInteger();
@@ -388,9 +393,22 @@ final class InMemoryCluster implements TopicService {
 
       @Override
       public Appender createForwardingAppender() {
-        return (partitionId, batch, callback) -> {
-          forwardableAppendCount.incrementAndGet();
-          append(partitionId, batch, callback);
+        Appender appender = this::append;
+        return new Appender() {
+          @Override
+          public void append(int partitionId, byte[] batch, AppendCallback callback) {
+            forwardableAppendCount.incrementAndGet();
+            if (refreshRequested) {
+              callback.completeAppend(LogError.OUTCOME_UNKNOWN, 0, 0, null);
+            } else {
+              appender.append(partitionId, batch, callback);
+            }
+          }
+
+          @Override
+          public boolean canForward() {
+            return forwardingEnabled;
+          }
         };
       }
 

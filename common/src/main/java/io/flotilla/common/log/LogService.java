@@ -39,6 +39,11 @@ public interface LogService {
   /** Takes appends as {@link LogService#append} does. */
   interface Appender {
     void append(int partitionId, byte[] batch, AppendCallback callback);
+
+    /** Returns whether a change of the leader normally causes no error. */
+    default boolean canForward() {
+      return false;
+    }
   }
 
   /** Parses records, which are opaque to a node. Callable from any thread. */
@@ -66,7 +71,8 @@ public interface LogService {
 
   /**
    * Returns an appender for one client, which passes an append to the partition's leader instead of
-   * redirecting the client. It needs no closing.
+   * redirecting the client. It needs no closing. It can report a stored batch as {@link
+   * LogError#OUTCOME_UNKNOWN}, with its base offset, to make the client refresh its metadata.
    */
   default Appender createForwardingAppender() {
     return this::append;

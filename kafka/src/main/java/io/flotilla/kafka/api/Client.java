@@ -27,6 +27,7 @@ final class Client implements RequestProcessor {
   final SequenceGapTracker sequenceGaps;
   final RefusalTracker refusals = new RefusalTracker();
   final AcknowledgmentOrder acknowledgments = new AcknowledgmentOrder();
+  final KafkajsErrors kafkajsErrors = new KafkajsErrors();
   final FetchState fetchState;
   final RequestMemory memory;
   final AuthorizationCache authorizationCache;

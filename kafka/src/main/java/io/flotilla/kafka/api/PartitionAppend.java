@@ -30,6 +30,10 @@ final class PartitionAppend implements LogService.AppendCallback {
   Errors error = Errors.NONE;
   @Nullable String errorMessage;
   LogError outcome = LogError.NONE;
+
+  /** Whether a batch without a producer ID is stored, even if the client gets an error. */
+  boolean stored;
+
   long baseOffset = -1;
   long startOffset = -1;
   @Nullable Route route;
@@ -72,6 +76,7 @@ final class PartitionAppend implements LogService.AppendCallback {
               .formatted(producerId, producerEpoch);
     }
     this.outcome = outcome;
+    stored = baseOffset >= 0;
     this.baseOffset = outcome == LogError.NONE ? baseOffset : -1;
     this.startOffset = startOffset;
     this.route = route;

@@ -32,6 +32,9 @@ final class ProduceHandler implements ApiHandler {
     int frameBytes = request.frame().readableBytes();
     var operation = new ProduceOperation(request, backend, validator);
     ProduceCodec.parseRequest(request.openBody(), operation);
+    if (operation.forwarding) {
+      request.client().kafkajsErrors.recordRequest(operation.appends);
+    }
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
         operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);

@@ -28,16 +28,15 @@ final class ProduceOperation extends PipelinedResponse {
   int timeoutMillis;
   boolean transactional;
 
-  private final long arrivalNanos = System.nanoTime();
-  private final Backend backend;
-  private final ProduceValidator validator;
-
   /**
    * Whether the client can be kafkajs, whose retry skips each node that has answered for other
    * partitions of the same call. A redirect to such a node loses the records.
    */
-  private final boolean forwarding;
+  final boolean forwarding;
 
+  private final long arrivalNanos = System.nanoTime();
+  private final Backend backend;
+  private final ProduceValidator validator;
   private int pendingAppendCount;
 
   ProduceOperation(Request request, Backend backend, ProduceValidator validator) {
@@ -85,6 +84,7 @@ final class ProduceOperation extends PipelinedResponse {
     if (client.forwardingAppender == null) {
       client.forwardingAppender = backend.logService().createForwardingAppender();
     }
+    client.kafkajsErrors.forwardingEnabled = client.forwardingAppender.canForward();
     return client.forwardingAppender;
   }
 
@@ -158,6 +158,7 @@ final class ProduceOperation extends PipelinedResponse {
     if (gapErrors != null) {
       appends.forEach(append -> gapErrors.checkAppend(append, backend));
     }
+    client.kafkajsErrors.replaceErrors(appends);
     if (acks != 0) {
       ProduceCodec.writeResponse(this, backend.clusterViews(), output);
     }
@@ -174,6 +175,7 @@ final class ProduceOperation extends PipelinedResponse {
           Errors.REQUEST_TIMED_OUT, "The outcome is unknown after timeoutMs=" + timeoutMillis);
       timedOut.appends.add(copy);
     }
+    client.kafkajsErrors.replaceErrors(timedOut.appends);
     ProduceCodec.writeResponse(timedOut, backend.clusterViews(), output);
   }
 }

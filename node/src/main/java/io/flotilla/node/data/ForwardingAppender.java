@@ -51,12 +51,16 @@ final class ForwardingAppender implements LogService.Appender {
 
   @Override
   public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
-    if (context.getMessenger().getFormatVersion() < MIN_FORMAT_VERSION
-        || resumptionNanos - context.getNanoTime() > 0) {
+    if (!canForward() || resumptionNanos - context.getNanoTime() > 0) {
       router.append(partitionId, batch, callback);
     } else {
       pipelines.computeIfAbsent(partitionId, Pipeline::new).addAppend(batch, callback);
     }
+  }
+
+  @Override
+  public boolean canForward() {
+    return context.getMessenger().getFormatVersion() >= MIN_FORMAT_VERSION;
   }
 
   /**
@@ -195,11 +199,8 @@ final class ForwardingAppender implements LogService.Appender {
       }
       switch (response.outcome()) {
         case STORED -> {
-          if (tryRequestRefresh(batch)) {
-            finishAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
-          } else {
-            finishAppend(LogError.NONE, response.baseOffset(), response.startOffset(), null);
-          }
+          LogError error = tryRequestRefresh(batch) ? LogError.OUTCOME_UNKNOWN : LogError.NONE;
+          finishAppend(error, response.baseOffset(), response.startOffset(), null);
         }
         case UNKNOWN -> finishAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
         // Only a direct request can have its records compared and its sequence gap timed.

@@ -60,9 +60,9 @@ final class ForwardingScenarioTest extends ScenarioBase {
 
     for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NONE)) {
       ProducedBatch batch = other.createFillerBatch();
+      assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)))
+          .isEqualTo(new AppendResult(expected, recordCount, null));
       recordCount += batch.recordCount();
-      assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)).error())
-          .isEqualTo(expected);
     }
 
     assertThat(other.getOffsets(other.findLeader()).endOffset()).isEqualTo(recordCount);

@@ -1,0 +1,51 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.RecordBatches;
+import java.util.List;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Replaces the retriable errors of a kafkajs producer whose calls can span several nodes. Its retry
+ * skips each node that has answered, so the call could succeed without the failed records. A
+ * permanent error fails the call instead. Confined to the event loop, except for {@link
+ * #forwardingEnabled}.
+ */
+final class KafkajsErrors {
+  /** Without forwarding, the client needs its redirects in every move and election. */
+  volatile boolean forwardingEnabled;
+
+  /** The retry of a call with one record is safe, and makes the client leave a failed node. */
+  private boolean multipleRecordsSeen;
+
+  /** Takes the appends of a request before their validation. */
+  void recordRequest(List<PartitionAppend> appends) {
+    if (!multipleRecordsSeen && !appends.isEmpty() && isFromKafkajs(appends.getFirst().batch)) {
+      multipleRecordsSeen =
+          appends.size() > 1 || RecordBatches.getRecordCount(appends.getFirst().batch, 0) > 1;
+    }
+  }
+
+  /** Of the clients without a producer ID, the others send the producer epoch -1. */
+  private static boolean isFromKafkajs(byte[] batch) {
+    return batch.length >= RecordBatches.HEADER_BYTES
+        && RecordBatches.getProducerId(batch, 0) == RecordBatches.NO_PRODUCER_ID
+        && RecordBatches.getProducerEpoch(batch, 0) == 0;
+  }
+
+  /** Takes the appends of a response. A retry can lose nothing if all of them are stored. */
+  void replaceErrors(List<PartitionAppend> appends) {
+    if (!multipleRecordsSeen
+        || !forwardingEnabled
+        || appends.stream().allMatch(append -> append.stored)) {
+      return;
+    }
+    for (PartitionAppend append : appends) {
+      // No node would take an append for an unknown partition, so the client must refresh.
+      if (append.error.exception() instanceof RetriableException
+          && append.error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+        append.error = Errors.UNKNOWN_SERVER_ERROR;
+      }
+    }
+  }
+}

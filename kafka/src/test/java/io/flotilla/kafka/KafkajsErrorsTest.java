@@ -1,0 +1,108 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.LogError;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** kafkajs gets no retriable error on which its call could succeed without some records. */
+@Timeout(60)
+class KafkajsErrorsTest {
+  private static final int PRODUCE_VERSION = 7;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
+
+  @AutoClose private final TestServers servers = new TestServers();
+  private final InMemoryCluster cluster = servers.cluster;
+  private RawClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    cluster.createTopic("auth", 2);
+    client = servers.connectClient();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_LEADER", "UNAVAILABLE", "OUTCOME_UNKNOWN"})
+  void failureIsPermanentAfterRequestForSeveralPartitions(LogError outcome) throws IOException {
+    ProduceRequestData request = createRequest(1, 0);
+    TestRequests.addBatch(request, "auth", 1, createBatch(1, 0));
+    assertThat(callProduce(request)).containsExactly(Errors.NONE, Errors.NONE);
+    cluster.appendError = outcome;
+
+    assertThat(callProduce(createRequest(1, 0))).containsExactly(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  /** kafka-python, Sarama and the Java client send the epoch -1. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 0, true, UNKNOWN_SERVER_ERROR",
+    "1, 0, true, NOT_ENOUGH_REPLICAS",
+    "2, -1, true, NOT_ENOUGH_REPLICAS",
+    "2, 0, false, NOT_ENOUGH_REPLICAS"
+  })
+  void failureIsPermanentOnlyForSeveralRecordsOfKafkajsWithForwarding(
+      int recordCount, int producerEpoch, boolean forwardingEnabled, Errors expectedError)
+      throws IOException {
+    cluster.appendError = LogError.UNAVAILABLE;
+    cluster.forwardingEnabled = forwardingEnabled;
+
+    assertThat(callProduce(createRequest(recordCount, producerEpoch)))
+        .containsExactly(expectedError);
+  }
+
+  @Test
+  void timeoutOfRequestIsPermanent() throws IOException {
+    assertThat(callProduce(createRequest(2, 0))).containsExactly(Errors.NONE);
+    cluster.holdAppends = true;
+
+    assertThat(callProduce(createRequest(2, 0).setTimeoutMs(50)))
+        .containsExactly(Errors.UNKNOWN_SERVER_ERROR);
+    cluster.releaseAppends();
+  }
+
+  @Test
+  void requestForRefreshIsRetriableOnlyIfAllBatchesAreStored() throws IOException {
+    cluster.refreshRequested = true;
+    ProduceRequestData request = createRequest(2, 0);
+    assertThat(callProduce(request)).containsExactly(Errors.REQUEST_TIMED_OUT);
+
+    TestRequests.addBatch(request, "auth", 1, new byte[5]);
+    assertThat(callProduce(request))
+        .containsExactly(Errors.UNKNOWN_SERVER_ERROR, Errors.INVALID_RECORD);
+  }
+
+  @Test
+  void unknownPartitionStaysRetriable() throws IOException {
+    assertThat(callProduce(createProduce("auth", 2, createBatch(2, 0))))
+        .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  private List<Errors> callProduce(ProduceRequestData request) throws IOException {
+    return client.call(request, PRODUCE_VERSION, ProduceResponseData.class).responses().stream()
+        .flatMap(topic -> topic.partitionResponses().stream())
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .toList();
+  }
+
+  private static ProduceRequestData createRequest(int recordCount, int producerEpoch) {
+    return createProduce("auth", 0, createBatch(recordCount, producerEpoch));
+  }
+
+  private static byte[] createBatch(int recordCount, int producerEpoch) {
+    return TestBatches.modifyBatch(
+        TestBatches.createBatch("none", new byte[recordCount][10]),
+        buffer -> buffer.putShort(PRODUCER_EPOCH_POSITION, (short) producerEpoch));
+  }
+}
