@@ -30,6 +30,9 @@ fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recre
 
 **Case on real processes:** `false_results.commit_for_recreated_topic`. `commit_without_membership_for_recreated_topic` is expected to fail.
 
+A position with a leader epoch, as Java commits it, is stored too, but makes no Java or librdkafka successor skip records: it finds that the epoch ends at
+offset 0 (`false_results.position_without_membership_for_recreated_topic`).
+
 **Why the commit without a membership cannot be decided.** Take two consumers with `assign()`. The first reads 100 records before the recreation, and the
 second reads 100 after it. Each then commits offset 100 without a leader epoch, over a connection that is older than the recreation or over a new one. Fetch
 has no group ID and uses another connection, so the cluster receives the same requests if the two exchange their groups. Any rule that refuses the first commit

@@ -1,4 +1,4 @@
-# kafkajs loses records when a leader is cut off (partly fixed)
+# kafkajs loses records when a leader is cut off
 
 **Found by** a model-made test that cut a leader off from its peers for 2 s.
 
@@ -11,8 +11,8 @@ only at commands, and timed out because the new leader had written only its empt
 
 **Cost.** In a longer cut, these clients get their error after 5 s instead of 250 ms after the loss of the leadership.
 
-**Still open.** A longer cut still ends in `REQUEST_TIMED_OUT`. So does a forwarded append whose request or response is lost in the
+A longer cut ends in [an error that fails the call](kafkajs-retry-after-error.md). So does a forwarded append whose request or response is lost in the
 cut. To repeat it safely, the receiver would have to keep its outcomes.
 
 **Tests.** `ForwardingScenarioTest.proposalOfDeposedLeaderIsRepeatedAtItsSuccessor`.
-`forwarded_appends.kafkajs_send_to_cut_off_leader` held in four of four runs. The open part has no case yet.
+`forwarded_appends.kafkajs_send_to_cut_off_leader` held in four of four runs.

@@ -42,6 +42,15 @@ def check_kafkajs_sends(cluster, modes, disrupt):
     check_equal(missing_counts, dict.fromkeys(modes, 0))
 
 
+def check_progress(paths):
+    def list_stalled_modes():
+        return [path.name for path in paths if path.stat().st_size == sizes[path]]
+
+    sizes = {path: path.stat().st_size for path in paths}
+    poll_until(lambda: not list_stalled_modes(), 30)
+    check_equal(f"stalled={list_stalled_modes()}", "stalled=[]")
+
+
 def move_partition(cluster, partition, group_id):
     spec = {"type": "move", "to_group": group_id, "partitions": [f"auth:{partition}"]}
     operation = cluster.wait_for_operation(cluster.submit_operation(**spec), 60)
@@ -98,23 +107,18 @@ def test_queued_kafkajs_sends_in_restart(cluster):
 def test_idempotent_kafkajs_after_restart(cluster):
     """Producers await each call while leaders get SIGTERM. The control sends to one partition."""
 
-    def check_progress(paths):
-        def list_stalled_modes():
-            return [path.name for path in paths if path.stat().st_size == sizes[path]]
-
+    def restart_and_check_progress(paths):
         restart_leaders(cluster)
-        sizes = {path: path.stat().st_size for path in paths}
-        poll_until(lambda: not list_stalled_modes(), 30)
-        check_equal(f"stalled={list_stalled_modes()}", "stalled=[]")
+        check_progress(paths)
 
     initialize_three_leaders(cluster)
     suffix = "_single" if cluster.is_control else ""
     modes = [f"idempotent_awaited_{name}{suffix}" for name in ("1", "2", "gzip")]
-    check_kafkajs_sends(cluster, modes, check_progress)
+    check_kafkajs_sends(cluster, modes, restart_and_check_progress)
 
 
 def check_sends_to_cut_off_leaders(cluster, cut_seconds, modes):
-    def cut_off_leaders(_):
+    def cut_off_leaders(paths):
         for group_id in (1, 2):
             cluster.wait_for_distinct_leaders()
             if not cluster.is_control:
@@ -122,6 +126,7 @@ def check_sends_to_cut_off_leaders(cluster, cut_seconds, modes):
             time.sleep(cut_seconds)
             network.set_rules([])
             time.sleep(5)
+            check_progress(paths)
 
     initialize_three_leaders(cluster)
     check_kafkajs_sends(cluster, modes, cut_off_leaders)

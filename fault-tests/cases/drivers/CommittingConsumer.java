@@ -10,7 +10,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 /**
  * Arguments: BOOTSTRAP GROUP LAST_VALUE. Polls `auth` until LAST_VALUE and prints the record count.
  * After a line on standard input it commits: an explicit offset if GROUP ends with "explicit", and
- * otherwise its position.
+ * otherwise its position. If GROUP starts with "assigned", the consumer is not a member.
  */
 public class CommittingConsumer {
   public static void main(String[] arguments) {
@@ -26,7 +26,11 @@ public class CommittingConsumer {
             "earliest");
     try (var consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-      consumer.subscribe(List.of("auth"));
+      if (arguments[1].startsWith("assigned")) {
+        consumer.assign(List.of(new TopicPartition("auth", 0)));
+      } else {
+        consumer.subscribe(List.of("auth"));
+      }
       int recordCount = 0;
       long nextOffset = -1;
       for (int pollIndex = 0; nextOffset < 0 && pollIndex < 60; pollIndex++) {
