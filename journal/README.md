@@ -129,7 +129,6 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Lookups by timestamp exhausted the heap](unbudgeted-timestamp-lookups.md)
 - [A recovered catalog applied uncommitted entries](uncommitted-catalog-entries.md)
 - [Finds that were seen once](unconfirmed-finds.md)
-- [Fixes that are written but not merged](unmerged-fixes.md)
 - [Unreadable sectors](unreadable-sectors.md)
 - [A deletion that a crash undid](unsaved-user-deletion.md)
 - [Segments that a recovery could not use were deleted](unusable-backups.md)

@@ -75,11 +75,13 @@ final class ReplicationStream {
     return reachable && !isTimedOut();
   }
 
+  /** Returns whether the member takes entries from the log, at whatever lag. */
+  boolean isReplicating() {
+    return isResponsive() && getMatchIndex() > 0 && !isSnapshotNeeded();
+  }
+
   boolean isKeepingUp() {
-    return isResponsive()
-        && getMatchIndex() > 0
-        && !isSnapshotNeeded()
-        && lag.getLagNanos() <= context.options().maxPromotionLagNanos();
+    return isReplicating() && lag.getLagNanos() <= context.options().maxPromotionLagNanos();
   }
 
   MemberStatus getStatus() {
@@ -147,13 +149,16 @@ final class ReplicationStream {
             && context.getNowNanos() - progressNanos >= context.options().heartbeatIntervalNanos();
   }
 
-  void sendEntries(boolean isVoter) {
+  void sendEntries(boolean isVoter, boolean suspended) {
     updateLag();
     if (regressed) {
       return;
     }
     RaftLog log = context.log();
-    while (!isSnapshotNeeded() && sentIndex < log.getLastIndex() && getWindowBytes() > 0) {
+    while (!suspended
+        && !isSnapshotNeeded()
+        && sentIndex < log.getLastIndex()
+        && getWindowBytes() > 0) {
       long previousIndex = sentIndex;
       sentIndex = findMessageEnd();
       sendAppend(previousIndex, log.listEntries(previousIndex, sentIndex));

@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
   private final ReplicaContext context;
   private final List<ReplicationStream> streams = new ArrayList<>();
+  private final StreamSuspender suspender;
   private long nextHeartbeatNanos;
 
   Replicator(ReplicaContext context) {
     this.context = context;
+    this.suspender = new StreamSuspender(context, this);
+  }
+
+  StreamSuspender getSuspender() {
+    return suspender;
   }
 
   /** Opens and closes streams after the leader has appended its first entry or a configuration. */
@@ -68,8 +74,10 @@ final class Replicator {
       streams.forEach(ReplicationStream::sendHeartbeat);
     }
     Configuration configuration = context.getConfiguration();
+    suspender.updateSuspensions();
     for (ReplicationStream stream : streams) {
-      stream.sendEntries(configuration.isVoter(stream.getMember()));
+      Member member = stream.getMember();
+      stream.sendEntries(configuration.isVoter(member), suspender.isSuspended(member));
     }
   }
 

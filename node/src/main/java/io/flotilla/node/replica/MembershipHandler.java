@@ -122,6 +122,10 @@ public final class MembershipHandler {
       responder.accept(convertResult(replica, MembershipResult.NOT_A_LEARNER));
       return;
     }
+    Member voter = replica.getAppliedConfiguration().findMember(request.outgoingReplicaId());
+    if (voter != null && !voter.equals(learner)) {
+      replica.getRaft().expectReplacement(voter, learner);
+    }
     context
         .getMessenger()
         .call(
@@ -142,7 +146,7 @@ public final class MembershipHandler {
     }
     if (readiness == null) {
       return new GroupResponse.Refused(
-          "the learner on node %d is unreachable, or its disk needs more than %d ms for an fsync"
+          "the learner on node %d is unreachable, the leader's link is full, or its disk needs more than %d ms for an fsync"
               .formatted(learner.nodeId(), NANOSECONDS.toMillis(READINESS_TIMEOUT_NANOS)));
     }
     // This also keeps an outgoing leader from resigning long before it can be replaced.
@@ -187,7 +191,7 @@ public final class MembershipHandler {
       case LEARNER_LAGGING ->
           new GroupResponse.Refused(
               "the learner has not kept up with the live log for long enough; if this lasts, check"
-                  + " its disk and its link");
+                  + " its disk and its link, and the leader's link");
       default ->
           new GroupResponse.Refused(result.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     };

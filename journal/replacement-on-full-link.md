@@ -1,0 +1,19 @@
+# A replacement stopped a group whose leader's link was 75% full
+
+**Found by** a model-made test under load, with links of 100 Mbit/s.
+
+**Symptom.** After the paced copy of the segments, appends took up to 25 s and the replacement never ended. `blocked_reason` blamed the learner.
+
+**Cause.** The learner's copy of the log raised the leader's traffic by half, to 112% of the link, and got the same share as a voter's.
+
+**Fix.** `StreamSuspender` sends learners no entries while the quorum lags by more than 300 ms. No promotion is possible then anyway, so
+this needs no threshold of its own. That alone protects the appends, but leaves the learner a quarter of the link where it needs 37%. So for
+the next 30 s the outgoing voter gets no entries, while the controller keeps requesting the replacement, the learner follows the log, and all other
+voters keep up and form a quorum. The next attempt can begin 30 s later.
+
+**Not built.** Sending the learner only committed entries: it would still take a third of the link. Feeding it from a follower needs a new protocol.
+
+**Cost.** On such a link, appends take 300 ms or more until the suspension begins. During it, new entries are on a majority and the learner, but not on the outgoing
+voter, so after another voter's failure that one must catch up before the group commits again.
+
+**Tests.** `FullLinkTest`, and the case `overload.replacement_on_busy_link`.

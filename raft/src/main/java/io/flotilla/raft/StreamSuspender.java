@@ -1,0 +1,89 @@
+package io.flotilla.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which members get no new entries, because the leader's link cannot carry a learner's copy
+ * of the log in addition to those of the voters. A suspended member still gets heartbeats.
+ *
+ * <p>Learners are suspended while the quorum lags. On a full link they would then never catch up,
+ * so afterwards a learner gets the bandwidth of the voter that it replaces, for a limited time.
+ */
+final class StreamSuspender {
+  /** The longest suspension of a voter, and the shortest time until its next one. */
+  private static final int VOTER_SUSPENSION_INTERVAL_COUNT = 30;
+
+  /** The validity of a request for a replacement, which is repeated unless it is paused. */
+  private static final int REQUEST_INTERVAL_COUNT = 3;
+
+  private record Replacement(Member voter, Member learner, long expiryNanos) {}
+
+  private final ReplicaContext context;
+  private final Replicator replicator;
+  private @Nullable Replacement replacement;
+  private long learnerSuspensionEndNanos = Long.MIN_VALUE;
+  private long voterSuspensionEndNanos = Long.MIN_VALUE;
+
+  StreamSuspender(ReplicaContext context, Replicator replicator) {
+    this.context = context;
+    this.replicator = replicator;
+  }
+
+  void expectReplacement(Member voter, Member learner) {
+    long validityNanos = REQUEST_INTERVAL_COUNT * context.options().promotionIntervalNanos();
+    replacement = new Replacement(voter, learner, context.getNowNanos() + validityNanos);
+  }
+
+  void updateSuspensions() {
+    Configuration configuration = context.getConfiguration();
+    if (configuration.learners().isEmpty()) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    RaftOptions options = context.options();
+    if (isQuorumLagAbove(options.maxPromotionLagNanos())) {
+      learnerSuspensionEndNanos = nowNanos + options.promotionIntervalNanos();
+      long durationNanos = VOTER_SUSPENSION_INTERVAL_COUNT * options.promotionIntervalNanos();
+      if (nowNanos - durationNanos >= voterSuspensionEndNanos
+          && configuration.learners().stream().anyMatch(this::isReplicating)) {
+        voterSuspensionEndNanos = nowNanos + durationNanos;
+      }
+    } else if (!isQuorumLagAbove(options.heartbeatIntervalNanos())) {
+      learnerSuspensionEndNanos = Long.MIN_VALUE;
+    }
+  }
+
+  boolean isSuspended(Member member) {
+    return isSuspendedForSuccessor(member)
+        || (context.getNowNanos() < learnerSuspensionEndNanos
+            && context.getConfiguration().isLearner(member));
+  }
+
+  private boolean isSuspendedForSuccessor(Member member) {
+    if (replacement == null
+        || !member.equals(replacement.voter)
+        || context.getNowNanos() >= Math.min(replacement.expiryNanos, voterSuspensionEndNanos)) {
+      return false;
+    }
+    Configuration configuration = context.getConfiguration();
+    return isReplicating(replacement.learner)
+        && configuration.hasQuorum(voter -> !voter.equals(member))
+        && configuration.voters().stream()
+            .filter(voter -> !voter.equals(member))
+            .allMatch(voter -> replicator.testMember(voter, ReplicationStream::isKeepingUp));
+  }
+
+  /** A quorum that is down or waits for a snapshot gains nothing from a suspension. */
+  private boolean isQuorumLagAbove(long lagNanos) {
+    Configuration configuration = context.getConfiguration();
+    return configuration.hasQuorum(this::isReplicating)
+        && !configuration.hasQuorum(
+            voter ->
+                replicator.testMember(
+                    voter, stream -> stream.isReplicating() && stream.getLagNanos() <= lagNanos));
+  }
+
+  private boolean isReplicating(Member member) {
+    return replicator.testMember(member, ReplicationStream::isReplicating);
+  }
+}
