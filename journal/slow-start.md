@@ -25,5 +25,4 @@ otherwise idle 32-core AMD EPYC virtual machine. The `grow` phase of three runs 
 | Waves | 30, 54, 37 | 232, 294, 249 | 6.3, 6.3, 6.4 |
 
 **Choice: 3.** The goal for the handoff is 10 s, and the stall matters more. The wave count and interval are first
-guesses that were not tuned. The waves also run on an idle cluster, and an operation that is paused across them
-resumes with everything at once.
+guesses that were not tuned. The waves also run on an idle cluster. [Moves from a busy group](move-under-tls-clients.md) have them too.

@@ -30,6 +30,7 @@ final class FakeGroup {
 
   final int groupId;
   final Set<Member> regressedMembers = new HashSet<>();
+  double appendsPerSecond;
   Configuration configuration;
   Member leader;
   long term;
@@ -113,7 +114,7 @@ final class FakeGroup {
         partitions.size(),
         partitions.size() * PARTITION_BYTES,
         remoteCount * PARTITION_BYTES,
-        0);
+        appendsPerSecond);
   }
 
   GroupResponse handleRequest(GroupRequest request) {

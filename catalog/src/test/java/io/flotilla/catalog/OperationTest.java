@@ -65,6 +65,29 @@ class OperationTest {
     assertThat(cluster.checkOwnership()).containsExactly(60, 60);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionsLeaveOnlyBusyGroupInWaves(boolean busy) {
+    cluster.groups.get(2).appendsPerSecond = busy ? 10_000 : 500;
+    cluster.runFor(Duration.ofSeconds(1));
+    long operationId = cluster.submitOperation(new Resize(1, List.of()));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.checkOwnership().getFirst()).isBetween(busy ? 61 : 120, busy ? 70 : 120);
+    cluster.waitForSuccess(operationId);
+  }
+
+  @Test
+  void resumedOperationContinuesInWaves() {
+    long operationId = cluster.submitOperation(GROW);
+    cluster.runFor(Duration.ofSeconds(2));
+    controlOperation(operationId, Action.PAUSE);
+    cluster.runFor(Duration.ofSeconds(10));
+    controlOperation(operationId, Action.RESUME);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.checkOwnership().getLast()).isBetween(1, 10);
+    cluster.waitForSuccess(operationId);
+  }
+
   @Test
   void shrinkWithoutNamesDropsTheNewestGroupOnlyAfterItsHistoryIsReleased() {
     cluster.copyingEnabled = false;

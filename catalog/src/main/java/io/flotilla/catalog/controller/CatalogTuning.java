@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  *     replaced
  * @param deadTimeoutNanos down or full time after which any node's replicas are replaced
  * @param leaderBalanceIntervalNanos between rounds of leadership transfers
- * @param waveIntervalNanos between the waves of moves to a new group
+ * @param waveIntervalNanos between the waves of moves to a new group or from a busy one
  * @param maxHeapBytes of the local node
  */
 public record CatalogTuning(

@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Releases the moves to a new group in waves, smallest partitions first.
+ * Releases the moves of one operation in waves, smallest partitions first.
  *
  * <p>A new group usually runs on JVMs that have never served a client. Given its whole share at
  * once, its leader falls seconds behind while it loads classes, compiles the append path and
- * accepts a connection from every client. A new controller starts the waves again.
+ * accepts a connection from every client. With TLS, the connections alone have that effect on any
+ * leader. A new controller starts the waves again.
  */
 final class SlowStart {
   private static final int WAVE_COUNT = 8;
@@ -24,7 +25,7 @@ final class SlowStart {
     this.waveIntervalNanos = waveIntervalNanos;
   }
 
-  /** Returns those of {@code moves}, all to the new group {@code groupId}, that may have begun. */
+  /** Returns those of {@code moves}, all to the group {@code groupId}, that may have begun. */
   List<Plan.PartitionMove> selectMoves(int groupId, List<Plan.PartitionMove> moves, long nowNanos) {
     long wave =
         1
@@ -40,7 +41,7 @@ final class SlowStart {
     for (Plan.PartitionMove move :
         moves.stream().sorted(Comparator.comparingLong(Plan.PartitionMove::sizeBytes)).toList()) {
       remainingWeight -= getWeight(move);
-      if (remainingWeight < 0) {
+      if (remainingWeight < 0 && selected.size() >= wave) {
         break;
       }
       selected.add(move);
