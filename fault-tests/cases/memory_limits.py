@@ -189,3 +189,88 @@ def test_large_creation(cluster):
     exit_status = cluster.try_command("append orders", "x\n").returncode
     check_no_exit(cluster)
     check_equal(f"exit_status={exit_status}", "exit_status=0")
+
+
+def list_long_partition_names(cluster):
+    """Creates a topic whose partitions take 2.5 MB in a move."""
+    topic = "t" * 249
+    cluster.create_topic(topic, 10_000)
+    return [f"{topic}:{index}" for index in range(100 if cluster.is_control else 10_000)]
+
+
+def submit_moves(cluster, names, group_id, move_count):
+    """Returns the responses, which end with the exit of a node."""
+    body = {"spec": {"type": "move", "partitions": names, "to_group": group_id}}
+    return [
+        cluster.call_admin("/v1/operations", body)
+        for _ in range(move_count)
+        if not cluster.list_exited_ids()
+    ]
+
+
+def test_finished_large_moves(cluster):
+    """120 moves name 10,000 partitions that are in their destination already."""
+    cluster.initialize(3, 1)
+    responses = submit_moves(cluster, list_long_partition_names(cluster), 1, 120)
+    check_no_exit(cluster)
+    check_equal("operation_id" in responses[-1], True)
+
+
+def test_queued_large_moves(cluster):
+    """99 moves of 10,000 partitions are submitted behind a paused one."""
+    cluster.initialize(3, 2)
+    names = list_long_partition_names(cluster)
+    operation_id = cluster.submit_operation(type="move", partitions=names, to_group=2)
+    cluster.require_admin(f"/v1/operations/{operation_id}/pause", {})
+    submit_moves(cluster, names, 1, 99)
+    check_no_exit(cluster)
+
+
+@mark_slow
+def test_forwarded_appends_of_many_nodes(cluster):
+    """Clients of 13 nodes send batches of 1 MB for one leader, whose group has slow disks."""
+
+    def send_batches(node):
+        with contextlib.suppress(OSError), wire.KafkaConnection(node, 20) as connection:
+            while time.monotonic() < deadline:
+                for _ in range(7):
+                    connection.send_request(wire.PRODUCE, 7, body)
+                for _ in range(7):
+                    connection.read_response()
+
+    cluster.initialize(14, 1)
+    cluster.run_command("topic create auth --retention-bytes 64M")
+    leader = cluster.get_leader()
+    body = wire.encode_produce("auth", [0], wire.encode_batch([os.urandom(1_048_400)], -1))
+    for node in cluster.list_followers():
+        cluster.before_kill.callback(node.delay_wal_syncs(300).kill)
+    other_nodes = [node for node in cluster.nodes.values() if node is not leader]
+    deadline = time.monotonic() + 20
+    with concurrent.futures.ThreadPoolExecutor(52) as executor:
+        list(executor.map(send_batches, ([leader] * 13 if cluster.is_control else other_nodes) * 4))
+    check_no_exit(cluster)
+
+
+def add_producers(cluster, group_id, producer_count):
+    """Each producer appends once to all partitions of auth in the group."""
+    indexes = [p["index"] for p in cluster.list_partitions("auth") if p["group"] == group_id]
+    with wire.KafkaConnection(cluster.get_leader(group_id), 30) as connection:
+        for _ in range(producer_count):
+            batch = wire.encode_batch([b"value"], connection.allocate_producer_id())
+            connection.call_api(wire.PRODUCE, 3, wire.encode_produce("auth", indexes, batch))
+
+
+@mark_slow
+def test_replicas_with_many_producers(cluster):
+    """One node is to take the replicas of five others, which are all near their producer limit."""
+    cluster.initialize(6, 6, replication_factor=1)
+    cluster.create_topic("auth", 6000)
+    for group_id in range(1, 7):
+        add_producers(cluster, group_id, 45 if cluster.is_control else 450)
+    operation_id = cluster.submit_operation(type="retire_nodes", nodes=[2, 3, 4, 5, 6])
+    poll_until(
+        lambda: cluster.list_exited_ids()
+        or cluster.get_operation(operation_id).get("state") == "succeeded",
+        60,
+    )
+    check_no_exit(cluster)

@@ -42,6 +42,12 @@ def encode_batch(values, producer_id):
     return bytes(builder.build())
 
 
+def encode_produce(topic, partition_indexes, batch):
+    """Returns the body of a Produce request of versions 3 to 7, with batch for each partition."""
+    partitions = [struct.pack(">ii", index, len(batch)) + batch for index in partition_indexes]
+    return struct.pack(">hhi", -1, -1, 5000) + encode_topic(topic, partitions)
+
+
 class KafkaConnection:
     def __init__(self, node, timeout_seconds=8, tls_context=None):
         self.socket = socket.create_connection((node.host, node.ports["kafka"]), timeout_seconds)
@@ -83,9 +89,7 @@ class KafkaConnection:
 
     def send_batch(self, topic, partition, values, producer_id=-1):
         batch = encode_batch(values, producer_id)
-        partitions = [struct.pack(">ii", partition, len(batch)) + batch]
-        header = struct.pack(">hhi", -1, -1, 5000)
-        self.send_request(PRODUCE, 3, header + encode_topic(topic, partitions))
+        self.send_request(PRODUCE, 3, encode_produce(topic, [partition], batch))
 
     def read_produce_response(self, topic):
         """Returns the error code and the base offset."""

@@ -75,6 +75,26 @@ class HeapLimitTest {
     assertRefused(new AdminRequest.Init(10_000, 3, 3), "replicas_per_node=10000", "limit=2047");
   }
 
+  @Test
+  void concurrentAndQueuedMovesShareTheLimitOfNames() {
+    long pausedId = cluster.submitOperation(new OperationSpec.Move(List.of("t:0"), 2));
+    cluster.execute(new AdminRequest.ControlOperation(pausedId, AdminRequest.Action.PAUSE));
+    cluster.getNode(2).maxHeapBytes = 32 * 200;
+    cluster.runFor(Duration.ofSeconds(1));
+    var move = new OperationSpec.Move(List.of("t:1", "t:3"), 2);
+
+    List<AdminResponse> responses = new ArrayList<>();
+    cluster.getAdminClient().execute(cluster.createSubmission(move), responses::add);
+    cluster.getAdminClient().execute(cluster.createSubmission(move), responses::add);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(responses)
+        .hasSize(2)
+        .filteredOn(AdminResponse.Submitted.class::isInstance)
+        .hasSize(1);
+    assertRefused(cluster.createSubmission(move), "needed_bytes=255", "limit_bytes=200");
+  }
+
   private void assertRefused(AdminRequest request, String... expectedTexts) {
     assertThat(cluster.execute(request, AdminResponse.Failure.class).message())
         .contains(expectedTexts);

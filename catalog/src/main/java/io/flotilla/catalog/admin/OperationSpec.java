@@ -5,6 +5,11 @@ import java.util.List;
 
 /** The goal of an operation. */
 public sealed interface OperationSpec {
+  /** Returns the heap that the names of partitions take. */
+  default long estimateNameBytes() {
+    return 0;
+  }
+
   /** Changes the number of data groups. {@code retireNodes} end up retired. */
   @Tag(0x91b288d4)
   record Resize(int groups, List<Integer> retireNodes) implements OperationSpec {}
@@ -15,7 +20,15 @@ public sealed interface OperationSpec {
 
   /** Moves partitions, each written {@code TOPIC:INDEX}, or {@code TOPIC} if it has only one. */
   @Tag(0x0024aff1)
-  record Move(List<String> partitions, int toGroup) implements OperationSpec {}
+  record Move(List<String> partitions, int toGroup) implements OperationSpec {
+    /** The heap of a name apart from its characters. */
+    private static final int NAME_OVERHEAD_BYTES = 48;
+
+    @Override
+    public long estimateNameBytes() {
+      return partitions.stream().mapToLong(name -> NAME_OVERHEAD_BYTES + name.length()).sum();
+    }
+  }
 
   /** Moves the replicas of {@code node}, alive or dead, to {@code withNode}, and retires it. */
   @Tag(0x7d0b02b6)

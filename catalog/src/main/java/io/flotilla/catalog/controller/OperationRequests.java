@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.PlanSummary;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.planner.RefusalException;
@@ -30,10 +31,12 @@ final class OperationRequests {
 
   /**
    * A node repeats a request while it waits, and no duplicate may start a refused operation. A
-   * refusal is kept until the fences of those duplicates have expired.
+   * refusal is kept, by request ID, until the fences of those duplicates have expired.
    */
-  private final Map<AdminRequest.SubmitOperation, RefusalException> recentRefusals =
-      new HashMap<>();
+  private final Map<String, RefusalException> recentRefusals = new HashMap<>();
+
+  /** By request ID, the names of the submissions that are being planned or committed. */
+  private final Map<String, Long> pendingNameBytes = new HashMap<>();
 
   OperationRequests(
       ControllerContext context, OperationStarter starter, OperationReporter reporter) {
@@ -66,21 +69,63 @@ final class OperationRequests {
       return;
     }
     SpecChecks.checkSpec(context.state(), request.spec());
+    reserveNames(request);
+    Messenger.Callback<AdminResponse> releasingCallback =
+        response -> {
+          pendingNameBytes.remove(request.requestId());
+          callback.handleResponse(response);
+        };
     long submittedAtMillis = context.scheduler().getWallClockMillis();
     starter.measureCluster(
         request.spec(),
         () -> {
           try {
             if (request.dryRun()) {
-              callback.handleResponse(
+              releasingCallback.handleResponse(
                   PlanSummary.summarizePlan(context.state(), createPlan(request.spec())));
             } else {
-              commitSubmission(request, submittedAtMillis, steps, callback);
+              commitSubmission(request, submittedAtMillis, steps, releasingCallback);
             }
           } catch (RefusalException e) {
-            callback.handleResponse(context.steps().isStopped() ? null : e.toFailure());
+            releasingCallback.handleResponse(context.steps().isStopped() ? null : e.toFailure());
           }
         });
+  }
+
+  private void reserveNames(AdminRequest.SubmitOperation request) throws RefusalException {
+    long nameBytes = request.spec().estimateNameBytes();
+    if (nameBytes == 0 || pendingNameBytes.containsKey(request.requestId())) {
+      return;
+    }
+    long usedBytes =
+        pendingNameBytes.values().stream().mapToLong(Long::longValue).sum()
+            + context.getOperations().listUnfinished().stream()
+                .mapToLong(operation -> operation.spec().estimateNameBytes())
+                .sum();
+    long limitBytes = HeapLimits.computeMaxMoveNameBytes(context.state(), context);
+    if (usedBytes > 0 && usedBytes + nameBytes > limitBytes) {
+      throw recordRefusal(
+          request,
+          new RefusalException(
+              AdminResponse.FailureKind.REFUSED,
+              "The unfinished moves name too many partitions for the heaps of the catalog's nodes: needed_bytes=%d limit_bytes=%d; wait for or cancel some"
+                  .formatted(usedBytes + nameBytes, limitBytes)));
+    }
+    pendingNameBytes.put(request.requestId(), nameBytes);
+  }
+
+  private RefusalException recordRefusal(
+      AdminRequest.SubmitOperation request, RefusalException refusal) {
+    String requestId = request.requestId();
+    if (!request.dryRun()) {
+      recentRefusals.put(requestId, refusal);
+      context
+          .scheduler()
+          .schedule(
+              RequestFences.PROPOSAL_TIMEOUT_NANOS,
+              () -> recentRefusals.remove(requestId, refusal));
+    }
+    return refusal;
   }
 
   private Plan createPlan(OperationSpec spec) throws RefusalException {
@@ -106,7 +151,7 @@ final class OperationRequests {
   }
 
   private void checkSubmission(AdminRequest.SubmitOperation request) throws RefusalException {
-    RefusalException refusal = recentRefusals.get(request);
+    RefusalException refusal = recentRefusals.get(request.requestId());
     if (refusal != null) {
       throw refusal;
     }
@@ -114,11 +159,7 @@ final class OperationRequests {
       try {
         createPlan(request.spec());
       } catch (RefusalException e) {
-        recentRefusals.put(request, e);
-        context
-            .scheduler()
-            .schedule(RequestFences.PROPOSAL_TIMEOUT_NANOS, () -> recentRefusals.remove(request));
-        throw e;
+        throw recordRefusal(request, e);
       }
     }
   }

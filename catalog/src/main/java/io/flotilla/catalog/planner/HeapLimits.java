@@ -4,6 +4,7 @@ import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Plan;
+import io.flotilla.cluster.protocol.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,16 @@ public final class HeapLimits {
       }
     }
     return limit;
+  }
+
+  /** Returns the heap for the names of partitions in all unfinished moves. */
+  public static long computeMaxMoveNameBytes(CatalogState state, Measurements measurements) {
+    return listNodeIds(state.getFleet().getGroup(Topology.CATALOG_GROUP_ID)).stream()
+        .mapToLong(measurements::getMaxHeapBytes)
+        .filter(heapBytes -> heapBytes > 0)
+        .map(heapBytes -> heapBytes / 32)
+        .min()
+        .orElse(0);
   }
 
   /** Refuses the first groups of a cluster whose nodes all have {@code heapBytes}. */

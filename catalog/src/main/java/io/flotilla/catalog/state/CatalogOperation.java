@@ -2,6 +2,8 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.Names;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +57,13 @@ public record CatalogOperation(
         operationId, requestId, spec, submittedAtMillis, state, plan, newHandoff, outcome);
   }
 
+  /** The names in a finished move are only displayed, so their displayed text replaces them. */
   CatalogOperation withOutcome(Outcome end) {
+    OperationSpec summary =
+        spec instanceof OperationSpec.Move(List<String> names, int toGroup)
+            ? new OperationSpec.Move(List.of(Names.formatList(names)), toGroup)
+            : spec;
     return new CatalogOperation(
-        operationId, requestId, spec, submittedAtMillis, end.state(), null, handoff, end);
+        operationId, requestId, summary, submittedAtMillis, end.state(), null, handoff, end);
   }
 }

@@ -2,12 +2,15 @@ package io.flotilla.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
+import io.flotilla.catalog.planner.Names;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogStateTest {
@@ -72,6 +75,22 @@ class CatalogStateTest {
             new CatalogOperation.Outcome(OperationState.SUCCEEDED, 0, Progress.NONE, null)));
     assertThat(state.getOperations().isRunning(operationId)).isTrue();
     assertThat(fleet.getNode(4).retired()).isFalse();
+  }
+
+  @Test
+  void finishedMoveKeepsOnlyItsDescription() {
+    var move = new OperationSpec.Move(IntStream.range(0, 1000).mapToObj(i -> "t:" + i).toList(), 2);
+    builder.apply(new CatalogCommand.SubmitOperation("large", move, 0));
+    long operationId = state.getOperations().findByRequestId("large").operationId();
+
+    builder.apply(
+        new CatalogCommand.FinishOperation(
+            operationId,
+            new CatalogOperation.Outcome(OperationState.CANCELLED, 0, Progress.NONE, null)));
+
+    OperationSpec stored = state.getOperations().findOperation(operationId).spec();
+    assertThat(stored.estimateNameBytes()).isLessThan(100);
+    assertThat(Names.formatSpec(stored)).isEqualTo(Names.formatSpec(move));
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.flotilla.node.context;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Divides a node's memory for producer state among its replicas. The unit is a row: the state of
  * one producer in one partition. Each replica keeps what it has and can take an equal part of the
@@ -26,6 +31,16 @@ public final class ProducerBudget {
   private final long maxRowCount;
   private long rowCount;
   private int replicaCount;
+  private final Map<Integer, Long> rowCountsByGroup = new HashMap<>();
+
+  /** By group ID, the rows of the snapshot that a catch-up is to install. */
+  private final Map<Integer, Long> reservedRowCounts = new HashMap<>();
+
+  /** The groups whose reservation lasts only until their rows are counted again. */
+  private final Set<Integer> endedGroupIds = new HashSet<>();
+
+  /** The groups whose catch-up waits for a reservation. */
+  private final Set<Integer> waitingGroupIds = new HashSet<>();
 
   ProducerBudget(long maxRowCount) {
     this.maxRowCount = maxRowCount;
@@ -35,27 +50,75 @@ public final class ProducerBudget {
     return rowCount;
   }
 
+  public long getRowCount(int groupId) {
+    return rowCountsByGroup.getOrDefault(groupId, 0L);
+  }
+
   /** Returns the node's row count from which a partition with many producers refuses new ones. */
   public long getSharedRowCount() {
     return maxRowCount - maxRowCount / 16;
   }
 
-  /** Returns whether no replica's part of the remaining shared rows amounts to one row. */
+  /**
+   * Returns whether no replica's part of the remaining shared rows amounts to one row, or a
+   * catch-up waits for rows.
+   */
   public boolean isExhausted() {
-    return getSharedRowCount() - rowCount < replicaCount;
+    return getSharedRowCount() - rowCount < replicaCount || !waitingGroupIds.isEmpty();
   }
 
   public void addReplica() {
     replicaCount++;
   }
 
-  public void removeReplica(long replicaRowCount) {
+  public void removeReplica(int groupId, long replicaRowCount) {
     replicaCount--;
-    rowCount -= replicaRowCount;
+    changeRowCount(groupId, -replicaRowCount);
   }
 
-  public void changeRowCount(long difference) {
+  public void changeRowCount(int groupId, long difference) {
     rowCount += difference;
+    if (rowCountsByGroup.merge(groupId, difference, Long::sum) == 0) {
+      rowCountsByGroup.remove(groupId);
+    }
+    if (endedGroupIds.remove(groupId)) {
+      reservedRowCounts.remove(groupId);
+    }
+  }
+
+  /**
+   * Snapshots can exceed the budget, so that a full node can still replace a lost one. Those of
+   * learners leave room for a voter, which its group's quorum can need.
+   */
+  public long getMaxSnapshotRowCount(boolean voter) {
+    return maxRowCount + (voter ? maxRowCount * 3 / 4 : maxRowCount / 2);
+  }
+
+  /** Reserves the rows of a snapshot that replaces the group's local state, or returns false. */
+  public boolean tryReserveSnapshot(int groupId, long snapshotRowCount, boolean voter) {
+    endedGroupIds.remove(groupId);
+    waitingGroupIds.remove(groupId);
+    reservedRowCounts.remove(groupId);
+    if (snapshotRowCount <= getRowCount(groupId)) {
+      return true;
+    }
+    reservedRowCounts.put(groupId, snapshotRowCount);
+    long addedRowCount =
+        reservedRowCounts.entrySet().stream()
+            .mapToLong(entry -> Math.max(0, entry.getValue() - getRowCount(entry.getKey())))
+            .sum();
+    if (rowCount + addedRowCount <= getMaxSnapshotRowCount(voter)) {
+      return true;
+    }
+    reservedRowCounts.remove(groupId);
+    waitingGroupIds.add(groupId);
+    return false;
+  }
+
+  /** An installed snapshot stays reserved until the next {@link #changeRowCount} includes it. */
+  public void endReservation(int groupId) {
+    waitingGroupIds.remove(groupId);
+    endedGroupIds.add(groupId);
   }
 
   /** Returns the limits of a replica whose snapshot, with all its rows, has not arrived yet. */

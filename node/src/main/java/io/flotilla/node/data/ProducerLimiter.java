@@ -137,7 +137,7 @@ final class ProducerLimiter {
     for (OwnedPartition partition : state.get().getPartitions()) {
       currentRowCount += partition.getProducerCount();
     }
-    budget.changeRowCount(currentRowCount - rowCount);
+    budget.changeRowCount(replica.getGroupId(), currentRowCount - rowCount);
     rowCount = currentRowCount;
     admittedRowCount = pendingRowCount;
     publishLimits(
@@ -154,7 +154,7 @@ final class ProducerLimiter {
   void close() {
     if (!closed) {
       closed = true;
-      budget.removeReplica(rowCount);
+      budget.removeReplica(replica.getGroupId(), rowCount);
     }
   }
 

@@ -10,6 +10,7 @@ import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.EntryId;
 import io.flotilla.schema.Since;
@@ -37,6 +38,7 @@ final class CatchUp {
   private static final Codec<Capture> CAPTURE_CODEC = Codec.create(Capture.class);
   private static final long CAPTURE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  private static final long MEMORY_RETRY_INTERVAL_NANOS = SECONDS.toNanos(2);
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   /**
@@ -50,7 +52,8 @@ final class CatchUp {
 
   private record CaptureRequest(int groupId, boolean withSnapshot) {}
 
-  private record CaptureOffer(long blobId, int sizeBytes, long liveBytesPerSecond) {}
+  private record CaptureOffer(
+      long blobId, int sizeBytes, long liveBytesPerSecond, @Since(3) long producerRowCount) {}
 
   private record Capture(
       EntryId lastEntry,
@@ -72,6 +75,7 @@ final class CatchUp {
   private long lastRemainingBytes;
   private long lastProgressNanos;
   private long roundStartNanos;
+  private boolean waitingForMemory;
   private boolean ended;
 
   CatchUp(NodeContext context, ReplicaHost host, Replica replica, Runnable endCallback) {
@@ -92,11 +96,13 @@ final class CatchUp {
             CAPTURE,
             (senderNodeId, request, responder) -> {
               var receiver = new SnapshotOffers.Receiver(senderNodeId, request.groupId);
-              offers.requestOffer(receiver, () -> prepareOffer(host, receiver, request, responder));
+              offers.requestOffer(
+                  receiver, () -> prepareOffer(context, host, receiver, request, responder));
             });
   }
 
   private static SnapshotOffers.@Nullable PendingOffer prepareOffer(
+      NodeContext context,
       ReplicaHost host,
       SnapshotOffers.Receiver receiver,
       CaptureRequest request,
@@ -106,6 +112,10 @@ final class CatchUp {
       return null;
     }
     long rate = (long) source.getGroup().getUsage().bytesPerSecond();
+    long producerRowCount =
+        context.getMessenger().getFormatVersion() >= 3
+            ? context.getProducerBudget().getRowCount(request.groupId)
+            : 0;
     LongConsumer extendLogTail =
         request.withSnapshot
             ? sizeBytes -> host.getLogTailBudget().extendLogTail(source, receiver, sizeBytes)
@@ -116,7 +126,7 @@ final class CatchUp {
         captureState(source, request.withSnapshot),
         (blobId, sizeBytes) -> {
           extendLogTail.accept(sizeBytes);
-          responder.accept(new CaptureOffer(blobId, sizeBytes, rate));
+          responder.accept(new CaptureOffer(blobId, sizeBytes, rate, producerRowCount));
         });
   }
 
@@ -173,6 +183,9 @@ final class CatchUp {
                 end();
                 return;
               }
+              if (!tryReserveProducers(offer.producerRowCount, leaderNodeId)) {
+                return;
+              }
               liveBytesPerSecond = offer.liveBytesPerSecond;
               setDownload(
                   context
@@ -183,6 +196,38 @@ final class CatchUp {
                           offer.sizeBytes,
                           blob -> copySegments(leaderNodeId, blob)));
             });
+  }
+
+  /** After a refusal, another round begins later. The group expires idle producers meanwhile. */
+  private boolean tryReserveProducers(long rowCount, int leaderNodeId) {
+    ProducerBudget budget = context.getProducerBudget();
+    boolean wasWaiting = waitingForMemory;
+    waitingForMemory =
+        !budget.tryReserveSnapshot(replica.getGroupId(), rowCount, replica.isVoter());
+    if (!waitingForMemory) {
+      return true;
+    }
+    if (!wasWaiting) {
+      LOGGER.warn(
+          "Catch-up waits until producers expire: groupId={} groupRowCount={} nodeRowCount={} maxRowCount={}",
+          replica.getGroupId(),
+          rowCount,
+          budget.getRowCount(),
+          budget.getMaxSnapshotRowCount(replica.isVoter()));
+    }
+    finalRound = false;
+    liveBytesPerSecond = 0;
+    context
+        .getScheduler()
+        .schedule(MEMORY_RETRY_INTERVAL_NANOS, () -> startNextRound(leaderNodeId));
+    return false;
+  }
+
+  private void startNextRound(int previousLeaderNodeId) {
+    if (!ended) {
+      int leaderNodeId = replica.getLeaderNodeId();
+      startRound(leaderNodeId == GroupResponse.NO_LEADER ? previousLeaderNodeId : leaderNodeId);
+    }
   }
 
   /** The catalog has no segments, and can use all of the reserve. */
@@ -220,6 +265,7 @@ final class CatchUp {
 
   void cancel() {
     ended = true;
+    context.getProducerBudget().endReservation(replica.getGroupId());
     if (download != null) {
       download.cancel();
     }
@@ -280,8 +326,7 @@ final class CatchUp {
 
   private void finishRound(int leaderNodeId, Capture capture) {
     if (capture.snapshot == null) {
-      int currentLeader = replica.getLeaderNodeId();
-      startRound(currentLeader == GroupResponse.NO_LEADER ? leaderNodeId : currentLeader);
+      startNextRound(leaderNodeId);
     } else if (replica.installSnapshot(
         capture.lastEntry, capture.configuration, capture.snapshot)) {
       LOGGER.info(

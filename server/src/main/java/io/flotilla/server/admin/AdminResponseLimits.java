@@ -36,6 +36,9 @@ final class AdminResponseLimits extends ChannelDuplexHandler {
   /** The same for the latency history of one node. */
   private static final int NODE_ACTIVITY_BYTES = 128 << 10;
 
+  /** The same for 1,100 operations that each show eight long names. The view has no count. */
+  private static final int OPERATION_LIST_BYTES = 4 << 20;
+
   private static final String TOPIC_PATH_PREFIX = "/v1/topics/";
 
   private final SharedBudget budget;
@@ -128,6 +131,7 @@ final class AdminResponseLimits extends ChannelDuplexHandler {
       case "/v1/topics" -> (long) ELEMENT_BYTES * view.getTopics().size();
       case "/v1/users" -> ELEMENT_BYTES * countUsersAndGrants(view.findAccessPolicy());
       case "/v1/status", "/v1/problems" -> (long) NODE_STATUS_BYTES * view.getBrokers().size();
+      case "/v1/operations" -> OPERATION_LIST_BYTES;
       case "/v1/activity" -> (long) NODE_ACTIVITY_BYTES * view.getBrokers().size();
       default -> 0;
     };

@@ -46,6 +46,12 @@ class AdminResponseLimitsTest {
     assertThat(waiter.inboundMessages()).hasSize(1);
   }
 
+  @Test
+  void listOfOperationsWaitsForTheBudget() {
+    assertThat(sendRequest("/v1/operations").inboundMessages()).hasSize(1);
+    assertThat(sendRequest("/v1/operations").inboundMessages()).isEmpty();
+  }
+
   private EmbeddedChannel sendRequest(String path) {
     var channel = new EmbeddedChannel(new AdminResponseLimits(budget, () -> view));
     channel.writeInbound(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path));

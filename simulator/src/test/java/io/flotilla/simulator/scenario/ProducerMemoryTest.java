@@ -120,6 +120,22 @@ final class ProducerMemoryTest {
   }
 
   @Test
+  void newReplicaWaitsUntilItsProducersFitIntoTheNode() {
+    cluster = ScenarioCluster.createWithTopic(1, 6, 2);
+    addProducers(cluster.getClient(0), 7000);
+    addProducers(cluster.getClient(1), 7000);
+
+    long operationId = cluster.submitOperation(new OperationSpec.RetireNodes(List.of(6)));
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getMaxRowCount()).isLessThanOrEqualTo(MAX_ROW_COUNT);
+    assertThat(listProblems()).anyMatch(problem -> problem.kind().name().equals("PRODUCER_LIMIT"));
+    cluster.runFor(ofMinutes(15));
+    cluster.waitForSuccess(operationId);
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
   void nodeAtItsLimitIsAProblemUntilProducersExpire() {
     cluster = ScenarioCluster.createWithTopic(1, 3, 2);
     addProducers(cluster.getClient(0), 7500);
