@@ -262,12 +262,12 @@ def add_producers(cluster, group_id, producer_count):
 
 @mark_slow
 def test_replicas_with_many_producers(cluster):
-    """One node is to take the replicas of five others, which are all near their producer limit."""
-    cluster.initialize(6, 6, replication_factor=1)
-    cluster.create_topic("auth", 6000)
-    for group_id in range(1, 7):
+    """One node is to take the replicas of eight others, which are all near their producer limit."""
+    cluster.initialize(9, 9, replication_factor=1)
+    cluster.create_topic("auth", 9000)
+    for group_id in range(1, 10):
         add_producers(cluster, group_id, 45 if cluster.is_control else 450)
-    operation_id = cluster.submit_operation(type="retire_nodes", nodes=[2, 3, 4, 5, 6])
+    operation_id = cluster.submit_operation(type="retire_nodes", nodes=list(range(2, 10)))
     poll_until(
         lambda: cluster.list_exited_ids()
         or cluster.get_operation(operation_id).get("state") == "succeeded",

@@ -47,6 +47,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long operationCount;
   private final Map<String, Inode> cachedFiles = new HashMap<>();
+  private final Set<Inode> linkedFiles = new HashSet<>();
   private boolean damaged;
   private Runnable syncListener = () -> {};
   private long powerLossOperationNumber = NOT_ARMED;
@@ -134,8 +135,14 @@ public final class SimulatedDisk implements Disk {
 
   /** Changes only by {@link #restoreFilesFrom}. */
   @Override
-  public boolean hasOtherLinks(String path) {
-    return false;
+  public boolean hasOtherLinks(String path) throws IOException {
+    return linkedFiles.contains(namespace.getFile(path));
+  }
+
+  /** Adds a hard link outside the disk's directories, and returns the file as seen through it. */
+  public DiskFile linkFile(String path) throws IOException {
+    linkedFiles.add(namespace.getFile(path));
+    return open(path);
   }
 
   @Override

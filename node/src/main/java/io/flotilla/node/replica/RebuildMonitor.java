@@ -14,8 +14,12 @@ import io.flotilla.raft.Configuration;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
+import io.flotilla.storage.segment.SegmentId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,7 +59,88 @@ public final class RebuildMonitor {
   }
 
   public void start() {
-    context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::checkRetainedSegments);
+    context
+        .getScheduler()
+        .scheduleRepeatedly(
+            INTERVAL_NANOS,
+            () -> {
+              checkRetainedSegments();
+              checkSegmentsOfFormerPartitions();
+            });
+  }
+
+  /**
+   * The segments of deleted and moved partitions can take the space that the learners need. Their
+   * promotion would release them, and depends only on segments that the leaders name.
+   */
+  private void checkSegmentsOfFormerPartitions() {
+    if (context.isDiskFull() && !listAwaitedLearners().isEmpty()) {
+      catalog.refreshTopics(
+          current -> {
+            if (current) {
+              queryLeaders(listAwaitedLearners());
+            }
+          });
+    }
+  }
+
+  /** Returns the learners if only their promotion is missing to release all segments, or none. */
+  private List<Replica> listAwaitedLearners() {
+    Set<Integer> retainedIds = listRetainedGroups();
+    if (keepsFiles || retainedIds.isEmpty()) {
+      return List.of();
+    }
+    if (retainedIds.remove(Registry.ANY_GROUP)) {
+      context.listDataGroupIds().stream().filter(id -> !isRebuilt(id)).forEach(retainedIds::add);
+    }
+    retainedIds.remove(Topology.CATALOG_GROUP_ID);
+    List<Replica> learners =
+        retainedIds.stream()
+            .flatMap(groupId -> Stream.ofNullable(host.findReplica(groupId)))
+            .filter(replica -> !replica.isFrozen() && !replica.isVoter())
+            .filter(replica -> !host.getDivergedReplicas().isExporting(replica.getGroupId()))
+            .toList();
+    return learners.size() == retainedIds.size() ? learners : List.of();
+  }
+
+  private void queryLeaders(List<Replica> learners) {
+    Set<SegmentId> releasedIds =
+        new HashSet<>(host.getCheckpointer().getRegistry().listRetainedSegments());
+    Set<Replica> pendingLearners = new HashSet<>(learners);
+    for (Replica learner : learners) {
+      SpaceReclaimer.queryLeader(
+          context,
+          learner,
+          segments -> {
+            if (segments == null || !continuesSetAsideLog(learner, segments.getHistory())) {
+              return;
+            }
+            IntSet partitionIds =
+                IntOpenHashSet.toSet(
+                    segments.segmentIds().stream().mapToInt(SegmentId::partitionId));
+            releasedIds.removeIf(id -> partitionIds.contains(id.partitionId()));
+            pendingLearners.remove(learner);
+            if (pendingLearners.isEmpty()
+                && !releasedIds.isEmpty()
+                && learners.equals(listAwaitedLearners())) {
+              LOGGER.info(
+                  "Releasing retained segments of deleted and moved partitions: nodeId={} segmentCount={}",
+                  context.getNodeId(),
+                  releasedIds.size());
+              host.getCheckpointer().releaseExpiredSegments(releasedIds);
+            }
+          });
+    }
+  }
+
+  /** Without a set-aside log, nothing shows that a recovered group has all of its entries. */
+  private boolean continuesSetAsideLog(Replica learner, TermHistory history) {
+    Recovery.ReplicaPosition local = setAsideReplicas.findPosition(learner.getGroupId());
+    return local == null
+        ? history.lastEntry().index() > 0
+            && Recovery.getGeneration(history.lastEntry().index()) == 0
+        : history.lastEntry().compareTo(local.lastEntry()) >= 0
+            && !history.excludesEntry(local.lastEntry());
   }
 
   private void checkRetainedSegments() {
@@ -154,11 +239,15 @@ public final class RebuildMonitor {
     host.getCheckpointer().releaseRetainedSegments(List.of(groupId));
   }
 
-  private List<Integer> listRebuiltGroups() {
+  private Set<Integer> listRetainedGroups() {
     Set<Integer> groupIds =
         new TreeSet<>(host.getCheckpointer().getRegistry().retainedSegments().keySet());
     groupIds.addAll(setAsideReplicas.listGroupIds());
-    return groupIds.stream()
+    return groupIds;
+  }
+
+  private List<Integer> listRebuiltGroups() {
+    return listRetainedGroups().stream()
         .filter(
             groupId -> groupId == Registry.ANY_GROUP ? areDataGroupsRebuilt() : isRebuilt(groupId))
         .toList();

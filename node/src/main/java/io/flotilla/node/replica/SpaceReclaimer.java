@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.EntryId;
@@ -34,8 +35,12 @@ final class SpaceReclaimer {
 
   private record SegmentList(List<SegmentId> segmentIds) {}
 
-  private record GroupSegments(
-      EntryId appliedEntry, List<SegmentId> segmentIds, @Since(2) List<EntryId> termEnds) {}
+  record GroupSegments(
+      EntryId appliedEntry, List<SegmentId> segmentIds, @Since(2) List<EntryId> termEnds) {
+    TermHistory getHistory() {
+      return new TermHistory(termEnds, appliedEntry);
+    }
+  }
 
   private final NodeContext context;
   private final ReplicaHost host;
@@ -122,17 +127,23 @@ final class SpaceReclaimer {
 
   private void queryLeaders() {
     for (Replica replica : host.listReplicas()) {
-      int leaderNodeId = replica.getLeaderNodeId();
-      if (leaderNodeId != GroupResponse.NO_LEADER && leaderNodeId != context.getNodeId()) {
-        context
-            .getMessenger()
-            .call(
-                leaderNodeId,
-                LIST_SEGMENTS,
-                new Query(replica.getGroupId()),
-                INTERVAL_NANOS,
-                segments -> dropObsoleteSegments(replica, segments));
-      }
+      queryLeader(context, replica, segments -> dropObsoleteSegments(replica, segments));
+    }
+  }
+
+  /** Does nothing unless another node leads the group of {@code replica}. */
+  static void queryLeader(
+      NodeContext context, Replica replica, Messenger.Callback<GroupSegments> callback) {
+    int leaderNodeId = replica.getLeaderNodeId();
+    if (leaderNodeId != GroupResponse.NO_LEADER && leaderNodeId != context.getNodeId()) {
+      context
+          .getMessenger()
+          .call(
+              leaderNodeId,
+              LIST_SEGMENTS,
+              new Query(replica.getGroupId()),
+              INTERVAL_NANOS,
+              callback);
     }
   }
 
@@ -140,7 +151,7 @@ final class SpaceReclaimer {
     if (segments != null
         && !replica.isFrozen()
         && !host.isCatchingUp(replica.getGroupId())
-        && !replica.stopIfContradicted(new TermHistory(segments.termEnds, segments.appliedEntry))
+        && !replica.stopIfContradicted(segments.getHistory())
         && segments.appliedEntry.index() >= replica.getStatus().lastIndex()) {
       host.getCheckpointer()
           .getReferences(replica)

@@ -7,6 +7,8 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
 import io.flotilla.node.context.NodeTuning;
@@ -251,6 +253,40 @@ class DiskSpaceTest {
 
     cluster.waitForFullReplication();
     assertThat(kept.listSegmentFiles(3)).isNotEmpty().isEqualTo(expectedFiles);
+  }
+
+  @ParameterizedTest(name = "moved={0} availablePercent={1}")
+  @CsvSource({"false,80", "true,80", "false,120", "true,120"})
+  void rebuiltNodeDeletesSegmentsOfFormerPartitionsToMakeRoom(boolean moved, int availablePercent) {
+    cluster = ScenarioCluster.createWithTopic(19, 6, 2);
+    ScenarioClient former = cluster.getClient(0);
+    ScenarioClient kept = cluster.createTopic("kept", 1).getFirst();
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Move(List.of("kept:0"), 1)));
+    kept.appendFillerBatches(100);
+    former.appendFillerBatches(2000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    SimulatedNode node = cluster.getNode(3);
+    cluster.setAdminNode(cluster.getNode(1));
+    node.getMachine().losePower();
+    cluster.getDisk(3).listAllFiles().stream()
+        .filter(path -> path.startsWith("wal/"))
+        .forEach(cluster.getDisk(3)::loseFile);
+    List<String> expectedFiles = kept.listSegmentFiles(3);
+    if (moved) {
+      cluster.waitForSuccess(
+          cluster.submitOperation(new OperationSpec.Move(List.of(TOPIC_NAME + ":0"), 2)));
+    } else {
+      cluster.executeAdminRequest(
+          new AdminRequest.DeleteTopic(TOPIC_NAME, null), AdminResponse.TopicDeleted.class);
+    }
+    kept.appendFillerBatches(1000);
+    node.setAvailableBytes(RESERVED_BYTES * availablePercent / 100);
+
+    cluster.startNode(node);
+
+    cluster.waitUntil(() -> former.listSegmentFiles(3).isEmpty());
+    assertThat(kept.listSegmentFiles(3)).containsAll(expectedFiles);
+    cluster.waitForFullReplication();
   }
 
   @Test

@@ -3,10 +3,16 @@ package io.flotilla.storage.wal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.simulated.Latency;
 import io.flotilla.simulated.SimulatedIoExecutor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WalTest {
@@ -63,6 +69,38 @@ class WalTest {
 
     assertThat(executors).filteredOn(executor -> !executor.isIdle()).hasSize(1);
     assertThat(fixture.machine.getDataDisk().getUsedBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void keepsContentsOfReleasedFilesThatHaveHardLinks() throws IOException {
+    fixture.commitRecords(60, 3000);
+    fixture.runUntilIdle();
+    List<String> paths = fixture.listLogFiles();
+    // The current file and the two spares are still to be written.
+    List<String> filledPaths = paths.subList(0, paths.size() - 3);
+    Map<DiskFile, byte[]> contentsByLink = new LinkedHashMap<>();
+    for (String path : filledPaths) {
+      DiskFile link = fixture.machine.getDataDisk().linkFile(path);
+      contentsByLink.put(link, readContents(link));
+    }
+
+    for (int i = 0; i < 10; i++) {
+      fixture.commitRecords(20, 3000);
+      fixture.releaseAcknowledged();
+      fixture.runUntilIdle();
+    }
+
+    assertThat(fixture.listLogFiles()).doesNotContainAnyElementsOf(filledPaths);
+    for (Map.Entry<DiskFile, byte[]> entry : contentsByLink.entrySet()) {
+      assertThat(Arrays.mismatch(readContents(entry.getKey()), entry.getValue())).isEqualTo(-1);
+    }
+    fixture.restartAndVerify();
+  }
+
+  private static byte[] readContents(DiskFile file) throws IOException {
+    byte[] contents = new byte[(int) file.getSize()];
+    file.read(0, ByteBuffer.wrap(contents));
+    return contents;
   }
 
   @Test
