@@ -11,4 +11,5 @@ also overwrote its released files, whatever their links.
 
 **Cost and limits.** One `stat` per step. Links to files that the node still writes, repairs included, change with them.
 
-**Tests.** `FileDiskTest.gradualRemovalKeepsContentsOfOtherHardLink` and the case `restores.backup_of_hard_links`.
+**Tests.** `FileDiskTest.gradualRemovalKeepsContentsOfOtherHardLink`, `WalTest.keepsContentsOfReleasedFilesThatHaveHardLinks` and
+the case `restores.backup_of_hard_links`.

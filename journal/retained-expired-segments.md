@@ -11,8 +11,7 @@ was created again and again, and the group stayed at two copies.
 precedes the partition's first one and is on its current branch, and the partition is not read-only after a recovery. So a start offset that a recovery
 has raised deletes nothing.
 
-**Not covered.** The segments of deleted topics, of partitions that have moved away, and from before a recovery stay until the promotion. A catalog
-that was rolled back lacks topics too, so their absence proves no deletion.
+**Not covered.** [Deleted and moved partitions](retained-segments-of-former-partitions.md) have their own rule.
 
 **Cost.** One new peer request, every 2 s while a node is full and retains segments.
 

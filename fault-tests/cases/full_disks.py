@@ -152,6 +152,32 @@ def test_new_group(cluster):
 
 
 @mark_slow
+def test_deleted_topic_in_backup(cluster):
+    """A node starts from a backup whose deleted topic leaves no room for the current one."""
+    LoopFileSystem(cluster, 3, 640)
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create former auth")
+    node = cluster.nodes[3]
+    RecordingProducer(cluster, "former", record_bytes=100_000).append_records(2700)
+    cluster.wait_until_healthy(120)
+    cluster.stop_nodes([3])
+    copy_directory(node.data_directory, node.directory / "backup")
+    (node.directory / "backup" / "reserve").unlink()
+    cluster.start_nodes([3])
+    cluster.run_command("topic delete former --yes")
+    time.sleep(5)
+    cluster.stop_nodes([3])
+    RecordingProducer(cluster, "auth", record_bytes=100_000).append_records(2700)
+    node.erase_directories("disk/data")
+    if not cluster.is_control:
+        copy_directory(node.directory / "backup", node.data_directory)
+    cluster.start_nodes([3])
+    time.sleep(15)
+    is_healthy = poll_until(cluster.is_healthy, 90)
+    check_promise(is_healthy, "node 3 catches up within 90 s", cluster.list_problems())
+
+
+@mark_slow
 def test_expired_segments_of_backup(cluster):
     """A node starts from a backup whose expired segments leave no room for the current ones."""
     LoopFileSystem(cluster, 3, 640)

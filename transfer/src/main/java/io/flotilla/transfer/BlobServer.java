@@ -40,6 +40,10 @@ final class BlobServer {
     return blobId;
   }
 
+  long getOfferedBytes() {
+    return offers.values().stream().mapToLong(offer -> offer.blob.length).sum();
+  }
+
   void withdrawBlob(long blobId) {
     offers.remove(blobId);
   }

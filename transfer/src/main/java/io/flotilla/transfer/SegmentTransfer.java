@@ -176,6 +176,11 @@ public final class SegmentTransfer {
     return blobServer.offerBlob(blob);
   }
 
+  /** Returns the size of the blobs that are neither withdrawn nor expired. */
+  public long getOfferedBytes() {
+    return blobServer.getOfferedBytes();
+  }
+
   /** Releases an offered blob before it expires. */
   public void withdrawBlob(long blobId) {
     blobServer.withdrawBlob(blobId);

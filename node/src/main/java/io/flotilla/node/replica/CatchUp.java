@@ -89,7 +89,9 @@ final class CatchUp {
   static void serveCaptures(NodeContext context, ReplicaHost host) {
     QuorumWaitMonitor.serveQueries(context, host);
     IoExecutor encoder = context.getRuntime().createIoExecutor("snapshot");
-    SnapshotOffers offers = new SnapshotOffers(encoder, context.getTransfer());
+    SnapshotOffers offers =
+        new SnapshotOffers(
+            encoder, context.getTransfer(), context.getTuning().catalog().maxHeapBytes() / 8);
     context
         .getMessenger()
         .serve(

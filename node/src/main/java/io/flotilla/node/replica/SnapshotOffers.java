@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the memory of the snapshots that a node serves. Appends copy the producer state that a
  * capture refers to, so only one capture exists at a time. A repeated request replaces the waiting
- * request and the offered snapshot of the same receiver.
+ * request and the offered snapshot of the same receiver. No capture begins while the offered
+ * snapshots exceed their budget; its receiver repeats the request after a timeout.
  */
 final class SnapshotOffers {
   record Receiver(int nodeId, int groupId) {}
@@ -26,12 +27,14 @@ final class SnapshotOffers {
 
   private final IoExecutor encoder;
   private final SegmentTransfer transfer;
+  private final long budgetBytes;
   private final SequencedMap<Receiver, Supplier<@Nullable PendingOffer>> requests =
       new LinkedHashMap<>();
   private final Map<Receiver, Long> blobIds = new HashMap<>();
   private boolean encoding;
 
-  SnapshotOffers(IoExecutor encoder, SegmentTransfer transfer) {
+  SnapshotOffers(IoExecutor encoder, SegmentTransfer transfer, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
     this.encoder = encoder;
     this.transfer = transfer;
   }
@@ -40,12 +43,15 @@ final class SnapshotOffers {
    * {@code capture} runs after all earlier ones are encoded, and returns null if it has no state.
    */
   void requestOffer(Receiver receiver, Supplier<@Nullable PendingOffer> capture) {
+    if (isBudgetExhausted()) {
+      withdrawOffer(receiver);
+    }
     requests.put(receiver, capture);
     startNextCapture();
   }
 
   private void startNextCapture() {
-    while (!encoding && !requests.isEmpty()) {
+    while (!encoding && !requests.isEmpty() && !isBudgetExhausted()) {
       var request = requests.pollFirstEntry();
       PendingOffer offer = request.getValue().get();
       if (offer != null) {
@@ -55,12 +61,21 @@ final class SnapshotOffers {
     }
   }
 
+  private boolean isBudgetExhausted() {
+    return transfer.getOfferedBytes() >= budgetBytes;
+  }
+
+  private void withdrawOffer(Receiver receiver) {
+    Long blobId = blobIds.remove(receiver);
+    if (blobId != null) {
+      transfer.withdrawBlob(blobId);
+    }
+  }
+
   private void offerBlob(Receiver receiver, byte[] blob, OfferCallback callback) {
     long blobId = transfer.offerBlob(blob);
-    Long previousBlobId = blobIds.put(receiver, blobId);
-    if (previousBlobId != null) {
-      transfer.withdrawBlob(previousBlobId);
-    }
+    withdrawOffer(receiver);
+    blobIds.put(receiver, blobId);
     callback.handleOffer(blobId, blob.length);
     encoding = false;
     startNextCapture();

@@ -12,6 +12,8 @@ import io.flotilla.transfer.SegmentTransfer;
 import io.flotilla.transfer.TransferOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotOffersTest {
@@ -20,7 +22,9 @@ class SnapshotOffersTest {
 
   @Test
   void capturesOneSnapshotAtATimeAndMergesRepeatedRequests() {
-    var offers = new SnapshotOffers(process.createIoExecutor("snapshot"), createTransfer());
+    var offers =
+        new SnapshotOffers(
+            process.createIoExecutor("snapshot"), createTransfer(), /* budgetBytes= */ 1000);
     List<String> events = new ArrayList<>();
 
     for (int nodeId : new int[] {2, 3, 3, 3}) {
@@ -35,6 +39,30 @@ class SnapshotOffersTest {
     simulation.runFor(SECONDS.toNanos(1));
 
     assertThat(events).containsExactly("capture 2", "offer 2", "capture 3", "offer 3");
+  }
+
+  @Test
+  void capturesNothingWhileOfferedSnapshotsExceedTheBudget() {
+    var offers =
+        new SnapshotOffers(
+            process.createIoExecutor("snapshot"), createTransfer(), /* budgetBytes= */ 1000);
+    List<Integer> offeredNodeIds = new ArrayList<>();
+    IntConsumer requestOffer =
+        nodeId -> {
+          offers.requestOffer(
+              new SnapshotOffers.Receiver(nodeId, /* groupId= */ 1),
+              () ->
+                  new SnapshotOffers.PendingOffer(
+                      () -> new byte[600], (_, _) -> offeredNodeIds.add(nodeId)));
+          simulation.runFor(SECONDS.toNanos(1));
+        };
+
+    IntStream.of(2, 3, 4).forEach(requestOffer);
+    assertThat(offeredNodeIds).containsExactly(2, 3);
+
+    simulation.runFor(TransferOptions.createDefault().blobExpiryNanos());
+    requestOffer.accept(4);
+    assertThat(offeredNodeIds).containsExactly(2, 3, 4);
   }
 
   private SegmentTransfer createTransfer() {
