@@ -12,7 +12,7 @@ and its log continues the set-aside one, the node releases the partitions of whi
 
 **Rejected.** Asking the catalog: one that was rolled back lacks topics too.
 
-**Not covered.** If a recovery has given up entries of the set-aside log, or that log is missing and the group was ever recovered, the segments
+**Not covered.** If a group was recovered since the set-aside log, or that log is missing and the group was ever recovered, the segments
 can be the last copies of acknowledged records. The node keeps them, even if it then has no room. So it does while one of its groups has no leader.
 
 **Cost.** One more request per learner and second while a node is full and retains segments.

@@ -133,14 +133,14 @@ public final class RebuildMonitor {
     }
   }
 
-  /** Without a set-aside log, nothing shows that a recovered group has all of its entries. */
+  /** After a recovery, any retained segment can have records that the group has given up. */
   private boolean continuesSetAsideLog(Replica learner, TermHistory history) {
     Recovery.ReplicaPosition local = setAsideReplicas.findPosition(learner.getGroupId());
-    return local == null
-        ? history.lastEntry().index() > 0
-            && Recovery.getGeneration(history.lastEntry().index()) == 0
-        : history.lastEntry().compareTo(local.lastEntry()) >= 0
-            && !history.excludesEntry(local.lastEntry());
+    EntryId localEntry = local == null ? SegmentReferences.FIRST_ENTRY : local.lastEntry();
+    return Recovery.getGeneration(history.lastEntry().index())
+            == Recovery.getGeneration(localEntry.index())
+        && history.lastEntry().compareTo(localEntry) >= 0
+        && !history.excludesEntry(localEntry);
   }
 
   private void checkRetainedSegments() {
