@@ -240,10 +240,7 @@ class DiskSpaceTest {
     cluster.getClient(0).appendFillerBatches(2000);
     cluster.runFor(CHECKPOINT_DURATION);
     SimulatedNode node = cluster.getNode(3);
-    node.getMachine().losePower();
-    cluster.getDisk(3).listAllFiles().stream()
-        .filter(path -> path.startsWith("wal/"))
-        .forEach(cluster.getDisk(3)::loseFile);
+    loseWal(3);
     List<String> expectedFiles = kept.listSegmentFiles(3);
     cluster.setRetentionBytes(TOPIC_NAME, 1_000_000);
     cluster.getClient(0).appendFillerBatches(2000);
@@ -267,10 +264,7 @@ class DiskSpaceTest {
     cluster.runFor(CHECKPOINT_DURATION);
     SimulatedNode node = cluster.getNode(3);
     cluster.setAdminNode(cluster.getNode(1));
-    node.getMachine().losePower();
-    cluster.getDisk(3).listAllFiles().stream()
-        .filter(path -> path.startsWith("wal/"))
-        .forEach(cluster.getDisk(3)::loseFile);
+    loseWal(3);
     List<String> expectedFiles = kept.listSegmentFiles(3);
     if (moved) {
       cluster.waitForSuccess(
@@ -287,6 +281,37 @@ class DiskSpaceTest {
     cluster.waitUntil(() -> former.listSegmentFiles(3).isEmpty());
     assertThat(kept.listSegmentFiles(3)).containsAll(expectedFiles);
     cluster.waitForFullReplication();
+  }
+
+  @Test
+  void fullNodeKeepsSegmentsOfPartitionThatRecoveryHasEmptied() {
+    cluster = ScenarioCluster.createWithTopic(19, 3, 1);
+    ScenarioClient emptied = cluster.getClient(0);
+    ScenarioClient kept = cluster.createTopic("kept", 1).getFirst();
+    cluster.setAdminNode(cluster.getNode(1));
+    cluster.runFor(ofSeconds(1));
+    cluster.getNode(1).getMachine().crashProcess();
+    emptied.appendFillerBatches(100);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<String> expectedFiles = emptied.listSegmentFiles(3);
+    loseWal(3);
+    cluster.getNode(2).getMachine().crashProcess();
+    cluster.getDisk(2).loseFile("replicas/group-1.manifest");
+    cluster.startNode(cluster.getNode(1));
+    cluster.startNode(cluster.getNode(2));
+    cluster.runFor(ofSeconds(5));
+    cluster.executeAdminRequest(
+        new AdminRequest.RecoverGroup(1, true, false), AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(10));
+    cluster.executeAdminRequest(
+        new AdminRequest.ResumePartitions(List.of(), true), AdminResponse.RecoveryStatus.class);
+    kept.appendFillerBatches(1000);
+    cluster.getNode(3).setAvailableBytes(RESERVED_BYTES * 120 / 100);
+
+    cluster.startNode(cluster.getNode(3));
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(emptied.listSegmentFiles(3)).isNotEmpty().isEqualTo(expectedFiles);
   }
 
   @Test
@@ -392,6 +417,13 @@ class DiskSpaceTest {
     cluster.runFor(ofSeconds(5));
     assertThat(cluster.isFullyReplicated()).isFalse();
     return nodeId;
+  }
+
+  private void loseWal(int nodeId) {
+    cluster.getNode(nodeId).getMachine().losePower();
+    cluster.getDisk(nodeId).listAllFiles().stream()
+        .filter(path -> path.startsWith("wal/"))
+        .forEach(cluster.getDisk(nodeId)::loseFile);
   }
 
   private void setFreeBytes(int nodeId, long freeBytes) {
