@@ -269,8 +269,10 @@ def test_replicas_with_many_producers(cluster):
         add_producers(cluster, group_id, 45 if cluster.is_control else 450)
     operation_id = cluster.submit_operation(type="retire_nodes", nodes=list(range(2, 10)))
     poll_until(
-        lambda: cluster.list_exited_ids()
-        or cluster.get_operation(operation_id).get("state") == "succeeded",
+        lambda: (
+            cluster.list_exited_ids()
+            or cluster.get_operation(operation_id).get("state") == "succeeded"
+        ),
         60,
     )
     check_no_exit(cluster)
