@@ -8,7 +8,7 @@ that node right after its start failed permanently, with `SaslAuthenticationExce
 **Fix.** While `ClusterView.isRecent` is false, the Kafka port closes the connection in place of a refusal or a denial, and the client retries.
 Whatever the old policy allows still works.
 
-**Cost.** A client with a wrong password gets no reason from a node that has just started or is cut off from all others. The admin port still
-answers 401 there, because monitoring must get an answer from such a node, and its callers can repeat the request.
+**Cost.** A client with a wrong password gets no reason from a node that has just started or is cut off from all others. The admin port has
+[its own rule](admin-refusal-by-an-outdated-policy.md).
 
 **Test.** `AuthorizationTest.nodeWithoutRecentPolicyDisconnectsInsteadOfRefusing`; all three cases get a response without the fix.

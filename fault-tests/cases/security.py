@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import time
 
-from harness import users, wire
+from harness import network, users, wire
 from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, poll_until, start_thread, wait_until
 
@@ -127,7 +127,28 @@ def test_deletion_survives_kill(cluster):
     cluster.start_nodes([4])
     headers = create_basic_headers("former", password)
     http_status, _ = node.call_admin("/metrics", None, 30, cluster.create_tls_context(), headers)
-    check_equal(f"http_status={http_status}", "http_status=401")
+    check_equal(f"http_status={http_status}", "http_status=503")
+
+
+def test_new_user_at_restarted_node(cluster):
+    """Node 4 is stopped at the creation, and reaches its peers only after the first request."""
+
+    def get_http_status():
+        return node.call_admin("/metrics", None, 30, cluster.create_tls_context(), headers)[0]
+
+    start_secure_cluster(cluster, 4)
+    node, password = cluster.nodes[4], "correct-horse-battery"
+    headers = create_basic_headers("carol", password)
+    cluster.require_admin("/v1/users", users.encode_creation("alice"))
+    if not cluster.is_control:
+        cluster.stop_nodes([4])
+    cluster.require_admin("/v1/users", users.encode_creation("carol", "operator", password))
+    cluster.stop_nodes([4])
+    cluster.cut_links([4])
+    cluster.start_nodes([4])
+    check_equal(f"is_refusal_final={get_http_status() == 401}", "is_refusal_final=False")
+    network.set_rules([])
+    wait_until("node 4 accepts the user", lambda: get_http_status() == 200, 30)
 
 
 @mark_slow

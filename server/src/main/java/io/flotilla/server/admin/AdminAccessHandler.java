@@ -44,11 +44,16 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
 
   private final Supplier<@Nullable AccessPolicy> policies;
   private final BooleanSupplier isPolicyExpired;
+  private final BooleanSupplier isPolicyRecent;
   private @Nullable Failure refusal;
 
-  AdminAccessHandler(Supplier<@Nullable AccessPolicy> policies, BooleanSupplier isPolicyExpired) {
+  AdminAccessHandler(
+      Supplier<@Nullable AccessPolicy> policies,
+      BooleanSupplier isPolicyExpired,
+      BooleanSupplier isPolicyRecent) {
     this.policies = policies;
     this.isPolicyExpired = isPolicyExpired;
+    this.isPolicyRecent = isPolicyRecent;
   }
 
   static Role getRequiredRole(HttpMethod method, String path) {
@@ -96,6 +101,8 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
       return null;
     }
     boolean expired = isPolicyExpired.getAsBoolean();
+    // Read before the policy, which is then at least that recent.
+    boolean outdated = !expired && !isPolicyRecent.getAsBoolean();
     AccessPolicy policy = expired ? AccessPolicy.EMPTY : policies.get();
     User user;
     try {
@@ -108,15 +115,26 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
       }
       String reason = expired ? EXPIRED_POLICY_MESSAGE : String.valueOf(e.getMessage());
       AuditLog.recordFailedAuthentication(AuditLog.Port.ADMIN, channel, e.principal, reason);
-      return new Failure(FailureKind.UNAUTHENTICATED, reason);
+      return outdated && !e.principal.equals(AuditLog.NO_PRINCIPAL)
+          ? createRetriableRefusal(reason)
+          : new Failure(FailureKind.UNAUTHENTICATED, reason);
     }
     String denial = findDenial(user, requiredRole, request, path);
     if (denial != null) {
       AuditLog.recordDenial(AuditLog.Port.ADMIN, channel, user.name(), denial);
-      return new Failure(FailureKind.FORBIDDEN, denial);
+      return outdated && !user.role().includes(requiredRole)
+          ? createRetriableRefusal(denial)
+          : new Failure(FailureKind.FORBIDDEN, denial);
     }
     channel.attr(PRINCIPAL).set(user.name());
     return null;
+  }
+
+  /** A node that has just started or is cut off can lack a new user, password or role. */
+  private static Failure createRetriableRefusal(String reason) {
+    return new Failure(
+        FailureKind.UNAVAILABLE,
+        "This node has no recent copy of the users, so repeat the request: " + reason);
   }
 
   private static @Nullable String findDenial(

@@ -71,6 +71,12 @@ public final class AdminServer implements AutoCloseable {
       return view != null && view.getConnectivity().accessPolicyExpired();
     }
 
+    /** See {@link ClusterView#isRecent}. */
+    default boolean isAccessPolicyRecent() {
+      ClusterView view = findClusterView();
+      return view == null || view.isRecent();
+    }
+
     /** Returns the view from which the sizes of responses are estimated, if there is one. */
     default @Nullable ClusterView findClusterView() {
       return null;
@@ -162,7 +168,10 @@ public final class AdminServer implements AutoCloseable {
       if (tls != null) {
         pipeline.addFirst(new TlsDetector(tls));
         pipeline.addLast(
-            new AdminAccessHandler(backend::findAccessPolicy, backend::isAccessPolicyExpired));
+            new AdminAccessHandler(
+                backend::findAccessPolicy,
+                backend::isAccessPolicyExpired,
+                backend::isAccessPolicyRecent));
       }
       pipeline.addLast(
           new AdminRequestLimits(bodyBudget),

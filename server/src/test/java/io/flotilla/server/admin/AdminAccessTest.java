@@ -1,18 +1,33 @@
 package io.flotilla.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Role;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -38,12 +53,41 @@ class AdminAccessTest {
     "DELETE, /v1/topics"
   })
   void requestWithoutCredentialsReachesNoHandler(String method, String path) {
-    var channel = new EmbeddedChannel(new AdminAccessHandler(() -> null, () -> false));
+    var channel = new EmbeddedChannel(new AdminAccessHandler(() -> null, () -> false, () -> false));
     channel.writeInbound(
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), path));
     assertThat(channel.inboundMessages()).isEmpty();
     assertThat(channel.<FullHttpResponse>readOutbound().status())
         .isEqualTo(HttpResponseStatus.UNAUTHORIZED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 401", "false, 503"})
+  void unknownUserIsRefusedFinallyOnlyByRecentPolicy(boolean recent, int expectedStatus)
+      throws GeneralSecurityException {
+    List<HttpResponse> responses = new ArrayList<>();
+    var recorder =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            responses.add((HttpResponse) message);
+          }
+        };
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(false);
+    var channel =
+        new EmbeddedChannel(
+            new SslHandler(engine),
+            recorder,
+            new AdminAccessHandler(() -> AccessPolicy.EMPTY, () -> false, () -> recent),
+            new ChannelInboundHandlerAdapter());
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/status");
+    String credentials = Base64.getEncoder().encodeToString("alice:password".getBytes(UTF_8));
+    request.headers().set(HttpHeaderNames.AUTHORIZATION, "Basic " + credentials);
+
+    channel.pipeline().context(recorder).fireChannelRead(request);
+
+    assertThat(responses).map(response -> response.status().code()).containsExactly(expectedStatus);
   }
 
   static Stream<Class<?>> listRequestTypes() {
