@@ -9,7 +9,9 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.schema.Tag;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** Sends single appends to other nodes, and serves theirs. An append travels one hop. */
@@ -17,8 +19,16 @@ public final class AppendForwarder {
   /** Longer than the leader waits for a commit. */
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
-  /** {@code sequence} rises within the process that {@code senderId} names. */
-  private record Request(long senderId, long sequence, int partitionId, byte[] batch) {}
+  /** The heap of an open append apart from its batch. */
+  private static final int APPEND_OVERHEAD_BYTES = 256;
+
+  private static final int MAX_REFUSED_RUN_COUNT = 16_384;
+
+  /**
+   * {@code sequence} rises within the process that {@code senderId} names. The appends that one
+   * client has in flight to a partition share their {@code runId}.
+   */
+  private record Request(long senderId, long sequence, long runId, int partitionId, byte[] batch) {}
 
   enum Outcome {
     @Tag(0x3c1f52a7)
@@ -29,12 +39,17 @@ public final class AppendForwarder {
     @Tag(0x57d8e03b)
     REFUSED,
     @Tag(0xc2a97f48)
-    UNKNOWN
+    UNKNOWN,
+    /** Not stored, and neither are the later appends of its run. */
+    @Tag(0x6b52c1e9)
+    NO_MEMORY
   }
 
   record Response(Outcome outcome, long baseOffset, long startOffset) {}
 
   private record Position(long senderId, long sequence) {}
+
+  private record Run(long senderId, long runId) {}
 
   private static final Endpoint<Request, Response> FORWARD =
       Endpoint.create("forward-append", Lane.REPLICATION, Request.class, Response.class);
@@ -46,7 +61,14 @@ public final class AppendForwarder {
   /** The latest request of each node. A batch without a producer ID must not be appended twice. */
   private final Map<Integer, Position> positionsByNode = new HashMap<>();
 
+  /** The latest runs with an append that did not fit, which the later ones must not overtake. */
+  private final SequencedSet<Run> refusedRuns = new LinkedHashSet<>();
+
+  /** The memory of the appends that other nodes have sent, and that have no outcome yet. */
+  private long openBytes;
+
   private long nextSequence;
+  private long nextRunId;
 
   /** {@code processId} differs between the starts of the node. */
   public AppendForwarder(NodeContext context, PartitionRouter router, long processId) {
@@ -61,9 +83,17 @@ public final class AppendForwarder {
     return new ForwardingAppender(context, router, this);
   }
 
+  long allocateRunId() {
+    return nextRunId++;
+  }
+
   void forwardAppend(
-      int nodeId, int partitionId, byte[] batch, Messenger.Callback<Response> callback) {
-    var request = new Request(senderId, nextSequence++, partitionId, batch);
+      int nodeId,
+      long runId,
+      int partitionId,
+      byte[] batch,
+      Messenger.Callback<Response> callback) {
+    var request = new Request(senderId, nextSequence++, runId, partitionId, batch);
     context.getMessenger().call(nodeId, FORWARD, request, CALL_TIMEOUT_NANOS, callback);
   }
 
@@ -75,8 +105,15 @@ public final class AppendForwarder {
       return;
     }
     positionsByNode.put(nodeId, new Position(request.senderId, request.sequence));
+    if (!tryAdmitRun(new Run(request.senderId, request.runId))) {
+      responder.accept(new Response(Outcome.NO_MEMORY, -1, -1));
+      return;
+    }
+    int sizeBytes = request.batch.length + APPEND_OVERHEAD_BYTES;
+    openBytes += sizeBytes;
     ForwardedAppendCallback callback =
         (error, baseOffset, startOffset, _) -> {
+          openBytes -= sizeBytes;
           Outcome outcome =
               switch (error) {
                 case NONE -> Outcome.STORED;
@@ -87,5 +124,17 @@ public final class AppendForwarder {
           responder.accept(new Response(outcome, baseOffset, startOffset));
         };
     router.append(request.partitionId, request.batch, callback);
+  }
+
+  /** The budget has the size of the log tail's, which follows the heap. */
+  private boolean tryAdmitRun(Run run) {
+    if (openBytes < context.getTuning().logTailBytes() && !refusedRuns.contains(run)) {
+      return true;
+    }
+    refusedRuns.addLast(run);
+    if (refusedRuns.size() > MAX_REFUSED_RUN_COUNT) {
+      refusedRuns.removeFirst();
+    }
+    return false;
   }
 }

@@ -29,6 +29,9 @@ final class ForwardingAppender implements LogService.Appender {
 
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Longer, because each attempt sends the whole batch to a leader that is overloaded. */
+  private static final long MEMORY_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+
   private final NodeContext context;
   private final PartitionRouter router;
   private final AppendForwarder forwarder;
@@ -95,6 +98,8 @@ final class ForwardingAppender implements LogService.Appender {
 
     private int inFlightCount;
     private long nextNumber;
+    private long runId = forwarder.allocateRunId();
+    private long backoffNanos = BACKOFF_NANOS;
 
     Pipeline(int partitionId) {
       this.partitionId = partitionId;
@@ -123,7 +128,7 @@ final class ForwardingAppender implements LogService.Appender {
       if (waitingAppends.isEmpty()) {
         pipelines.remove(partitionId);
       } else if (route == null) {
-        context.getScheduler().schedule(BACKOFF_NANOS, this::sendWaitingAppends);
+        context.getScheduler().schedule(backoffNanos, this::sendWaitingAppends);
       } else {
         sendWaitingAppends();
       }
@@ -133,6 +138,8 @@ final class ForwardingAppender implements LogService.Appender {
       List<Append> appends = List.copyOf(waitingAppends.values());
       Route target = route;
       waitingAppends.clear();
+      runId = forwarder.allocateRunId();
+      backoffNanos = BACKOFF_NANOS;
       inFlightCount = appends.size();
       for (Append append : appends) {
         if (append.deadlineNanos - context.getNanoTime() <= 0) {
@@ -164,6 +171,7 @@ final class ForwardingAppender implements LogService.Appender {
       } else {
         forwarder.forwardAppend(
             route.leaderNodeId(),
+            pipeline.runId,
             pipeline.partitionId,
             batch,
             response -> handleResponse(route, response));
@@ -206,6 +214,10 @@ final class ForwardingAppender implements LogService.Appender {
         // Only a direct request can have its records compared and its sequence gap timed.
         case REFUSED -> finishAppend(LogError.NOT_LEADER, -1, -1, route);
         case NOT_LEADER -> pipeline.handleRefusal(this, /* nextRoute= */ null);
+        case NO_MEMORY -> {
+          pipeline.backoffNanos = MEMORY_BACKOFF_NANOS;
+          pipeline.handleRefusal(this, /* nextRoute= */ null);
+        }
       }
     }
   }

@@ -9,6 +9,7 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,28 @@ final class ForwardingScenarioTest extends ScenarioBase {
     cluster.getNetwork().heal();
 
     assertAppendsSucceed();
+  }
+
+  @Test
+  void appendsBeyondTheBudgetOfTheLeaderAreRepeatedInOrder() {
+    movePartition(DESTINATION);
+    SimulatedNode leader = client.findLeader();
+    List<PeerFrames.Frame> requests =
+        frames.recordFrames(
+            frame -> frame.hasEndpoint("forward-append") && frame.isAddressedTo(leader));
+
+    // The leader's budget is used up and released while later appends are on their way.
+    for (int burst = 0; burst < 40; burst++) {
+      for (long bytes = 0; bytes < cluster.getTuning().logTailBytes() / 4; ) {
+        ProducedBatch batch = client.createBatch();
+        results.put(batch, client.sendAppend(node, appender, batch));
+        bytes += batch.bytes().length + 256;
+      }
+      cluster.runFor(Duration.ofNanos(100_000));
+    }
+
+    assertAppendsSucceed();
+    assertThat(requests.size()).isGreaterThan(results.size());
   }
 
   @Test
