@@ -1,11 +1,14 @@
 """Full disks stop no reads, and no plan or repair fills a disk."""
 
+import contextlib
 import itertools
+import os
 import time
 
 from harness.file_systems import LoopFileSystem, copy_directory
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_promise, mark_slow
+from harness.network import run_command
+from harness.promise import check_equal, check_no_exit, check_promise, mark_slow
 from harness.support import TestFailure, check_condition, poll_until, wait_until
 
 # Half of the heap.
@@ -23,6 +26,15 @@ def find_layout(cluster):
         if all(ids):
             return (first, second), ids[0], ids[1:]
     raise TestFailure(f"No suitable placement: {cluster.get_status()['groups']}")
+
+
+def fill_last_block(disk):
+    # A block that was freed becomes available with the commit of the journal.
+    run_command("sync", "--file-system", disk.mount_point)
+    disk.fill_space(1)
+    with contextlib.suppress(OSError), (disk.mount_point / "rest").open("wb", 0) as file:
+        while True:
+            file.write(bytes(4096))
 
 
 @mark_slow
@@ -61,6 +73,33 @@ def test_full_majority(cluster):
     cluster.run_command("topic alter archive --retention-bytes 1M --yes")
     is_freed = poll_until(lambda: min(list_available_mb()) > RESERVE_MB, 60)
     check_promise(is_freed, "retention frees both disks", f"available_mb={list_available_mb()}")
+
+
+def test_start_without_reserve(cluster):
+    """While node 3 is stopped, its file reserve is deleted and another file takes all space."""
+    disk = LoopFileSystem(cluster, 3, 300)
+    cluster.initialize(3, 1)
+    cluster.stop_nodes([3])
+    if not cluster.is_control:
+        (cluster.nodes[3].data_directory / "reserve").unlink()
+    fill_last_block(disk)
+    cluster.start_node(3).wait_until_live_or_exited()
+    check_no_exit(cluster)
+
+
+def test_quorum_below_an_eighth_of_the_reserve(cluster):
+    """Nodes 2 and 3 have 8 MiB left, and all nodes restart."""
+    disks = {node_id: LoopFileSystem(cluster, node_id, 400) for node_id in (2, 3)}
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    producer = RecordingProducer(cluster, "auth").append_records(100)
+    cluster.stop_nodes([1, 2, 3])
+    for node_id, disk in disks.items():
+        reserve_mb = 48 if cluster.is_control else 8
+        os.truncate(cluster.nodes[node_id].data_directory / "reserve", reserve_mb << 20)
+        fill_last_block(disk)
+    cluster.start_nodes([1, 2, 3])
+    check_equal(producer.find_violations(), [])
 
 
 def test_stable_leaders(cluster):

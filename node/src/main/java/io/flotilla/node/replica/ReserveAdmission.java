@@ -11,7 +11,8 @@ import io.flotilla.raft.RaftMessage.AppendRequest;
 /**
  * Selects the requests that one follower accepts below half of its node's reserve. Elections and
  * deletions need commits, so it takes entries other than appends, and whatever precedes them if its
- * group commits nothing without it. Such a group refuses new appends.
+ * group commits nothing without it. Such a group refuses new appends. Below an eighth of the
+ * reserve, it takes entries only from such a group.
  */
 final class ReserveAdmission {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -29,12 +30,10 @@ final class ReserveAdmission {
 
   /** {@code lastIndex} is the end of the follower's log. */
   boolean admitRequest(AppendRequest request, long lastIndex) {
-    if (!context.hasSpaceForControlEntries()) {
-      return false;
-    }
     // The rejection of a request beyond lastIndex would make the leader send the appends again.
     long previousIndex = request.previousEntry().index();
-    if (previousIndex <= lastIndex
+    if (context.hasSpaceForControlEntries()
+        && previousIndex <= lastIndex
         && request.entries().stream().noneMatch(ReserveAdmission::isAppend)) {
       return true;
     }

@@ -343,6 +343,25 @@ class DiskSpaceTest {
   })
   void quorumWithExhaustedVotersElectsLeaderAndAppliesRetention(
       int exhaustedCount, boolean appendPending, boolean thirdVoterDead) {
+    checkExhaustedQuorum(exhaustedCount, appendPending, thirdVoterDead, RESERVED_BYTES * 2 / 5);
+  }
+
+  @ParameterizedTest(name = "exhaustedCount={0} appendPending={1} thirdVoterDead={2}")
+  @CsvSource({
+    "2,false,false",
+    "2,true,false",
+    "3,false,false",
+    "3,true,false",
+    "1,false,true",
+    "1,true,true"
+  })
+  void quorumBelowAnEighthOfTheReserveElectsLeaderAndAppliesRetention(
+      int exhaustedCount, boolean appendPending, boolean thirdVoterDead) {
+    checkExhaustedQuorum(exhaustedCount, appendPending, thirdVoterDead, RESERVED_BYTES / 16);
+  }
+
+  private void checkExhaustedQuorum(
+      int exhaustedCount, boolean appendPending, boolean thirdVoterDead, long availableBytes) {
     cluster = ScenarioCluster.createWithTopic(18, 3, 1);
     ScenarioClient client = cluster.getClient(0);
     client.appendFillerBatches(2000);
@@ -355,9 +374,7 @@ class DiskSpaceTest {
       frames.dropFrames(frame -> frame.hasEndpoint("raft-replication"));
       var _ = client.sendAppend(leader, client.createFillerBatch());
     }
-    voters
-        .subList(0, exhaustedCount)
-        .forEach(node -> node.setAvailableBytes(RESERVED_BYTES * 2 / 5));
+    voters.subList(0, exhaustedCount).forEach(node -> node.setAvailableBytes(availableBytes));
     cluster.runFor(ofMillis(1200));
     if (thirdVoterDead) {
       voters.get(1).getMachine().crashProcess();
