@@ -251,13 +251,17 @@ def test_forwarded_appends_of_many_nodes(cluster):
     check_no_exit(cluster)
 
 
-def add_producers(cluster, group_id, producer_count):
-    """Each producer appends once to all partitions of auth in the group."""
-    indexes = [p["index"] for p in cluster.list_partitions("auth") if p["group"] == group_id]
-    with wire.KafkaConnection(cluster.get_leader(group_id), 30) as connection:
-        for _ in range(producer_count):
-            batch = wire.encode_batch([b"value"], connection.allocate_producer_id())
-            connection.call_api(wire.PRODUCE, 3, wire.encode_produce("auth", indexes, batch))
+def add_producers(leader, indexes, producer_count):
+    """Each producer appends once to those partitions of auth, in pipelines of 10 requests."""
+    with wire.KafkaConnection(leader, 30) as connection:
+        for _ in range(producer_count // 10):
+            for producer_id in [connection.allocate_producer_id() for _ in range(10)]:
+                batch = wire.encode_batch([b"value"], producer_id)
+                connection.send_request(
+                    wire.PRODUCE, 3, wire.encode_produce("auth", indexes, batch)
+                )
+            for _ in range(10):
+                connection.read_response()
 
 
 @mark_slow
@@ -266,7 +270,8 @@ def test_replicas_with_many_producers(cluster):
     cluster.initialize(9, 9, replication_factor=1)
     cluster.create_topic("auth", 9000)
     for group_id in range(1, 10):
-        add_producers(cluster, group_id, 45 if cluster.is_control else 450)
+        indexes = [p["index"] for p in cluster.list_partitions("auth") if p["group"] == group_id]
+        add_producers(cluster.get_leader(group_id), indexes, 45 if cluster.is_control else 450)
     operation_id = cluster.submit_operation(type="retire_nodes", nodes=list(range(2, 10)))
     poll_until(
         lambda: (
@@ -275,4 +280,23 @@ def test_replicas_with_many_producers(cluster):
         ),
         60,
     )
+    check_no_exit(cluster)
+
+
+@mark_slow
+def test_simultaneous_moves_of_many_producers(cluster):
+    """70 groups on nodes with larger heaps each hand 55,000 producers to a group of node 1."""
+    cluster.initialize(1, 70)
+    cluster.heap_mb = 1536
+    cluster.add_nodes([2, 3])
+    cluster.run_command("resize --groups 140 --wait")
+    cluster.create_topic("auth", 140)
+    cluster.wait_until_healthy()
+    leader_ids = {group["id"]: group["leader"] for group in cluster.get_status()["groups"]}
+    partitions = cluster.list_partitions("auth")
+    for node_id in (2, 3):
+        indexes = [p["index"] for p in partitions if leader_ids[p["group"]] == node_id]
+        add_producers(cluster.nodes[node_id], indexes, 550 if cluster.is_control else 55_000)
+    cluster.submit_operation(type="resize", groups=70, retire_nodes=[2, 3])
+    poll_until(cluster.list_exited_ids, 30)
     check_no_exit(cluster)

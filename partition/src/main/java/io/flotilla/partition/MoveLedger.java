@@ -78,6 +78,11 @@ public final class MoveLedger {
     return bases.get(partitionId);
   }
 
+  /** Returns the rows of producer state in all stored Prepares. */
+  public long countPreparedRows() {
+    return bases.values().stream().mapToLong(base -> base.producers().rowCount()).sum();
+  }
+
   /** Returns the seals that their destinations may not have yet, by move. */
   public Map<PartitionEpoch, Handoff> getUndeliveredHandoffs() {
     return Collections.unmodifiableMap(undeliveredHandoffs);

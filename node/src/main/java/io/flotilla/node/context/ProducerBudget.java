@@ -1,5 +1,7 @@
 package io.flotilla.node.context;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,6 +30,11 @@ public final class ProducerBudget {
     }
   }
 
+  /** By then, a replica has applied the move's Prepare, and counts its rows. */
+  private static final long MOVE_RESERVATION_NANOS = SECONDS.toNanos(5);
+
+  private record MoveReservation(long rowCount, long startNanos) {}
+
   private final long maxRowCount;
   private long rowCount;
   private int replicaCount;
@@ -35,6 +42,9 @@ public final class ProducerBudget {
 
   /** By group ID, the rows of the snapshot that a catch-up is to install. */
   private final Map<Integer, Long> reservedRowCounts = new HashMap<>();
+
+  /** By group ID. */
+  private final Map<Integer, MoveReservation> moveReservations = new HashMap<>();
 
   /** The groups whose reservation lasts only until their rows are counted again. */
   private final Set<Integer> endedGroupIds = new HashSet<>();
@@ -95,7 +105,8 @@ public final class ProducerBudget {
   }
 
   /** Reserves the rows of a snapshot that replaces the group's local state, or returns false. */
-  public boolean tryReserveSnapshot(int groupId, long snapshotRowCount, boolean voter) {
+  public boolean tryReserveSnapshot(
+      int groupId, long snapshotRowCount, boolean voter, long nowNanos) {
     endedGroupIds.remove(groupId);
     waitingGroupIds.remove(groupId);
     reservedRowCounts.remove(groupId);
@@ -103,16 +114,33 @@ public final class ProducerBudget {
       return true;
     }
     reservedRowCounts.put(groupId, snapshotRowCount);
-    long addedRowCount =
-        reservedRowCounts.entrySet().stream()
-            .mapToLong(entry -> Math.max(0, entry.getValue() - getRowCount(entry.getKey())))
-            .sum();
-    if (rowCount + addedRowCount <= getMaxSnapshotRowCount(voter)) {
+    if (countReservedRows(nowNanos) + rowCount <= getMaxSnapshotRowCount(voter)) {
       return true;
     }
     reservedRowCounts.remove(groupId);
     waitingGroupIds.add(groupId);
     return false;
+  }
+
+  /** Replaces the group's reservation for a move beyond its limit, or returns false. */
+  public boolean tryReserveMove(int groupId, long movedRowCount, long nowNanos) {
+    moveReservations.remove(groupId);
+    if (countReservedRows(nowNanos) + rowCount + movedRowCount
+        > getMaxSnapshotRowCount(/* voter= */ false)) {
+      return false;
+    }
+    moveReservations.put(groupId, new MoveReservation(movedRowCount, nowNanos));
+    return true;
+  }
+
+  private long countReservedRows(long nowNanos) {
+    moveReservations
+        .values()
+        .removeIf(move -> nowNanos - move.startNanos >= MOVE_RESERVATION_NANOS);
+    return moveReservations.values().stream().mapToLong(MoveReservation::rowCount).sum()
+        + reservedRowCounts.entrySet().stream()
+            .mapToLong(entry -> Math.max(0, entry.getValue() - getRowCount(entry.getKey())))
+            .sum();
   }
 
   /** An installed snapshot stays reserved until the next {@link #changeRowCount} includes it. */

@@ -243,18 +243,31 @@ public final class DataRequestHandler {
         && !replica.hasDiskSpace()) {
       // A seal cannot be undone, and this group would refuse the partition's appends.
       responder.accept(new GroupResponse.Refused("No disk space: groupId=" + request.groupId()));
-    } else if (request.command() instanceof GroupCommand.Prepare prepare
-        && replica.isLeading()
-        && !group
-            .getProducerLimiter()
-            .admitMovedRows(
-                prepare.bases().stream().mapToLong(base -> base.producers().rowCount()).sum())) {
-      responder.accept(
-          new GroupResponse.Refused("No memory for producer state: groupId=" + request.groupId()));
+    } else if (request.command() instanceof GroupCommand.Prepare prepare && replica.isLeading()) {
+      commitPrepare(group, prepare, responder);
     } else {
       commitCommand(
           group, request.command(), () -> createResponse(group, request.command()), responder);
     }
+  }
+
+  private static void commitPrepare(
+      DataGroup group, GroupCommand.Prepare prepare, Consumer<GroupResponse> responder) {
+    ProducerLimiter limiter = group.getProducerLimiter();
+    long rowCount = limiter.countAddedRows(prepare);
+    Consumer<GroupResponse> releasingResponder =
+        response -> {
+          limiter.releaseMovedRows(rowCount);
+          responder.accept(response);
+        };
+    limiter.admitMovedRows(
+        rowCount,
+        () ->
+            commitCommand(group, prepare, () -> createResponse(group, prepare), releasingResponder),
+        () ->
+            responder.accept(
+                new GroupResponse.Refused(
+                    "No memory for producer state: groupId=" + group.getReplica().getGroupId())));
   }
 
   /**

@@ -1,22 +1,27 @@
 package io.flotilla.node.data;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.node.context.ProducerBudget.Limits;
 import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
+import io.flotilla.partition.MoveLedger;
 import io.flotilla.partition.OwnedPartition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +35,11 @@ final class ProducerLimiter {
   private static final Endpoint<GroupLimits, ?> LIMITS =
       Endpoint.createOneWay("producer-limits", Lane.REPLICATION, GroupLimits.class);
 
+  private static final Endpoint<MovedRows, Reservation> RESERVE_MOVE =
+      Endpoint.create("reserve-moved-producers", Lane.CONTROL, MovedRows.class, Reservation.class);
+
+  private static final long RESERVATION_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
   /** A partition with fewer producers can use the rows above {@link Limits#sharedRowCount}. */
   private static final int RESERVED_PRODUCER_COUNT = 16;
 
@@ -40,6 +50,10 @@ final class ProducerLimiter {
   private static final long FULL_TABLE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record GroupLimits(int groupId, Limits limits) {}
+
+  private record MovedRows(int groupId, long rowCount) {}
+
+  private record Reservation(boolean granted) {}
 
   private final NodeContext context;
   private final Replica replica;
@@ -57,6 +71,7 @@ final class ProducerLimiter {
   /** The rows that were admitted and that {@link #rowCount} does not include yet. */
   private long admittedRowCount;
 
+  private long unappliedMovedRowCount;
   private long nextSendNanos;
   private long nextWarningNanos;
   private long nextFullTableNanos;
@@ -77,6 +92,17 @@ final class ProducerLimiter {
   }
 
   static void serveEndpoint(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
+    context
+        .getMessenger()
+        .serve(
+            RESERVE_MOVE,
+            (_, request, responder) ->
+                responder.accept(
+                    new Reservation(
+                        context
+                            .getProducerBudget()
+                            .tryReserveMove(
+                                request.groupId, request.rowCount, context.getNanoTime()))));
     context
         .getMessenger()
         .serve(
@@ -116,16 +142,57 @@ final class ProducerLimiter {
     return true;
   }
 
+  /** A repeated Prepare adds no rows, so that its own ones cannot block it. */
+  long countAddedRows(GroupCommand.Prepare prepare) {
+    MoveLedger ledger = state.get().getLedger();
+    return prepare.bases().stream()
+        .filter(base -> ledger.findBase(base.move().partitionId()) == null)
+        .mapToLong(base -> base.producers().rowCount())
+        .sum();
+  }
+
   /**
-   * Reserves the rows of partitions that move here, or returns false. They can exceed the limit,
-   * because nothing would make room for them while the group is below it.
+   * Reserves the rows of partitions that move here, until {@link #releaseMovedRows}. They can
+   * exceed the limit, because nothing would make room for them while the group is below it. Other
+   * groups can do so at the same time, so each node that answers must then reserve them too.
    */
-  boolean admitMovedRows(long movedRowCount) {
+  void admitMovedRows(long movedRowCount, Runnable onAdmitted, Runnable onRefused) {
     if (movedRowCount > 0 && rowCount + admittedRowCount >= limits.sharedRowCount()) {
-      return false;
+      onRefused.run();
+      return;
     }
     admittedRowCount += movedRowCount;
-    return true;
+    unappliedMovedRowCount += movedRowCount;
+    Messenger messenger = context.getMessenger();
+    if (movedRowCount == 0
+        || rowCount + admittedRowCount <= limits.maxRowCount()
+        || messenger.getFormatVersion() < 3) {
+      onAdmitted.run();
+      return;
+    }
+    List<Integer> nodeIds =
+        Stream.concat(Stream.of(context.getNodeId()), replica.listPeerNodes().stream())
+            .distinct()
+            .toList();
+    messenger.callAll(
+        nodeIds,
+        RESERVE_MOVE,
+        new MovedRows(replica.getGroupId(), movedRowCount),
+        RESERVATION_TIMEOUT_NANOS,
+        responses -> {
+          if (responses.values().stream().allMatch(Reservation::granted)) {
+            onAdmitted.run();
+            return;
+          }
+          var cancellation = new MovedRows(replica.getGroupId(), 0);
+          nodeIds.forEach(nodeId -> messenger.send(nodeId, RESERVE_MOVE, cancellation));
+          releaseMovedRows(movedRowCount);
+          onRefused.run();
+        });
+  }
+
+  void releaseMovedRows(long movedRowCount) {
+    unappliedMovedRowCount -= movedRowCount;
   }
 
   /** {@code pendingRowCount} admitted producers are in appends that have not been applied. */
@@ -133,13 +200,13 @@ final class ProducerLimiter {
     if (closed) {
       return;
     }
-    long currentRowCount = 0;
+    long currentRowCount = state.get().getLedger().countPreparedRows();
     for (OwnedPartition partition : state.get().getPartitions()) {
       currentRowCount += partition.getProducerCount();
     }
     budget.changeRowCount(replica.getGroupId(), currentRowCount - rowCount);
     rowCount = currentRowCount;
-    admittedRowCount = pendingRowCount;
+    admittedRowCount = pendingRowCount + unappliedMovedRowCount;
     publishLimits(
         replica.getAppliedIndex() == 0
             ? budget.computeInitialLimits()

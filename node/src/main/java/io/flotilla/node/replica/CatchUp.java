@@ -205,7 +205,8 @@ final class CatchUp {
     ProducerBudget budget = context.getProducerBudget();
     boolean wasWaiting = waitingForMemory;
     waitingForMemory =
-        !budget.tryReserveSnapshot(replica.getGroupId(), rowCount, replica.isVoter());
+        !budget.tryReserveSnapshot(
+            replica.getGroupId(), rowCount, replica.isVoter(), context.getNanoTime());
     if (!waitingForMemory) {
       return true;
     }

@@ -17,6 +17,7 @@ import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,24 @@ final class ProducerMemoryTest {
     cluster.runFor(ofMinutes(15));
     cluster.waitForSuccess(operationId);
     assertThat(getMaxRowCount()).isLessThanOrEqualTo(MAX_ROW_COUNT);
+  }
+
+  @Test
+  void simultaneousMovesIntoManyGroupsOfOneNodeShareItsLimit() {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 4);
+    cluster.addNodes(12);
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(8, List.of())));
+    for (ScenarioClient client : cluster.createTopic("large", 8)) {
+      if (client.findLeader().getNodeId() > 3) {
+        addProducers(client, 5000);
+      }
+    }
+
+    cluster.submitOperation(
+        new OperationSpec.Resize(4, IntStream.rangeClosed(4, 15).boxed().toList()));
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(countRows(cluster.getNode(1))).isBetween(5000, MAX_ROW_COUNT * 3 / 2);
   }
 
   @Test
