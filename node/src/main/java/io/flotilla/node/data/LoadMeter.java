@@ -20,12 +20,13 @@ final class LoadMeter {
   private static final double IDLE_APPENDS_PER_SECOND = 0.001;
 
   record Load(
+      long startOffset,
       long endOffset,
       long sizeBytes,
       double appendsPerSecond,
       double bytesPerSecond,
       long ageNanos) {
-    static final Load NONE = new Load(0, 0, 0, 0, 0);
+    static final Load NONE = new Load(0, 0, 0, 0, 0, 0);
   }
 
   private Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
@@ -68,7 +69,7 @@ final class LoadMeter {
   private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
     long sizeBytes = partition.getLocalBytes() + partition.getRemoteBytes();
     if (old == null) {
-      return new Load(partition.getEndOffset(), sizeBytes, 0, 0, 0);
+      return new Load(partition.getStartOffset(), partition.getEndOffset(), sizeBytes, 0, 0, 0);
     }
     // A plain mean while the partition is new here, then an exponential one.
     long ageNanos = old.ageNanos + elapsedNanos;
@@ -76,7 +77,14 @@ final class LoadMeter {
     double seconds = elapsedNanos / 1e9;
     double appendRate = (partition.getEndOffset() - old.endOffset) / seconds;
     double byteRate = Math.max(0, sizeBytes - old.sizeBytes) / seconds;
+    if (partition.getStartOffset() > old.startOffset) {
+      // The deletion hides the growth, so the mean size of the stored records stands in for it.
+      long recordCount =
+          old.endOffset - old.startOffset + partition.getEndOffset() - partition.getStartOffset();
+      byteRate = appendRate * (old.sizeBytes + sizeBytes) / Math.max(1, recordCount);
+    }
     return new Load(
+        partition.getStartOffset(),
         partition.getEndOffset(),
         sizeBytes,
         old.appendsPerSecond + weight * (appendRate - old.appendsPerSecond),

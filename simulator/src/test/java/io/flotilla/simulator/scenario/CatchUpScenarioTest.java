@@ -9,6 +9,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,32 @@ class CatchUpScenarioTest extends ScenarioBase {
                 () -> cluster.waitUntil(() -> getSnapshotCount() > initialSnapshotCount)))
         .isLessThan(ofSeconds(4));
     cluster.waitForSuccess(operationId);
+  }
+
+  @Test
+  void learnerCatchesUpAtLowCapWhileRetentionDeletesItsBacklog() {
+    ScenarioClient busy = selectClients(cluster.createTopic("busy", 3), SOURCE).getFirst();
+    cluster.setRetentionBytes("busy", 1_000_000);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 100_000L),
+        AdminResponse.SettingList.class);
+    SimulatedNode learner = cluster.addNodes(1).getFirst();
+    // About 200 KB/s.
+    Runnable appendForSecond =
+        () -> {
+          for (int i = 0; i < 200; i++) {
+            var _ = busy.sendAppend(busy.findLeader(), busy.createFillerBatch());
+            cluster.runFor(ofMillis(5));
+          }
+        };
+    IntStream.range(0, 15).forEach(_ -> appendForSecond.run());
+
+    cluster.submitReplacement(cluster.listVoters(SOURCE).getLast(), learner);
+    for (int second = 0; second < 60 && !cluster.listVoters(SOURCE).contains(learner); second++) {
+      appendForSecond.run();
+    }
+
+    assertThat(cluster.listVoters(SOURCE)).contains(learner);
   }
 
   @ParameterizedTest(name = "leaderLost={0}")
