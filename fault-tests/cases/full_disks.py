@@ -242,3 +242,16 @@ def test_expired_segments_of_backup(cluster):
     time.sleep(15)
     is_healthy = poll_until(cluster.is_healthy, 180)
     check_promise(is_healthy, "node 3 catches up within 180 s", cluster.list_problems())
+
+
+@mark_slow
+def test_catch_up_under_retention(cluster):
+    """Retention keeps about 10 s of 10 MB/s, and copies can exceed that rate by 2 MiB/s."""
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.run_command("topic create auth --partitions 8 --retention-bytes 8M")
+    cluster.run_command(f"config set max_transfer_rate {20 if cluster.is_control else 2}M")
+    RecordingProducer(cluster, "auth", range(8), 50_000).start_load(200)
+    time.sleep(20)
+    operation_id = cluster.submit_operation(type="replace_node", node=3, with_node=4)
+    check_equal(cluster.wait_for_operation(operation_id, 150)["state"], "succeeded")
