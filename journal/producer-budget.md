@@ -28,8 +28,7 @@ Three nodes with heaps of 1 GiB on one loaded machine, with one-record batches; 
 | 5,000 producers on 100 partitions in three groups | No refusal | 126 MiB |
 | 3,000 producers on 1,000 partitions, with one node paused that then installs a snapshot | 1,966,080 rows accepted, the others refused | 154 to 267 MiB |
 
-**Limits that remain.** A new replica can [exceed the budget by half](producers-of-new-replicas.md). A move is admitted while the destination is below its limit, and can exceed it by
-its own rows. An expired producer's first batch is still accepted again, as `producer-state.md` explains.
+**Limits that remain.** A new replica can [exceed the budget by half](producers-of-new-replicas.md). So can [moves](producers-of-simultaneous-moves.md). An expired producer's first batch is still accepted again, as `producer-state.md` explains.
 
 | Fault | Test | Without the fix |
 | --- | --- | --- |
