@@ -4,6 +4,7 @@ import time
 
 from harness import wire
 from harness.file_systems import LoopFileSystem
+from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
 from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, poll_until, start_thread, wait_until
 
@@ -91,3 +92,22 @@ def test_full_node_is_not_replaced(cluster):
     cluster.run_command("config set dead_node_delay 10s")
     poll_until(lambda: 4 in cluster.get_group()["voters"], 45)
     check_equal(cluster.get_group()["voters"], [1, 2, 3])
+
+
+def test_beside_full_voter(cluster):
+    """Node 3 is full, except in a control run. Node 2 is stopped if its maintenance is approved."""
+    disk = LoopFileSystem(cluster, 3, 400)
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    producer = RecordingProducer(cluster, "auth", settings=FAILOVER_SETTINGS).start_load(200)
+    if not cluster.is_control:
+        disk.make_node_full()
+    time.sleep(3)
+    is_approved = not cluster.try_command("node maintenance start 2 --wait").returncode
+    if is_approved:
+        cluster.stop_nodes([2])
+    time.sleep(5)
+    start_time = time.monotonic()
+    time.sleep(5)
+    count = producer.count_acknowledgments(start_time)
+    check_promise(count > 0, "appends continue", f"{is_approved=} acknowledged_in_5_s={count}")

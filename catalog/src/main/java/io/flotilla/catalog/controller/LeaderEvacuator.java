@@ -1,6 +1,7 @@
 package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.raft.Member;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class LeaderEvacuator {
             voter ->
                 getPenalty(voter.nodeId()) < getPenalty(leader.nodeId())
                     && leader.isCurrent(voter)
+                    && !awaitsDemotion(group, voter)
                     && nodes.isServing(voter.nodeId()))
         .min(Comparator.comparingInt(voter -> getPenalty(voter.nodeId())))
         .ifPresent(
@@ -45,6 +47,14 @@ final class LeaderEvacuator {
                     .steps()
                     .callLeader(
                         new GroupRequest.TransferLeadership(group.groupId(), voter.replicaId())));
+  }
+
+  /**
+   * Such a voter would resign at once, and the promotion of its successor needs a stable leader.
+   */
+  private boolean awaitsDemotion(CatalogGroup group, Member voter) {
+    Replacement replacement = group.findReplacement(voter.replicaId());
+    return replacement != null && nodes.isIntact(group.groupId(), replacement.incoming());
   }
 
   /** Any node is a better leader than one that is about to be switched off. */

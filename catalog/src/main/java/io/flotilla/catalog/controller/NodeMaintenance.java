@@ -39,7 +39,9 @@ final class NodeMaintenance {
         checkQuorum(
             group,
             nodeIds,
-            voter -> isIntact(group, voter) && (repeated || mayBeCurrent(group, voter)));
+            voter ->
+                nodes.isIntact(group.groupId(), voter) && (repeated || mayBeCurrent(group, voter)));
+        checkDiskSpace(group, nodeIds);
       }
     }
     if (repeated) {
@@ -126,9 +128,21 @@ final class NodeMaintenance {
                 remedy));
   }
 
+  /** A group that already refuses appends is exempt, so that its full nodes can get more space. */
+  private void checkDiskSpace(CatalogGroup group, List<Integer> nodeIds) throws RefusalException {
+    Predicate<Member> hasSpace = voter -> !nodes.isFullFor(voter.nodeId(), 0);
+    if (group.configuration().hasQuorum(hasSpace)
+        && !context.getMaintenance().keepsQuorum(group, nodeIds, hasSpace)) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "Maintenance of nodes %s would leave %s without a quorum that has disk space: first add space to the member that 'flotilla status --problems' lists as full"
+              .formatted(Names.formatList(nodeIds), Names.formatGroup(group.groupId())));
+    }
+  }
+
   private boolean isCurrent(CatalogGroup group, Member voter) {
     NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
-    return leader != null && leader.isCurrent(voter) && isIntact(group, voter);
+    return leader != null && leader.isCurrent(voter) && nodes.isIntact(group.groupId(), voter);
   }
 
   /** Is true also while a new leader has yet to measure the lag of {@code voter}. */
@@ -137,12 +151,6 @@ final class NodeMaintenance {
     NodeReport.MemberStatus status = leader == null ? null : leader.findStatus(voter);
     return isCurrent(group, voter)
         || (status != null && status.lagMillis() == NodeReport.MemberStatus.UNKNOWN_LAG);
-  }
-
-  /** Returns whether {@code voter} runs, and has no segment to copy, repair or verify. */
-  private boolean isIntact(CatalogGroup group, Member voter) {
-    NodeReport.Replica replica = nodes.findReplica(group.groupId(), voter);
-    return nodes.isServing(voter.nodeId()) && replica != null && replica.remainingCopyBytes() == 0;
   }
 
   private @Nullable CatalogGroup findGroupWithoutCurrentQuorum(List<Integer> nodeIds) {

@@ -266,6 +266,12 @@ final class NodeMonitor {
     return replica != null && replica.replicaId() == member.replicaId() ? replica : null;
   }
 
+  /** Returns whether {@code member} runs, and has no segment to copy, repair or verify. */
+  boolean isIntact(int groupId, Member member) {
+    NodeReport.Replica replica = findReplica(groupId, member);
+    return isServing(member.nodeId()) && replica != null && replica.remainingCopyBytes() == 0;
+  }
+
   @Nullable Leader findLeader(int groupId) {
     Leader leader = leaders.get(groupId);
     if (leader == null || !isUp(leader.nodeId())) {

@@ -95,6 +95,18 @@ class MaintenanceApprovalTest extends ScenarioBase {
     assertThat(findPendingReason(follower, true)).isNull();
   }
 
+  @Test
+  void refusesBesideFullVoterUnlessGroupRefusesAppendsAlready() {
+    affected.setAvailableBytes(affected.getReserveBytes() * 3 / 4);
+    cluster.runFor(ofSeconds(3));
+    assertRefusal(follower);
+
+    follower.setAvailableBytes(follower.getReserveBytes() * 3 / 4);
+    cluster.runFor(ofSeconds(3));
+    setMaintenance(follower, true, AdminResponse.Maintenance.class);
+    List.of(affected, follower).forEach(node -> node.setAvailableBytes(1L << 40));
+  }
+
   private void assertRefusal(SimulatedNode node) {
     assertThat(setMaintenance(node, true, AdminResponse.Failure.class).message())
         .contains("group " + SOURCE, "without a quorum");

@@ -50,6 +50,24 @@ class MaintenanceScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void outgoingVoterDoesNotGetLeadershipBackFromDegradedNodes() {
+    SimulatedNode outgoing = cluster.waitForLeader(SOURCE);
+    List<SimulatedNode> slowNodes =
+        cluster.listVoters(SOURCE).stream().filter(node -> !node.equals(outgoing)).toList();
+    SimulatedNode spare = cluster.addNodes(1).getFirst();
+    client.startLoad();
+    slowNodes.forEach(node -> setDiskLatency(node, new Latency(30_000_000, 40_000_000)));
+    cluster.runFor(ofSeconds(7));
+    assertThat(slowNodes).allMatch(node -> getNodeState(node) == AdminResponse.NodeState.DEGRADED);
+    long electionCount = cluster.getEventCount("Leading");
+
+    cluster.waitForSuccess(cluster.submitReplacement(outgoing, spare));
+
+    assertThat(cluster.getEventCount("Leading") - electionCount).isBetween(1L, 8L);
+    slowNodes.forEach(node -> setDiskLatency(node, FAST_DISK));
+  }
+
+  @Test
   void retiredNodeWithEmptyDiskStaysRetiredUntilItIsReinstated() {
     SimulatedNode node = cluster.waitForLeader(SOURCE);
     SimulatedNode spare = cluster.addNodes(1).getFirst();
