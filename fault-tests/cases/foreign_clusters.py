@@ -2,11 +2,12 @@
 
 import time
 
-from harness import network
+from harness import network, wire
 from harness.bench import NO_READERS, Bench
+from harness.file_systems import copy_directory
 from harness.host_names import NameService
 from harness.promise import check_equal, check_promise
-from harness.support import wait_until
+from harness.support import check_condition, wait_until
 
 FOREIGN_ID = 9
 INIT_COMMAND = "init --groups 1 --expected-nodes 1 --replication-factor 1"
@@ -67,3 +68,33 @@ def test_new_node_at_reused_address(cluster):
     check_promise(
         "auth" not in topics, "the new node founds a cluster without topics", repr(topics)
     )
+
+
+def test_restore_test_on_same_machines(cluster):
+    """Nodes 11 to 13 run copies of nodes 1 to 3, and share their /dev/shm.
+
+    Then node 3 dies and node 2 is restarted. In a control run the copies have other machines.
+    """
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, [b"first"])
+    time.sleep(2)
+    copy_ids = [11, 12, 13]
+    for copy_id in copy_ids:
+        copy = cluster.get_node(copy_id)
+        copy_directory(cluster.nodes[copy_id - 10].data_directory, copy.data_directory)
+        copy.flags["node-id"] = copy_id - 10
+        if cluster.is_control:
+            copy.change_boot_id()
+    cluster.seed_ids = copy_ids
+    cluster.start_nodes(copy_ids)
+    cluster.seed_ids = [1, 2, 3]
+    check_condition(wire.append_values(cluster, 0, [b"copy"], 40, copy_ids), "the copy is down")
+    cluster.kill_nodes([3])
+    check_condition(wire.append_values(cluster, 0, [b"second"], 40, [1, 2]), "the original is down")
+    time.sleep(5)
+    cluster.stop_nodes([2])
+    check_condition(wire.append_values(cluster, 0, [b"copy"], 40, copy_ids), "the copy is down")
+    cluster.start_nodes([2])
+    is_appended = bool(wire.append_values(cluster, 0, [b"third"], 40, [1, 2]))
+    check_equal(f"{is_appended=}", "is_appended=True")

@@ -156,6 +156,11 @@ public final class Cluster {
     return context.options().createNodeInfo(identity.getDirectoryId());
   }
 
+  /** Returns the former address of the data directory, until it has joined at the present one. */
+  public @Nullable String findPreviousAddress() {
+    return addresses.findPreviousAddress();
+  }
+
   /** Returns a random number that identifies this start of the node. */
   public long getProcessId() {
     return context.processId();

@@ -58,7 +58,9 @@ public final class RecoveredStorage {
       throws IOException {
     WalOptions options = tuning.wal();
     ManifestFiles files = new ManifestFiles(runtime.getDataDisk());
-    VerificationFiles verificationFiles = new VerificationFiles(runtime);
+    VerificationFiles verificationFiles =
+        new VerificationFiles(
+            runtime, cluster.getLocalNode().peerAddress(), cluster.findPreviousAddress());
     ManifestFiles.Contents contents = files.readContents(cluster.getClusterId());
     String damage = findDamage(contents, cluster.getLocalNode().directoryId());
     var segments = new RestoredSegments(store, contents.manifests());

@@ -38,6 +38,8 @@ final class VerificationFiles {
   private record LastStart(long directoryId, long startId, String bootId) {}
 
   private final NodeRuntime runtime;
+  private final String peerAddress;
+  private final @Nullable String previousAddress;
   private final RunHistoryFiles historyFiles;
   private final AtomicFile verificationFile;
   private final AtomicFile lastStartFile;
@@ -52,8 +54,11 @@ final class VerificationFiles {
   private boolean comparableWithWitnesses;
   private @Nullable VolatileMarker volatileMarker;
 
-  VerificationFiles(NodeRuntime runtime) throws IOException {
+  VerificationFiles(NodeRuntime runtime, String peerAddress, @Nullable String previousAddress)
+      throws IOException {
     this.runtime = runtime;
+    this.peerAddress = peerAddress;
+    this.previousAddress = previousAddress;
     historyFiles = new RunHistoryFiles(runtime.getDataDisk());
     verificationFile =
         new AtomicFile(
@@ -73,10 +78,22 @@ final class VerificationFiles {
       lastStart = null;
     }
     history = historyFiles.readHistory();
-    volatileMarker = new VolatileMarker(runtime, directoryId);
+    volatileMarker = new VolatileMarker(runtime, directoryId, peerAddress);
+    List<VolatileMarker> markers =
+        previousAddress == null
+            ? List.of(volatileMarker)
+            : List.of(volatileMarker, new VolatileMarker(runtime, directoryId, previousAddress));
     long lastSequence = opened.wal().getDurableSequence();
-    if (volatileMarker.matchesDirectory(history.getLastStartId(), lastSequence)) {
-      matchedStartId = history.getLastStartId();
+    boolean markerAhead = false;
+    for (VolatileMarker marker : markers) {
+      if (marker.matchesDirectory(history.getLastStartId(), lastSequence)) {
+        matchedStartId = history.getLastStartId();
+      } else if (marker.isPresent() && !marker.precedesLastRun(history)) {
+        markerAhead = true;
+      }
+    }
+    if (markerAhead) {
+      matchedStartId = NO_START_ID;
     }
     // The history lacks a run of release 0.1 or 0.2, which writes no volatile marker either.
     int runIndex = stored == null ? -1 : history.findRunIndex(stored.startId);
@@ -84,12 +101,7 @@ final class VerificationFiles {
     boolean startMatched = lastStart == null || (stored != null && stored.matchesStart(lastStart));
     boolean copied =
         runIndex >= 0 && !(provenCurrent && opened.markerMatches()) && !historyFiles.isOriginal();
-    boolean restored =
-        copied
-            || !startMatched
-            || (volatileMarker.isPresent()
-                && matchedStartId == NO_START_ID
-                && !volatileMarker.precedesLastRun(history));
+    boolean restored = copied || !startMatched || markerAhead;
     VerificationState state = stored == null ? VerificationState.CURRENT : stored.state;
 
     comparableWithWitnesses = runIndex >= 0 && !restored;
@@ -128,7 +140,7 @@ final class VerificationFiles {
   void recordStart(WalIdentity identity, long lastSequence, VerificationState state)
       throws IOException {
     if (volatileMarker == null) {
-      volatileMarker = new VolatileMarker(runtime, identity.directoryId());
+      volatileMarker = new VolatileMarker(runtime, identity.directoryId(), peerAddress);
     }
     if (matchedStartId != NO_START_ID) {
       volatileMarker.recordStart(startId, matchedStartId, lastSequence);

@@ -21,9 +21,12 @@ final class VolatileMarker {
   private long previousStartId;
   private long durableSequence;
 
-  /** Reads the marker of {@code directoryId}. Blocks. */
-  VolatileMarker(NodeRuntime runtime, long directoryId) throws IOException {
-    file = runtime.openVolatileFile("marker-" + directoryId, FILE_BYTES);
+  /**
+   * Reads the marker of {@code directoryId} at {@code peerAddress}, which separates a copy from its
+   * original on one machine. Blocks.
+   */
+  VolatileMarker(NodeRuntime runtime, long directoryId, String peerAddress) throws IOException {
+    file = runtime.openVolatileFile("marker-" + directoryId + "-" + peerAddress, FILE_BYTES);
     file.read(0, buffer);
     startId = buffer.flip().getLong();
     previousStartId = buffer.getLong();
