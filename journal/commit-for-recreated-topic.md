@@ -8,7 +8,7 @@ got 50 records. A running consumer without leader epochs skipped the same ones.
 **Cause.** A commit has only the topic's name, and the coordinator did not know that the assignment was older than the topic.
 
 **Fix.** Partition IDs only rise, so a group records, with each assignment, a limit above the first partition ID of every topic. A commit for a
-subscribed topic at or above it is refused, unless it has offset 0 or that partition's current leader epoch. The member is removed,
+subscribed topic at or above it is refused, unless it has offset 0. The member is removed,
 and the group gets offset 0 for that topic's partitions that have none. A consumer that has skipped records thereby returns to them.
 
 | Option | Outcome |
@@ -22,11 +22,10 @@ it was first assigned. The limit is in the group's header from format version 3.
 
 **Still open.** A commit without a membership has nothing that dates it: an operator's reset of the new topic's offsets is the same request,
 and the versions that these clients send have no topic ID. Remembering each connection's topics would catch some, but no error makes a consumer
-with `assign()` drop its position, so its next commit would be just as wrong. A cooperative member can also carry its position through an unrelated
-rebalance that ends between the recreation and its next fetch or commit.
+with `assign()` drop its position, so its next commit would be just as wrong.
 
 **Tests.** In `ConsumerGroupTest`: `positionInDeletedTopicIsRefusedAndGroupStartsAtBeginningOfSuccessor`, whose commit succeeded before the
-fix, and `positionWithLeaderEpochOfRecreatedTopicIsCommitted`. The audit's recreated topic now also grows.
+fix. [Two gaps](members-of-recreated-topic.md) were closed later. The audit's recreated topic now also grows.
 
 **Case on real processes:** `false_results.commit_for_recreated_topic`. `commit_without_membership_for_recreated_topic` is expected to fail.
 

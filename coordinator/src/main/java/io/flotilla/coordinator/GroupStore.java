@@ -1,10 +1,15 @@
 package io.flotilla.coordinator;
 
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Topic;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -67,6 +72,22 @@ final class GroupStore {
 
   int getUsedPercent() {
     return (int) (100 * getMemoryBytes() / context.limits().maxStateBytes());
+  }
+
+  /** Without an offset, most consumers would continue at the end of the new topic. */
+  void storeInitialOffsets(StoredGroup group, Topic topic) {
+    var initialOffset = new CommittedOffset(0, LogService.ANY_LEADER_EPOCH, "");
+    Map<PartitionKey, CommittedOffset> offsets = new LinkedHashMap<>();
+    for (int index = 0; index < topic.partitionIds().length; index++) {
+      var key = new PartitionKey(topic.topicId(), index);
+      if (group.getOffsets().findOffset(key) == null) {
+        offsets.put(key, initialOffset);
+      }
+    }
+    if (hasRoom(offsets.size() * StoredGroup.estimateBytes(initialOffset))) {
+      StoredGroup.createOffsetRecords(group.getSummary().groupId(), offsets)
+          .forEach(this::writeRecord);
+    }
   }
 
   /** A failure can keep any prefix of the written records, so each prefix must be a valid state. */

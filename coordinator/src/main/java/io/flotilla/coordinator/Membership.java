@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The rebalance protocol of one group. Members, the generation and assignments are stored, so a
@@ -168,12 +169,49 @@ final class Membership {
    * topic was created. Any position that it has under that name is then from a deleted topic.
    */
   boolean isAssignedPredecessor(MemberIdentity identity, Topic topic) {
-    if (partitionIdLimit == 0 || topic.partitionIds()[0] < partitionIdLimit) {
+    if (!isNewerThanAssignments(topic)) {
       return false;
     }
     Member member = requireNonNull(group.findMember(identity));
     Set<String> names = Protocols.findTopics(group.getSummary().protocolType(), member.profile());
     return names != null && names.contains(topic.name());
+  }
+
+  private boolean isNewerThanAssignments(Topic topic) {
+    return partitionIdLimit > 0 && topic.partitionIds()[0] >= partitionIdLimit;
+  }
+
+  /**
+   * Removes the members that have partitions of a topic that has been created again, and returns
+   * whether there were any. A cooperative member would keep its positions in the next generation.
+   */
+  private boolean removeMembersOfPredecessors() {
+    boolean removed = false;
+    for (Member member : List.copyOf(group.getMembers())) {
+      List<Topic> topics = listRecreatedTopics(member);
+      if (!topics.isEmpty()) {
+        topics.forEach(topic -> store.storeInitialOffsets(group, topic));
+        removeMember(member);
+        removed = true;
+      }
+    }
+    return removed;
+  }
+
+  private List<Topic> listRecreatedTopics(Member member) {
+    Set<PartitionName> partitions =
+        Protocols.findPartitions(group.getSummary().protocolType(), List.of(member.assignment()));
+    if (partitions == null) {
+      return List.of();
+    }
+    Map<String, Topic> topics = context.clusterViews().get().getTopics();
+    return partitions.stream()
+        .map(PartitionName::topicName)
+        .distinct()
+        .sorted()
+        .flatMap(name -> Stream.ofNullable(topics.get(name)))
+        .filter(this::isNewerThanAssignments)
+        .toList();
   }
 
   /** Partition IDs only rise, so an outdated view can only make a topic seem newer. */
@@ -283,6 +321,10 @@ final class Membership {
           && (!restarted || hasUnassignedPartition(assignments))) {
         startRebalance();
       }
+      return;
+    }
+    if (removeMembersOfPredecessors()) {
+      advanceRebalance();
       return;
     }
     long growthBytes =

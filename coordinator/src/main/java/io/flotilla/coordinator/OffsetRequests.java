@@ -10,8 +10,6 @@ import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
 import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.log.ClusterView;
-import io.flotilla.common.log.LogService;
-import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -58,7 +56,7 @@ final class OffsetRequests {
     Set<Topic> recreatedTopics =
         withoutMembership ? Set.of() : findRecreatedTopics(groupId, identity, offsets);
     if (!recreatedTopics.isEmpty()) {
-      recreatedTopics.forEach(topic -> storeInitialOffsets(group, topic));
+      recreatedTopics.forEach(topic -> store.storeInitialOffsets(group, topic));
       // Only the loss of its membership makes every kind of consumer drop its positions.
       var _ = members.leaveGroup(groupId, identity);
       return GroupError.UNKNOWN_MEMBER_ID;
@@ -85,7 +83,10 @@ final class OffsetRequests {
     return GroupError.NONE;
   }
 
-  /** Returns the topics for which a member commits what can be a position in a deleted topic. */
+  /**
+   * Returns the topics for which a member commits what can follow from a position in a deleted
+   * topic. A current leader epoch shows only that it has read on from some position.
+   */
   private Set<Topic> findRecreatedTopics(
       String groupId, MemberIdentity identity, Map<PartitionKey, CommittedOffset> offsets) {
     ClusterView view = context.clusterViews().get();
@@ -93,37 +94,12 @@ final class OffsetRequests {
     offsets.forEach(
         (key, offset) -> {
           Topic topic = view.findTopic(key.topicId());
-          if (topic != null
-              && key.partitionIndex() < topic.partitionIds().length
-              && offset.offset() > 0
-              && !hasCurrentEpoch(
-                  offset, view.findRoute(topic.partitionIds()[key.partitionIndex()]))) {
+          if (topic != null && offset.offset() > 0) {
             topics.add(topic);
           }
         });
     topics.removeIf(topic -> !members.isAssignedPredecessor(groupId, identity, topic));
     return topics;
-  }
-
-  /** The leader epochs of a topic are above those of its predecessors. */
-  private static boolean hasCurrentEpoch(CommittedOffset offset, @Nullable Route route) {
-    return route != null && offset.leaderEpoch() >= route.leaderEpoch();
-  }
-
-  /** Without an offset, most consumers would continue at the end of the new topic. */
-  private void storeInitialOffsets(StoredGroup group, Topic topic) {
-    var initialOffset = new CommittedOffset(0, LogService.ANY_LEADER_EPOCH, "");
-    Map<PartitionKey, CommittedOffset> offsets = new LinkedHashMap<>();
-    for (int index = 0; index < topic.partitionIds().length; index++) {
-      var key = new PartitionKey(topic.topicId(), index);
-      if (group.getOffsets().findOffset(key) == null) {
-        offsets.put(key, initialOffset);
-      }
-    }
-    if (store.hasRoom(offsets.size() * StoredGroup.estimateBytes(initialOffset))) {
-      StoredGroup.createOffsetRecords(group.getSummary().groupId(), offsets)
-          .forEach(store::writeRecord);
-    }
   }
 
   Map<PartitionKey, CommittedOffset> fetchOffsets(

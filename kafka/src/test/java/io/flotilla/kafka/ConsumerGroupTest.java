@@ -122,16 +122,38 @@ final class ConsumerGroupTest {
     consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(5)));
   }
 
+  /** The member can have read records of that epoch at its position in the deleted topic. */
   @Test
-  void positionWithLeaderEpochOfRecreatedTopicIsCommitted() {
+  void positionWithLeaderEpochOfRecreatedTopicIsRefused() {
     var consumer = subscribeConsumer(Map.of());
     pollUntil(() -> !consumer.assignment().isEmpty());
     int partitionId = servers.cluster.createTopic(PARTITION.topic(), 4).partitionIds()[0];
     int leaderEpoch = servers.cluster.getView().findRoute(partitionId).leaderEpoch();
+    var position = Map.of(PARTITION, new OffsetAndMetadata(5, Optional.of(leaderEpoch), ""));
 
-    consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(5, Optional.of(leaderEpoch), "")));
+    assertThatThrownBy(() -> consumer.commitSync(position))
+        .isInstanceOf(CommitFailedException.class);
 
-    assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(5);
+    assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isZero();
+  }
+
+  @Test
+  void cooperativeMemberKeepsNoPartitionOfDeletedTopicThroughRebalance() {
+    Map<String, Object> config =
+        Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+    var first = subscribeConsumer(config);
+    pollUntil(() -> first.assignment().size() == 4);
+    Set<TopicPartition> partitions = Set.copyOf(first.assignment());
+    String memberId = first.groupMetadata().memberId();
+    servers.cluster.createTopic(PARTITION.topic(), 4);
+
+    var second = subscribeConsumer(config);
+    pollUntil(() -> first.assignment().size() == 2 && second.assignment().size() == 2);
+
+    assertThat(first.groupMetadata().memberId()).isNotEqualTo(memberId);
+    assertThat(first.committed(partitions).values())
+        .extracting(OffsetAndMetadata::offset)
+        .containsExactly(0L, 0L, 0L, 0L);
   }
 
   @Test

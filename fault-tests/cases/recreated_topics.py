@@ -1,0 +1,96 @@
+"""A group whose members outlive the recreation of their topic skips none of its records."""
+
+import time
+
+from confluent_kafka import TopicPartition
+from confluent_kafka.admin import AdminClient
+
+from harness import wire
+from harness.drivers import Driver, start_java
+from harness.librdkafka import create_consumer
+from harness.promise import check_equal
+from harness.support import log_event, poll_until, start_thread, wait_until
+
+
+def collect_values(driver, values):
+    start_thread(lambda: [values.add(line.strip()) for line in driver.stdout])
+    return driver
+
+
+def count_values(values, prefix):
+    return sum(value.startswith(prefix) for value in list(values))
+
+
+def append_records(cluster, prefix, count, partition_count):
+    for index in range(partition_count):
+        wire.append_values(cluster, index, wire.create_values(f"{prefix}{index}", count))
+
+
+def recreate_topic(cluster, partition_count):
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth", partition_count)
+    append_records(cluster, "new", 150, partition_count)
+
+
+def list_committed_offsets(cluster, group, partition_count):
+    partitions = [TopicPartition("auth", index) for index in range(partition_count)]
+    return [entry.offset for entry in create_consumer(cluster, group).committed(partitions, 30)]
+
+
+def test_cooperative_members(cluster):
+    """Four kcat members with cooperative-sticky read four partitions. The control uses range."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 4)
+    strategy, values = "range" if cluster.is_control else "cooperative-sticky", set()
+    for _ in range(4):
+        settings = f"-X auto.offset.reset=earliest -X partition.assignment.strategy={strategy}"
+        command = f"kcat -u -b {cluster.get_bootstrap()} {settings} -G settlement auth"
+        collect_values(Driver(*command.split()), values)
+        time.sleep(1.2)
+    time.sleep(10)
+    append_records(cluster, "old", 100, 4)
+    wait_until("the old records are consumed", lambda: count_values(values, "old") == 400, 60)
+    time.sleep(6)
+    recreate_topic(cluster, 4)
+    poll_until(lambda: count_values(values, "new") == 600, 45)
+    log_event(f"committed={list_committed_offsets(cluster, 'settlement', 4)}")
+    check_equal([count_values(values, f"new{index}") for index in range(4)], [150] * 4)
+
+
+def test_resumed_position_without_epoch(cluster):
+    """Java members resume at offset 100, which was committed without a leader epoch, and pause
+    during the recreation. In the control they read the 100 records themselves."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    append_records(cluster, "old", 100, 1)
+    reset, values = "auto.offset.reset=earliest", {"automatic": set(), "manual": set()}
+    for name in [] if cluster.is_control else values:
+        position = TopicPartition("auth", 0, 100)
+        create_consumer(cluster, name).commit(offsets=[position], asynchronous=False)
+    drivers = [
+        collect_values(
+            start_java(
+                "PausableConsumer.java",
+                cluster.get_bootstrap(),
+                name,
+                reset,
+                f"enable.auto.commit={str(name == 'automatic').lower()}",
+            ),
+            values[name],
+        )
+        for name in values
+    ]
+    admin = AdminClient({"bootstrap.servers": cluster.get_bootstrap(), "log_level": 0})
+    for name in values:
+        describe_group = admin.describe_consumer_groups
+        wait_until("it has joined", lambda: describe_group([name])[name].result().members, 90)
+    time.sleep(8)
+    for driver in drivers:
+        driver.write_line()
+    time.sleep(1)
+    recreate_topic(cluster, 1)
+    for driver in drivers:
+        driver.write_line()
+    poll_until(lambda: all(count_values(v, "new") == 150 for v in values.values()), 25)
+    log_event({name: list_committed_offsets(cluster, name, 1) for name in values})
+    check_equal({n: count_values(v, "new") for n, v in values.items()}, dict.fromkeys(values, 150))
