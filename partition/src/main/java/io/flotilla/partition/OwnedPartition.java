@@ -2,6 +2,7 @@ package io.flotilla.partition;
 
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.ActiveSegment;
@@ -10,8 +11,10 @@ import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -167,14 +170,41 @@ public final class OwnedPartition {
    */
   public boolean hasExpiredSegment(SegmentId id) {
     SegmentId firstId =
-        Stream.concat(
-                remoteHistory.stream().flatMap(range -> range.segments().stream()),
-                closedSegments.stream())
-            .map(SegmentInfo::id)
-            .findFirst()
-            .orElseGet(this::getNextSegmentId);
+        streamClosedSegments().map(SegmentInfo::id).findFirst().orElseGet(this::getNextSegmentId);
     return id.branchId() == branchId
         && id.baseOffset() < Math.min(startOffset, firstId.baseOffset());
+  }
+
+  /** Returns the offsets between the start and the end whose records a recovery has given up. */
+  public List<OffsetRange> listGaps() {
+    List<OffsetRange> ranges = new ArrayList<>();
+    streamClosedSegments().forEach(segment -> ranges.add(segment.getOffsetRange()));
+    if (activeSegment != null) {
+      ranges.add(new OffsetRange(activeSegment.getId().baseOffset(), endOffset));
+    }
+    return new OffsetRange(startOffset, endOffset).subtractRanges(ranges);
+  }
+
+  /**
+   * Keeps {@code store} from deleting what it has of {@code formerHistory} in the present gaps. A
+   * voter that was unreachable during the recovery can have the only copy.
+   */
+  public void preserveOmittedSegments(List<HistoryRange> formerHistory, SegmentStore store) {
+    List<OffsetRange> gaps = listGaps();
+    Map<SegmentId, Long> keptLengths = new HashMap<>();
+    streamClosedSegments().forEach(segment -> keptLengths.put(segment.id(), segment.sizeBytes()));
+    store.preserveSegments(
+        listSegments(formerHistory).stream()
+            .filter(segment -> gaps.stream().anyMatch(segment.getOffsetRange()::overlapsRange))
+            .map(SegmentInfo::id)
+            .filter(id -> store.getLength(id) > keptLengths.getOrDefault(id, 0L))
+            .toList());
+  }
+
+  private Stream<SegmentInfo> streamClosedSegments() {
+    return Stream.concat(
+        remoteHistory.stream().flatMap(range -> range.segments().stream()),
+        closedSegments.stream());
   }
 
   boolean hasActiveRecordsBelow(long offset) {

@@ -224,7 +224,9 @@ public final class RecoveryLedger {
         || partition.getRemoteHistory().isEmpty()) {
       return;
     }
+    List<HistoryRange> formerHistory = partition.getRemoteHistory();
     if (partition.replaceRemoteHistory(history)) {
+      partition.preserveOmittedSegments(formerHistory, target.store);
       historyVersion++;
       lostBelowOffsets.put(ownership.partitionId(), 0L);
     }

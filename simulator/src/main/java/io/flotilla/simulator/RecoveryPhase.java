@@ -94,8 +94,9 @@ final class RecoveryPhase {
       faults.start();
     }
     runWithin(0, 2_000);
+    List<SimulatedNode> formerNodes = cluster.listNodes();
     loss.loseMajority(mayLoseCatalog, this::startMove);
-    lostNodes = cluster.listNodes().stream().filter(SimulatedNode::isDecommissioned).toList();
+    lostNodes = formerNodes.stream().filter(SimulatedNode::isDecommissioned).toList();
     faults.stop();
     recoverGroups(loss);
     reconciled = true;

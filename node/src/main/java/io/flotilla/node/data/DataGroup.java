@@ -3,6 +3,7 @@ package io.flotilla.node.data;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.node.context.NodeContext;
@@ -169,7 +170,14 @@ public final class DataGroup implements HostedGroup, GroupListener {
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     appends.abandonProposals();
+    GroupState formerState = state;
     state = new GroupState(replica.getGroupId(), context.getStore(), snapshot);
+    for (OwnedPartition former : formerState.getPartitions()) {
+      OwnedPartition partition = state.findPartition(former.getPartitionId());
+      if (partition != null && !former.getRemoteHistory().isEmpty()) {
+        partition.preserveOmittedSegments(former.getRemoteHistory(), context.getStore());
+      }
+    }
     copier.reconcileDownloads(state);
     ages.restartInterval();
   }
@@ -225,6 +233,12 @@ public final class DataGroup implements HostedGroup, GroupListener {
     return partition != null
         && !getState().getRecovery().isReadOnly(id.partitionId())
         && partition.hasExpiredSegment(id);
+  }
+
+  @Override
+  public List<OffsetRange> listGaps(int partitionId) {
+    OwnedPartition partition = state.findPartition(partitionId);
+    return partition == null ? List.of() : partition.listGaps();
   }
 
   @Override

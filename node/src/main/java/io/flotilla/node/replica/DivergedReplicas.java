@@ -17,11 +17,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,6 +95,7 @@ public final class DivergedReplicas {
     host.cancelCatchUp(replica.getGroupId());
     host.getCheckpointer().stopCheckpoints(replica);
     replica.close();
+    List<SegmentInfo> namedSegments = SegmentReferences.listNamedSegments(replica);
     // Unapplied entries can be acknowledged too. Those of the catalog would publish a topology.
     if (replica.getGroupId() != Topology.CATALOG_GROUP_ID) {
       replica
@@ -102,10 +103,10 @@ public final class DivergedReplicas {
           .replaySurvivingEntries(
               manifest.raftState().entries(), /* fenceEpoch= */ 0, /* intactPrefixes= */ List.of());
     }
-    var export = new Export(manifest, listLogFiles(replica, directory));
+    var export = new Export(manifest, listLogFiles(replica, namedSegments, directory));
     long clusterId = context.getClusterId();
     store.syncUrgently(
-        SegmentReferences.listSegmentIds(replica),
+        export.logFiles().stream().map(LogFile::segmentId).toList(),
         () ->
             executor.submit(
                 () -> {
@@ -115,8 +116,12 @@ public final class DivergedReplicas {
                 this::runExport));
   }
 
-  /** The latest segments come first, because they are the ones that differ from the group's. */
-  private List<LogFile> listLogFiles(Replica replica, String directory) {
+  /**
+   * The latest segments come first, because they are the ones that differ from the group's. {@code
+   * namedSegments} add the copies of remote history, whose holder can be lost.
+   */
+  private List<LogFile> listLogFiles(
+      Replica replica, List<SegmentInfo> namedSegments, String directory) {
     Map<Integer, String> partitionNames = new HashMap<>();
     for (Topic topic : context.listTopics()) {
       for (int index = 0; index < topic.partitionIds().length; index++) {
@@ -124,6 +129,10 @@ public final class DivergedReplicas {
       }
     }
     List<SegmentExtent> segments = new ArrayList<>(replica.getGroup().listStoredSegments());
+    Set<SegmentId> storedIds = segments.stream().map(SegmentExtent::id).collect(Collectors.toSet());
+    namedSegments.stream()
+        .filter(segment -> !storedIds.contains(segment.id()) && store.getLength(segment.id()) > 0)
+        .forEach(segments::add);
     segments.sort(Comparator.comparingLong(SegmentExtent::maxTimestamp).reversed());
     List<LogFile> logFiles = new ArrayList<>();
     for (SegmentExtent segment : segments) {
@@ -145,12 +154,9 @@ public final class DivergedReplicas {
     host.deleteReplica(
         manifest.groupId(),
         manifest.member().replicaId(),
-        () -> {
-          Set<SegmentId> sharedIds = new HashSet<>();
-          host.listReplicas()
-              .forEach(other -> sharedIds.addAll(SegmentReferences.listSegmentIds(other)));
-          exportSegments(export, 0, sharedIds);
-        });
+        () ->
+            exportSegments(
+                export, 0, SegmentReferences.collectNamedIds(host.listReplicas().stream())));
   }
 
   /** Exports the segments from {@code index} on. Those of {@code sharedIds} stay in the store. */

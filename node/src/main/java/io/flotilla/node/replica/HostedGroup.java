@@ -1,6 +1,7 @@
 package io.flotilla.node.replica;
 
 import io.flotilla.cluster.protocol.StateMachine;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -42,6 +43,11 @@ public interface HostedGroup extends StateMachine {
    */
   default boolean hasExpiredSegment(SegmentId id) {
     return false;
+  }
+
+  /** Returns the offsets that recoveries have given up, if the group owns the partition. */
+  default List<OffsetRange> listGaps(int partitionId) {
+    return List.of();
   }
 
   default Stream<SegmentExtent> streamSegments() {

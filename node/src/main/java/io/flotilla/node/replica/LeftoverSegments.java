@@ -6,7 +6,6 @@ import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +21,17 @@ final class LeftoverSegments {
   private final ReplicaHost host;
   private final Replica replica;
   private final ReuseVerifier verifier;
-  private final Set<SegmentId> sharedIds = new HashSet<>();
+  private final Set<SegmentId> sharedIds;
 
   LeftoverSegments(SegmentStore store, ReplicaHost host, Replica replica) {
     this.store = store;
     this.host = host;
     this.replica = replica;
     verifier = host.getVerifier();
-    host.listReplicas().stream()
-        .filter(other -> other.getGroupId() != replica.getGroupId())
-        .forEach(other -> sharedIds.addAll(SegmentReferences.listSegmentIds(other)));
+    sharedIds =
+        SegmentReferences.collectNamedIds(
+            host.listReplicas().stream()
+                .filter(other -> other.getGroupId() != replica.getGroupId()));
   }
 
   /**

@@ -30,6 +30,7 @@ public final class RemovalCheck {
 
   private final NodeContext context;
   private final ReplicaHost host;
+  private final GapSearch gapSearch;
   private final Set<Replica> checkedReplicas = new HashSet<>();
 
   private BiPredicate<Integer, TermHistory> discardedLogTest = (_, _) -> false;
@@ -37,9 +38,11 @@ public final class RemovalCheck {
   RemovalCheck(NodeContext context, ReplicaHost host) {
     this.context = context;
     this.host = host;
+    gapSearch = new GapSearch(context, host);
   }
 
   void serveQueries() {
+    gapSearch.serveQueries();
     context
         .getMessenger()
         .serve(GET_TERM_HISTORY, (_, query, responder) -> responder.accept(getHistory(query)));
@@ -150,7 +153,26 @@ public final class RemovalCheck {
               .anyMatch(
                   history ->
                       history.lastEntry().compareTo(ReplicaRecovery.findLastEntry(replica)) > 0)) {
-            host.deleteReplica(groupId, replica.getMember().replicaId(), callback);
+            deleteUnlessFillingGap(replica, callback);
+          }
+        });
+  }
+
+  /** The voter can have the only copy of records that a recovery of any group has given up. */
+  private void deleteUnlessFillingGap(Replica replica, Runnable callback) {
+    checkedReplicas.add(replica);
+    gapSearch.compareWithGaps(
+        replica,
+        result -> {
+          checkedReplicas.remove(replica);
+          if (!replica.equals(host.findReplica(replica.getGroupId()))) {
+            return;
+          }
+          switch (result) {
+            case OVERLAP -> host.getDivergedReplicas().exportReplica(replica);
+            case NO_OVERLAP ->
+                host.deleteReplica(replica.getGroupId(), replica.getMember().replicaId(), callback);
+            case NO_RESPONSE -> {}
           }
         });
   }

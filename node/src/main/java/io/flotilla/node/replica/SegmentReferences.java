@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The stored segments that one replica needs, now or after a restart. */
@@ -68,6 +69,20 @@ final class SegmentReferences {
   /** Returns the segments that the applied state of {@code replica} names. */
   static List<SegmentId> listSegmentIds(Replica replica) {
     return streamSegments(replica).map(SegmentExtent::id).toList();
+  }
+
+  /**
+   * A replica that has just restarted can have copied history whose handoff it has yet to apply.
+   */
+  static List<SegmentInfo> listNamedSegments(Replica replica) {
+    return replica.getGroup().listSurvivorSegments(replica.getRaft().listUnappliedEntries());
+  }
+
+  static Set<SegmentId> collectNamedIds(Stream<Replica> replicas) {
+    return replicas
+        .flatMap(replica -> listNamedSegments(replica).stream())
+        .map(SegmentInfo::id)
+        .collect(Collectors.toSet());
   }
 
   static Stream<SegmentExtent> streamSegments(Replica replica) {

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the durable and intact prefixes of a list of segments in the local store. */
 final class SegmentSearch {
@@ -79,13 +79,7 @@ final class SegmentSearch {
     if (setAsideReplicas.findPosition(groupId) != null) {
       return new HashSet<>(host.getCheckpointer().getRegistry().listRetainedSegments());
     }
-    Replica replica = host.findReplica(groupId);
-    // A replica that has just restarted can have copied history whose handoff it has yet to apply.
-    return replica == null
-        ? Set.of()
-        : replica.getGroup().listSurvivorSegments(replica.getRaft().listUnappliedEntries()).stream()
-            .map(SegmentInfo::id)
-            .collect(Collectors.toSet());
+    return SegmentReferences.collectNamedIds(Stream.ofNullable(host.findReplica(groupId)));
   }
 
   private void startSearch(Predicate<Recovery.SegmentQuery> isEligible) {

@@ -1,12 +1,17 @@
 package io.flotilla.simulator.scenario;
 
+import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.partition.GroupState;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +40,97 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     recoverGroups();
     resumePartitions();
     client.expectGap(0, client.getEndOffset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningVoterSetsAsideHistoryThatRecoveryHasOmitted(boolean installsSnapshot) {
+    cluster.addNodes(1);
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    List<SegmentInfo> history = recoverWithoutVoter(voter);
+    if (installsSnapshot) {
+      appendBeyondLogTail();
+    }
+
+    cluster.startNode(voter);
+    cluster.runFor(ofSeconds(5));
+    frames.stopDropping();
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(history)
+        .isNotEmpty()
+        .allSatisfy(
+            segment ->
+                assertThat(cluster.getDisk(voter.getNodeId()).listAllFiles())
+                    .anyMatch(
+                        path ->
+                            path.matches(
+                                "segments/%d-%d-.*[.]surplus"
+                                    .formatted(
+                                        client.getPartitionId(), segment.id().baseOffset()))));
+  }
+
+  @Test
+  void replacedVoterExportsHistoryThatRecoveryHasOmitted() {
+    cluster.addNodes(1);
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+    List<SegmentInfo> history = recoverWithoutVoter(voter);
+    cluster.waitUntil(() -> !cluster.listVoters(DESTINATION).contains(voter));
+    cluster.runFor(ofSeconds(1));
+
+    cluster.startNode(voter);
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertThat(history)
+        .isNotEmpty()
+        .allSatisfy(
+            segment ->
+                assertThat(cluster.getDisk(voter.getNodeId()).listAllFiles())
+                    .anyMatch(
+                        path ->
+                            path.matches(
+                                "diverged/.*/%020d[.]log".formatted(segment.id().baseOffset()))));
+  }
+
+  @Test
+  void exportKeepsSegmentsOfUnappliedActivation() {
+    SimulatedNode node = addSourceVoterToDestination();
+    List<SimulatedNode> sourceVoters = new ArrayList<>(cluster.listVoters(SOURCE));
+    sourceVoters.remove(node);
+    sourceVoters.addFirst(node);
+    cluster.transferLeadership(
+        DESTINATION,
+        cluster.listVoters(DESTINATION).stream()
+            .filter(voter -> !voter.equals(node))
+            .findFirst()
+            .orElseThrow());
+    GroupState destinationState = getState(DESTINATION);
+    SegmentId segmentId = findPartition(SOURCE).getActiveSegment().getId();
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    frames.dropFrames(
+        frame ->
+            frame.isAddressedTo(node)
+                && (frame.hasEndpoint("raft-replication") || frame.hasEndpoint("raft-control"))
+                && destinationState.findPartition(client.getPartitionId()) != null);
+    loseMajorityAfter(
+        sourceVoters,
+        () -> {
+          operationIds.add(activateMove(DESTINATION));
+          cluster.runFor(ofMillis(200));
+        });
+    recoverGroups(SOURCE);
+
+    cluster.startNode(node);
+    cluster.waitUntil(
+        () ->
+            cluster.getDisk(node.getNodeId()).listAllFiles().stream()
+                .anyMatch(path -> path.matches("diverged/.*/replica")));
+
+    assertThat(ScenarioCluster.getState(node, DESTINATION).findPartition(client.getPartitionId()))
+        .isNull();
+    assertThat(getStore(node).getLength(segmentId)).isPositive();
+    finishMoves();
   }
 
   @ParameterizedTest
@@ -119,6 +215,17 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
 
   private static List<String> listAddresses(List<SimulatedNode> nodes) {
     return nodes.stream().map(node -> node.getMachine().getAddress()).toList();
+  }
+
+  /** Returns the history that only {@code voter} has. */
+  private List<SegmentInfo> recoverWithoutVoter(SimulatedNode voter) {
+    List<SegmentInfo> history = findPartition(DESTINATION).getRemoteHistory().getFirst().segments();
+    long operationId = submitPausedRetirement(voter);
+    recoverGroups();
+    cluster.cancelOperation(operationId);
+    resumePartitions();
+    client.expectGap(0, client.getEndOffset());
+    return history;
   }
 
   /** Begins the recovery of the source without any survivor, and returns the awaited voter. */

@@ -1,5 +1,6 @@
 package io.flotilla.storage.segment;
 
+import io.flotilla.common.log.OffsetRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,10 @@ public sealed interface SegmentExtent permits SegmentInfo, ActiveSegment.State {
 
   /** Returns the offset after the last record. */
   long endOffset();
+
+  default OffsetRange getOffsetRange() {
+    return new OffsetRange(id().baseOffset(), endOffset());
+  }
 
   /** Returns the length of the prefix, including the footer of a closed segment. */
   long sizeBytes();

@@ -346,7 +346,18 @@ public final class SegmentStore {
    * crash, a recently deleted segment can reappear with its earlier durable length.
    */
   public void delete(Collection<SegmentId> ids) {
+    List<SegmentId> preservedIds =
+        findSegments(ids).stream()
+            .filter(segment -> segment.preserved)
+            .map(segment -> segment.id)
+            .toList();
+    setAside(preservedIds);
     removeSegments(ids, syncer::commitDeletions);
+  }
+
+  /** Turns the deletion of the present copies of {@code ids} into {@link #setAside}. */
+  public void preserveSegments(Collection<SegmentId> ids) {
+    findSegments(ids).forEach(segment -> segment.preserved = true);
   }
 
   /**
@@ -356,7 +367,7 @@ public final class SegmentStore {
   public void deleteUrgently(Collection<SegmentId> ids) {
     for (SegmentId id : ids) {
       StoredSegment segment = segments.get(id);
-      if (segment != null && segment.durableLength == segment.getLength()) {
+      if (segment != null && !segment.preserved && segment.durableLength == segment.getLength()) {
         removeFile(segment);
       }
     }
