@@ -1,6 +1,6 @@
-# A move between two nodes' backups leaves its history in no backup
+# A recovery dropped the history of a partition that had moved between two backups
 
-Open. Found by a model-made test of the procedures in the operations manual.
+Found by a model-made test of the procedures in the operations manual.
 
 ## Symptom
 
@@ -10,14 +10,31 @@ partitions equalled their end offsets. The recovery listed all partitions alike,
 
 ## Cause
 
-Inferred, not traced: the source's backups were taken after it had released the history, and the destination's before it had copied it.
-No segment file of any backup had the records. The manual allowed backups of different ages, and compared only end offsets afterwards.
+The first guess was that no backup had the records, because no segment file did. But the WAL of the source's backups had them. The survivor replayed
+the appends, the seal and then the release, which dropped the copy. That release rested on an adoption that the destination's backups predate.
 
 ## Fix
 
-None was attempted in the server. A recovery cannot return bytes that no backup has, but it should name the lost offsets.
-[The manual](../docs/operations.md#restore-from-backups) now takes all backups between two operations, and compares start offsets too.
+- A survivor skips the releases in the rest of its log. The reconciliation drops the copies that prove redundant.
+- A dry run and the end of a recovery name the lost offsets (`OffsetSurvey`). Each node lists the bounds of the ownerships and seals that it knows,
+  and the offsets that it has in segments or unapplied entries. What the latest bounds include and nobody has is lost.
 
-## Test
+## What stays open
 
-`restores.destination_backup_before_move` is an expected failure. Its control takes all backups after the move.
+Once the source has made a checkpoint after the release, no file of either backup has the records, and no recovery can return them. Only a source
+that kept released history until all nodes had been backed up again could prevent that. It does not know of backups, and a move would free no space.
+[The manual](../docs/operations.md#restore-from-backups) therefore takes all backups between two operations.
+
+A dry run reads no segment, so it misses damaged blocks, and counts a partly copied segment as lost. The result after the recovery has neither
+error. Neither names appends after the end of all surviving logs.
+
+## Cost
+
+One call to each running node per dry run, and per `GET /v1/recovery` while partitions are read-only. A node that does not answer delays either by 3 s,
+and the offsets are then reported as unknown. The fields need format version 3.
+
+## Tests
+
+`LostOffsetsScenarioTest.keepsHistoryWhoseReleaseIsOnlyInLogOfBackup` and the case `restores.destination_backup_before_move` failed before the fix.
+`namesHistoryThatNoBackupHas`, `namesMovedHistoryOfLostHolder` and the case `restores.names_of_lost_offsets` check the names.
+`restores.history_in_no_backup` is an expected failure.

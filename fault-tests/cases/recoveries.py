@@ -197,7 +197,7 @@ def test_unreachable_majority(cluster):
     check_cut_off_majority(cluster, try_recovery)
 
 
-def test_uncommitted_append_at_lost_offset(cluster):
+def check_uncommitted_append(cluster, restarts_catalog):
     """The survivor alone has an append. The other voters commit another one, and are then lost."""
     partition = cluster.create_separate_partition()
     check_condition(wire.append_values(cluster, partition, [b"first"]), "No first append")
@@ -217,9 +217,20 @@ def test_uncommitted_append_at_lost_offset(cluster):
     acknowledged = wire.append_values(cluster, partition, [b"committed"], node_ids=lost_ids)
     check_condition(list(acknowledged) == [1], f"{acknowledged=}")
     cluster.kill_nodes(lost_ids)
-    cluster.start_nodes([survivor.node_id])
+    restarted_ids = [1, 2, 3] if restarts_catalog else []
+    cluster.kill_nodes(restarted_ids)
+    cluster.start_nodes([survivor.node_id, *restarted_ids])
     time.sleep(5)
     cluster.recover_group(2)
     stored = wire.read_values(cluster, partition)
     check_condition(0 in stored, "The first append is not readable")
     check_equal(stored.get(1, b"committed")[:20], b"committed")
+
+
+def test_uncommitted_append_at_lost_offset(cluster):
+    check_uncommitted_append(cluster, restarts_catalog=False)
+
+
+def test_uncommitted_append_after_catalog_restart(cluster):
+    """No running process has heard the leader that replaced the append."""
+    check_uncommitted_append(cluster, restarts_catalog=True)

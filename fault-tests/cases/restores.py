@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import re
 import shutil
 import subprocess
 import tarfile
@@ -213,8 +214,7 @@ def back_up_idle_nodes(cluster, node_ids):
         back_up_with_tar(node, ("wal", "replicas", "segments"), lambda _: None)
 
 
-@mark_slow
-def test_destination_backup_before_move(cluster):
+def restore_backups_around_move(cluster, awaits_checkpoint):
     """Partitions move to group 2 after the backups of its nodes, and before those of group 1.
 
     A control run takes all backups after the move.
@@ -229,12 +229,53 @@ def test_destination_backup_before_move(cluster):
     cluster.run_command(f"move {names} --to-group 2 --wait")
     append_records(cluster, 400)
     time.sleep(2)
+    if awaits_checkpoint:
+        sources = [cluster.nodes[node_id] for node_id in NODE_IDS]
+        cluster.stop_nodes(NODE_IDS)
+        cluster.add_nodes(NODE_IDS)
+        wait_until(
+            "the source has deleted the history",
+            lambda: not any(node.list_segment_files() for node in sources),
+            180,
+        )
     back_up_idle_nodes(cluster, NODE_IDS + (destination_ids if cluster.is_control else []))
     cluster.create_topic("after-backups", len(PARTITIONS))
     RecordingProducer(cluster, "after-backups", PARTITIONS).append_records(400)
     append_records(cluster, 400)
     restore_nodes(cluster, NODE_IDS + destination_ids)
-    check_recovery(cluster, producer, 1, 2)
+    return producer
+
+
+@mark_slow
+def test_destination_backup_before_move(cluster):
+    """The WAL of the source's backups has the history and its release."""
+    check_recovery(cluster, restore_backups_around_move(cluster, awaits_checkpoint=False), 1, 2)
+
+
+@mark_slow
+def test_history_in_no_backup(cluster):
+    check_recovery(cluster, restore_backups_around_move(cluster, awaits_checkpoint=True), 1, 2)
+
+
+@mark_slow
+def test_names_of_lost_offsets(cluster):
+    restore_backups_around_move(cluster, awaits_checkpoint=True)
+    for group in ("catalog", 1):
+        time.sleep(5)
+        cluster.recover_group(group)
+    time.sleep(5)
+    outputs = [
+        cluster.run_command(f"group recover 2 {option}")
+        for option in ("--dry-run", "--accept-data-loss")
+    ]
+    expected = [
+        f"auth:{entry['index']} offsets 0 to {entry['start_offset'] - 1}"
+        for entry in cluster.list_partitions("auth")
+        if entry["start_offset"]
+    ]
+    check_condition(expected or cluster.is_control, "No history is lost")
+    named = [re.findall(r"auth:\d+ offsets \d+ to \d+", output) for output in outputs]
+    check_equal(named, [expected, expected])
 
 
 def test_offsets_after_restore_on_new_machines(cluster):

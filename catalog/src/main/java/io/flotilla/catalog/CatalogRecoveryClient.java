@@ -108,7 +108,8 @@ final class CatalogRecoveryClient {
             List.of(),
             Recovery.getGeneration(index),
             survey.computePlanId(
-                survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()));
+                survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()),
+            /* lostOffsets= */ null);
     if (request.dryRun()) {
       callback.accept(plan);
       return;
@@ -135,7 +136,8 @@ final class CatalogRecoveryClient {
             command,
             new int[0],
             /* fenceEpoch= */ 0,
-            survivor.lastEntry()),
+            survivor.lastEntry(),
+            /* committedEntries= */ List.of()),
         RECOVER_TIMEOUT_NANOS,
         response ->
             callback.accept(

@@ -114,7 +114,8 @@ final class FakeGroup {
         partitions.size(),
         partitions.size() * PARTITION_BYTES,
         remoteCount * PARTITION_BYTES,
-        appendsPerSecond);
+        appendsPerSecond,
+        List.of());
   }
 
   GroupResponse handleRequest(GroupRequest request) {

@@ -16,6 +16,7 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
+import io.flotilla.node.replica.SupersededEntries;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.raft.Role;
@@ -214,7 +215,10 @@ final class NodeReporter {
         usage.partitionCount(),
         usage.storedBytes(),
         usage.remoteBytes(),
-        usage.appendsPerSecond());
+        usage.appendsPerSecond(),
+        context.getMessenger().getFormatVersion() >= 3
+            ? SupersededEntries.listCommittedEntries(replica)
+            : List.of());
   }
 
   /** An unknown lag does not count as current, so the report is repeated soon. */

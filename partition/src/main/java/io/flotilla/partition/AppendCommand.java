@@ -1,9 +1,11 @@
 package io.flotilla.partition;
 
+import io.flotilla.common.log.RecordBatches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Builds the log entry that carries a burst of appends.
@@ -22,6 +24,18 @@ public final class AppendCommand {
 
   public static boolean isAppendCommand(byte[] payload) {
     return payload[0] == TYPE;
+  }
+
+  /** Adds the records of each batch in {@code payload} to the count of its partition's ID. */
+  public static void countRecords(byte[] payload, Map<Integer, Long> recordCounts) {
+    ByteBuffer source = ByteBuffer.wrap(payload).position(HEADER_BYTES);
+    while (source.hasRemaining()) {
+      int partitionId = source.getInt();
+      int position = source.position();
+      recordCounts.merge(
+          partitionId, (long) RecordBatches.getRecordCount(payload, position), Long::sum);
+      source.position(position + RecordBatches.getSizeBytes(payload, position));
+    }
   }
 
   public void addBatch(int partitionId, byte[] batch) {

@@ -86,6 +86,16 @@ public final class SurvivorReplay {
     return replay;
   }
 
+  /**
+   * Omits releases, because the owner can be recovered too, from before its copy of the history.
+   * The reconciliation drops redundant copies.
+   */
+  public boolean includesCommand(byte[] command) {
+    return branchId == 0
+        || AppendCommand.isAppendCommand(command)
+        || !(GroupCommand.decode(command) instanceof GroupCommand.ReleaseRange);
+  }
+
   /** A command other than an append can add a partition or change its branch. */
   public void handleAppliedCommand(byte[] command) {
     if (!AppendCommand.isAppendCommand(command)) {

@@ -268,6 +268,7 @@ public sealed interface AdminResponse {
    *     otherwise empty
    * @param partitions the partitions that the group owns or is receiving
    * @param planId changes with the surviving log, and with each known leader
+   * @param lostOffsets null unless all running nodes have answered a dry run for a data group
    */
   @Tag(0x812c007e)
   record RecoveryPlan(
@@ -277,18 +278,32 @@ public sealed interface AdminResponse {
       List<Integer> lostNodes,
       List<String> partitions,
       @Since(2) @Nullable Long generation,
-      @Since(2) @Nullable UUID planId)
-      implements AdminResponse {}
+      @Since(2) @Nullable UUID planId,
+      @Since(3) @Nullable List<LostOffsets> lostOffsets)
+      implements AdminResponse {
+    public RecoveryPlan withLostOffsets(@Nullable List<LostOffsets> offsets) {
+      return new RecoveryPlan(
+          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets);
+    }
+  }
+
+  /** Offsets that were assigned, and whose records no running node has. The end is exclusive. */
+  record LostOffsets(String partition, long startOffset, long endOffset) {}
 
   /**
    * The state of recoveries.
    *
    * @param awaitedGroups the groups without a quorum, which a running recovery waits for
    * @param readOnlyPartitions the partitions that may have lost appends and are not resumed
+   * @param lostOffsets those of the read-only partitions; null while it runs, or if a running node
+   *     has not answered
    */
   @Tag(0xebbd4407)
   record RecoveryStatus(
-      boolean running, List<Integer> awaitedGroups, List<String> readOnlyPartitions)
+      boolean running,
+      List<Integer> awaitedGroups,
+      List<String> readOnlyPartitions,
+      @Since(3) @Nullable List<LostOffsets> lostOffsets)
       implements AdminResponse {}
 
   /** All cluster settings. */

@@ -47,7 +47,7 @@ final class MaintenanceRequests {
       case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
       case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
-      case AdminRequest.GetRecovery _ -> callback.handleResponse(recovery.describeRecovery());
+      case AdminRequest.GetRecovery _ -> recovery.describeRecovery(callback);
       case AdminRequest.ResumePartitions resume -> {
         // The groups resume their partitions before the catalog records it.
         if (context.steps().tryAdmitCommand(new CatalogCommand.ResumePartitions(List.of()))) {

@@ -3,6 +3,7 @@ package io.flotilla.catalog.controller;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
@@ -259,6 +260,12 @@ final class NodeMonitor {
   long getLastLeaderTerm(int groupId) {
     Leader leader = leaders.get(groupId);
     return leader == null ? 0 : leader.term();
+  }
+
+  /** Returns what the last leader of the group has reported, even if that leads no more. */
+  List<EntryId> listCommittedEntries(int groupId) {
+    Leader leader = leaders.get(groupId);
+    return leader == null ? List.of() : leader.leadership().committedEntries();
   }
 
   NodeReport.@Nullable Replica findReplica(int groupId, Member member) {

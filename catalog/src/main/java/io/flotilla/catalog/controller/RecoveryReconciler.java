@@ -116,7 +116,8 @@ final class RecoveryReconciler {
                       new byte[0],
                       new int[0],
                       recovery.getFenceEpoch(),
-                      /* lastEntry= */ null),
+                      /* lastEntry= */ null,
+                      context.nodes().listCommittedEntries(group.groupId())),
                   _ -> onComplete.run()));
     }
   }

@@ -84,9 +84,26 @@ final class RecoveryRequests {
     return new RecoveryRequests(requestContext, messenger, outagesByGroup, survivors);
   }
 
-  AdminResponse describeRecovery() {
+  void describeRecovery(Messenger.Callback<AdminResponse> callback) {
+    List<String> readOnlyNames = listNames(recovery::isReadOnly);
+    if (recovery.isRunning() || readOnlyNames.isEmpty() || !context.hasNodeStates()) {
+      callback.handleResponse(createStatus(readOnlyNames));
+      return;
+    }
+    OffsetSurvey.findLostOffsets(
+        context,
+        /* reconciled= */ true,
+        context::isUp,
+        bounds -> !bounds.sealed() && recovery.isReadOnly(bounds.partitionId()),
+        lostOffsets ->
+            callback.handleResponse(
+                new AdminResponse.RecoveryStatus(
+                    /* running= */ false, List.of(), readOnlyNames, lostOffsets)));
+  }
+
+  private AdminResponse createStatus(List<String> readOnlyNames) {
     return new AdminResponse.RecoveryStatus(
-        recovery.isRunning(), listAwaitedGroupIds(), listNames(recovery::isReadOnly));
+        recovery.isRunning(), listAwaitedGroupIds(), readOnlyNames, /* lostOffsets= */ null);
   }
 
   /**
@@ -166,7 +183,7 @@ final class RecoveryRequests {
       SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
     Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
     if (next == null) {
-      callback.handleResponse(describeRecovery());
+      callback.handleResponse(createStatus(listNames(recovery::isReadOnly)));
       return;
     }
     context
@@ -245,17 +262,29 @@ final class RecoveryRequests {
       nodeId = survivor == null ? placeEmptyGroup() : survivor.member().nodeId();
     }
     long lastIndex = Math.max(recorded.index(), survivingIndex);
+    IntSet affectedIds = listAffectedPartitions(context.getPartitions(), groupId);
     var plan =
         new AdminResponse.RecoveryPlan(
             groupId,
             nodeId,
             repeated || survivor != null,
             survey.listLostNodeIds(CatalogState.listNodeIds(recorded.voters())),
-            listNames(listAffectedPartitions(context.getPartitions(), groupId)::contains),
+            listNames(affectedIds::contains),
             Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
             createPlanId(
-                survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex));
-    if (request.dryRun() || repeated) {
+                survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex),
+            /* lostOffsets= */ null);
+    if (request.dryRun()) {
+      // The owner of any other sealed partition can merely be down.
+      OffsetSurvey.findLostOffsets(
+          context,
+          /* reconciled= */ false,
+          survey::hasAnswered,
+          bounds -> !bounds.sealed() || affectedIds.contains(bounds.partitionId()),
+          lostOffsets -> callback.handleResponse(plan.withLostOffsets(lostOffsets)));
+      return;
+    }
+    if (repeated) {
       callback.handleResponse(plan);
       return;
     }

@@ -2,6 +2,7 @@ package io.flotilla.cli.admin;
 
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
@@ -11,6 +12,8 @@ import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,7 +24,7 @@ import picocli.CommandLine.Parameters;
 public final class GroupCommand {
   /** The plan's fields, and those of the status after the recovery. */
   private record Outcome(
-      @JsonUnwrapped AdminResponse.RecoveryPlan plan,
+      @JsonUnwrapped @JsonIgnoreProperties("lost_offsets") AdminResponse.RecoveryPlan plan,
       @JsonUnwrapped AdminResponse.RecoveryStatus status) {}
 
   @Command(
@@ -51,7 +54,8 @@ public final class GroupCommand {
     if (dryRun || confirmation.isRequired()) {
       String text =
           formatPlan(plan)
-              + formatPartitions("may lose appends and will be read-only", plan.partitions());
+              + formatPartitions("may lose appends and will be read-only", plan.partitions())
+              + (groupId == CATALOG_GROUP_ID ? "" : formatLostOffsets(plan.lostOffsets()));
       if (dryRun) {
         output.printResult(plan, text);
         return;
@@ -105,8 +109,25 @@ public final class GroupCommand {
               Names.formatRecoveryCommand(status.awaitedGroups().getFirst()));
     }
     return formatPartitions(
-        "may have lost appends and are read-only until 'flotilla partition resume'",
-        status.readOnlyPartitions());
+            "may have lost appends and are read-only until 'flotilla partition resume'",
+            status.readOnlyPartitions())
+        + (status.readOnlyPartitions().isEmpty() ? "" : formatLostOffsets(status.lostOffsets()));
+  }
+
+  private static String formatLostOffsets(@Nullable List<AdminResponse.LostOffsets> lostOffsets) {
+    if (lostOffsets == null) {
+      return "\nThe lost offsets are unknown, because not all running nodes have reported theirs.";
+    }
+    return lostOffsets.isEmpty()
+        ? ""
+        : lostOffsets.stream()
+            .map(
+                lost ->
+                    "%s offsets %d to %d"
+                        .formatted(lost.partition(), lost.startOffset(), lost.endOffset() - 1))
+            .collect(
+                Collectors.joining(
+                    "\n", "\nThese records are LOST, besides any after the surviving logs:\n", ""));
   }
 
   private static String formatPartitions(String predicate, List<String> partitions) {

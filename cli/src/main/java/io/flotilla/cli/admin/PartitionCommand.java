@@ -66,8 +66,7 @@ public final class PartitionCommand {
       throw CommandException.createUsageError("give either partitions or --all");
     }
     if (confirmation.isRequired()) {
-      ConfirmationOptions.requestConfirmation(
-          "New records will take the offsets of lost ones, and history before a lost segment will be deleted.");
+      ConfirmationOptions.requestConfirmation("New records will take the offsets of lost ones.");
     }
     var status =
         admin

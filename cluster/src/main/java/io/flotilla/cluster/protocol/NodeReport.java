@@ -1,6 +1,7 @@
 package io.flotilla.cluster.protocol;
 
 import io.flotilla.raft.Configuration;
+import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
@@ -70,6 +71,7 @@ public record NodeReport(
    * @param members all members of {@code configuration}, the leader included
    * @param storedBytes the size of one replica's segments
    * @param remoteBytes history of owned partitions that is not adopted yet
+   * @param committedEntries the last committed entry of each of the latest terms, in order
    */
   public record Leadership(
       Configuration configuration,
@@ -78,7 +80,8 @@ public record NodeReport(
       int partitionCount,
       long storedBytes,
       long remoteBytes,
-      double appendsPerSecond) {}
+      double appendsPerSecond,
+      @Since(3) List<EntryId> committedEntries) {}
 
   /**
    * A member as the leader sees it.

@@ -1,5 +1,6 @@
 package io.flotilla.cluster.protocol;
 
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.raft.Configuration;
@@ -35,6 +36,10 @@ public final class Recovery {
   /** Served by every node that supports format version 3. Answers Accepted. */
   public static final Endpoint<CloseReplica, GroupResponse> CLOSE =
       Endpoint.create("close-replica", Lane.CONTROL, CloseReplica.class, GroupResponse.class);
+
+  /** Served by every node that supports format version 3. */
+  public static final Endpoint<Endpoint.Empty, NodeOffsets> LIST_OFFSETS =
+      Endpoint.create("list-stored-offsets", Lane.BULK, Endpoint.Empty.class, NodeOffsets.class);
 
   private static final int INDEX_BITS = 40;
   private static final int TERM_BITS = 20;
@@ -83,6 +88,7 @@ public final class Recovery {
    * @param partitionIds empty; only release 0.1 uses it
    * @param fenceEpoch for a data group: the epoch of the recovery
    * @param lastEntry for the catalog: where the surviving log ended at the survey
+   * @param committedEntries for a data group: those that its last known leader has reported
    */
   public record RecoverReplica(
       int groupId,
@@ -90,7 +96,8 @@ public final class Recovery {
       byte[] catalogCommand,
       int[] partitionIds,
       @Since(2) int fenceEpoch,
-      @Since(2) @Nullable EntryId lastEntry) {}
+      @Since(2) @Nullable EntryId lastEntry,
+      @Since(3) List<EntryId> committedEntries) {}
 
   /**
    * What a data group owns and holds.
@@ -155,6 +162,25 @@ public final class Recovery {
    */
   public record StoredPrefixes(
       Map<Integer, SegmentInfo> prefixes, @Since(2) Map<Integer, Integer> lastLeaderEpochs) {}
+
+  /** The replicas of data groups on a node, including those that are set aside. */
+  public record NodeOffsets(List<ReplicaOffsets> replicas) {}
+
+  /**
+   * The offsets that a replica knows of, and those that it has, by partition ID.
+   *
+   * @param storedRanges what it has of its own and held segments, and at most has in its log
+   * @param copiedRanges the complete segments that its node has, also of remote history
+   */
+  public record ReplicaOffsets(
+      int groupId,
+      EntryId lastEntry,
+      List<LogBounds> bounds,
+      Map<Integer, List<OffsetRange>> storedRanges,
+      Map<Integer, List<OffsetRange>> copiedRanges) {}
+
+  /** The offsets of a partition during its ownership in {@code epoch}, or at the seal of that. */
+  public record LogBounds(int partitionId, int epoch, boolean sealed, OffsetRange offsets) {}
 
   /** An owned partition. {@code lostBelowOffset} is null unless it is read-only. */
   public record Ownership(

@@ -7,6 +7,13 @@ import java.util.List;
 
 /** The offsets of a partition from {@code startOffset} up to, but excluding, {@code endOffset}. */
 public record OffsetRange(long startOffset, long endOffset) {
+  private static final OffsetRange ALL = new OffsetRange(0, Long.MAX_VALUE);
+
+  /** Returns the union of {@code ranges} as the fewest ranges, in order. */
+  public static List<OffsetRange> mergeRanges(Collection<OffsetRange> ranges) {
+    return ALL.subtractRanges(ALL.subtractRanges(ranges));
+  }
+
   public boolean overlapsRange(OffsetRange other) {
     return startOffset < other.endOffset && other.startOffset < endOffset;
   }

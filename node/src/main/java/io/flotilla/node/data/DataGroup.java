@@ -2,6 +2,7 @@ package io.flotilla.node.data;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
@@ -242,6 +243,11 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   @Override
+  public List<Recovery.LogBounds> listLogBounds() {
+    return RecoveryTranslation.listLogBounds(state);
+  }
+
+  @Override
   public IntSet findOwnedPartitions(List<byte[]> commands) {
     IntSet partitionIds = new IntOpenHashSet();
     state.getPartitions().forEach(partition -> partitionIds.add(partition.getPartitionId()));
@@ -269,7 +275,8 @@ public final class DataGroup implements HostedGroup, GroupListener {
         SurvivorReplay.begin(
             state, context.getStore(), replica.getGroupId(), fenceEpoch, intactPrefixes);
     for (Entry entry : entries) {
-      if (entry.payload() instanceof Payload.Command command) {
+      if (entry.payload() instanceof Payload.Command command
+          && replay.includesCommand(command.data())) {
         applyCommand(entry.index(), entry.term(), command.data());
         replay.handleAppliedCommand(command.data());
       }

@@ -4,6 +4,7 @@ import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -122,6 +123,30 @@ final class RecoveryTranslation {
             copies,
             seals,
             computeFirstLeaderEpoch(group)));
+  }
+
+  static List<Recovery.LogBounds> listLogBounds(GroupState state) {
+    List<Recovery.LogBounds> bounds = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      bounds.add(
+          new Recovery.LogBounds(
+              partition.getPartitionId(),
+              partition.getOwnership().epoch(),
+              /* sealed= */ false,
+              new OffsetRange(partition.getStartOffset(), partition.getEndOffset())));
+    }
+    state
+        .getLedger()
+        .getSealedLogs()
+        .forEach(
+            (partitionId, log) ->
+                bounds.add(
+                    new Recovery.LogBounds(
+                        partitionId,
+                        log.epoch(),
+                        /* sealed= */ true,
+                        new OffsetRange(log.startOffset(), log.endOffset()))));
+    return bounds;
   }
 
   /** Owned partitions count too, because a recovered catalog can have lost their topic. */

@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.raft.Entry;
@@ -47,6 +48,11 @@ public interface HostedGroup extends StateMachine {
 
   /** Returns the offsets that recoveries have given up, if the group owns the partition. */
   default List<OffsetRange> listGaps(int partitionId) {
+    return List.of();
+  }
+
+  /** Returns the bounds of the partitions that the group owns or has sealed. */
+  default List<Recovery.LogBounds> listLogBounds() {
     return List.of();
   }
 

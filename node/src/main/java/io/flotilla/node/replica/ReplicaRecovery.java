@@ -73,6 +73,10 @@ public final class ReplicaRecovery {
         (_, request, responder) ->
             SegmentSearch.findSegments(
                 context, host, setAsideReplicas, request.queries(), responder));
+    messenger.serve(
+        Recovery.LIST_OFFSETS,
+        (_, _, responder) ->
+            new OffsetListing(context.getStore(), host, setAsideReplicas).listOffsets(responder));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -227,6 +231,7 @@ public final class ReplicaRecovery {
         Math.max(
             Recovery.getFirstTerm(index), survivor == null ? 0 : survivor.getRaft().getTerm() + 1);
     byte[] snapshot = new byte[0];
+    List<Entry> entries = survivor == null ? List.of() : listSurvivingEntries(survivor, request);
     if (survivor != null) {
       // The verifier ends the repairs of the bytes that the recovery gives up.
       host.getVerifier()
@@ -235,10 +240,7 @@ public final class ReplicaRecovery {
                   .map(SegmentInfo::id)
                   .filter(context.getTransfer()::isRepairing)
                   .toList());
-      survivor
-          .getGroup()
-          .replaySurvivingEntries(
-              listSurvivingEntries(survivor), request.fenceEpoch(), intactPrefixes);
+      survivor.getGroup().replaySurvivingEntries(entries, request.fenceEpoch(), intactPrefixes);
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();
@@ -266,7 +268,9 @@ public final class ReplicaRecovery {
                 Map.of(),
                 snapshot,
                 /* commitIndex= */ 0,
-                request.groupId() == CATALOG_GROUP_ID ? List.of() : listTermEnds(survivor)));
+                request.groupId() == CATALOG_GROUP_ID
+                    ? List.of()
+                    : listTermEnds(survivor, entries)));
     listFirstCommands(request)
         .forEach(command -> recovered.getGroup().applyCommand(index, term, command));
     return recovered;
@@ -278,12 +282,12 @@ public final class ReplicaRecovery {
    * issue the same IDs, and the topology has the effects of the committed ones. All commands that
    * found a cluster are equal.
    */
-  private static List<Entry> listSurvivingEntries(Replica survivor) {
-    List<Entry> entries = survivor.getRaft().listUnappliedEntries();
+  private static List<Entry> listSurvivingEntries(
+      Replica survivor, Recovery.RecoverReplica request) {
     if (survivor.getGroupId() != CATALOG_GROUP_ID) {
-      return entries;
+      return SupersededEntries.listRemainingEntries(survivor, request.committedEntries());
     }
-    return entries.stream()
+    return survivor.getRaft().listUnappliedEntries().stream()
         .filter(
             entry ->
                 entry.index() <= survivor.getRaft().getCommitIndex()
@@ -294,13 +298,13 @@ public final class ReplicaRecovery {
   }
 
   /** Lets a lost member that returns find out whether it has entries that the survivor lacked. */
-  private static List<EntryId> listTermEnds(@Nullable Replica survivor) {
+  private static List<EntryId> listTermEnds(@Nullable Replica survivor, List<Entry> entries) {
     if (survivor == null) {
       return List.of(SegmentReferences.FIRST_ENTRY);
     }
     List<EntryId> termEnds = survivor.getCommits().listTermEnds();
     EntryId lastEntry = survivor.getAppliedEntry();
-    for (Entry entry : survivor.getRaft().listUnappliedEntries()) {
+    for (Entry entry : entries) {
       if (entry.term() != lastEntry.term()) {
         termEnds = TermHistory.appendTermEnd(termEnds, lastEntry);
       }

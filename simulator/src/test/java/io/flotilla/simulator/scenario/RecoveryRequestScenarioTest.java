@@ -95,7 +95,8 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
             new byte[0],
             new int[0],
             /* fenceEpoch= */ 0,
-            /* lastEntry= */ null);
+            /* lastEntry= */ null,
+            /* committedEntries= */ List.of());
 
     assertThat(cluster.callNode(node, Recovery.RECOVER, request))
         .isInstanceOf(GroupResponse.Refused.class);

@@ -1,0 +1,151 @@
+package io.flotilla.catalog.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.PartitionNames;
+import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.common.log.OffsetRange;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the offsets that a surviving replica knows of, and that none has. It changes nothing. Of
+ * each group, only the most up-to-date replica counts, and the history that the owner's members
+ * have copied.
+ */
+final class OffsetSurvey {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final BinaryOperator<Recovery.LogBounds> LATER_BOUNDS =
+      BinaryOperator.maxBy(
+          Comparator.comparingInt(Recovery.LogBounds::epoch)
+              .thenComparing(Recovery.LogBounds::sealed));
+
+  private final Map<Integer, Recovery.LogBounds> latestBounds = new HashMap<>();
+  private final Map<Integer, Recovery.LogBounds> latestSeals = new HashMap<>();
+  private final Map<Integer, List<OffsetRange>> survivingRanges = new HashMap<>();
+
+  private OffsetSurvey(Collection<Recovery.NodeOffsets> responses, boolean reconciled) {
+    List<Recovery.ReplicaOffsets> replicas =
+        responses.stream().flatMap(response -> response.replicas().stream()).toList();
+    Map<Integer, Recovery.ReplicaOffsets> bestByGroup =
+        replicas.stream()
+            .collect(
+                Collectors.toMap(
+                    Recovery.ReplicaOffsets::groupId,
+                    replica -> replica,
+                    BinaryOperator.maxBy(
+                        Comparator.comparing(Recovery.ReplicaOffsets::lastEntry))));
+    for (Recovery.ReplicaOffsets best : bestByGroup.values()) {
+      addRanges(best.storedRanges());
+      for (Recovery.LogBounds bounds : best.bounds()) {
+        latestBounds.merge(bounds.partitionId(), bounds, LATER_BOUNDS);
+        if (bounds.sealed()) {
+          latestSeals.merge(bounds.partitionId(), bounds, LATER_BOUNDS);
+        }
+      }
+    }
+    if (!reconciled) {
+      replicas.forEach(this::addCopiedRanges);
+    }
+  }
+
+  /** The reconciliation gives a holder to what a member of the owner has copied. */
+  private void addCopiedRanges(Recovery.ReplicaOffsets replica) {
+    for (Recovery.LogBounds bounds : replica.bounds()) {
+      if (!bounds.sealed() && isLatestOwnership(bounds)) {
+        addRanges(
+            Map.of(
+                bounds.partitionId(),
+                replica.copiedRanges().getOrDefault(bounds.partitionId(), List.of())));
+      }
+    }
+  }
+
+  /**
+   * {@code callback} gets null unless all nodes of {@code isSurveyed} have answered. {@code
+   * isIncluded} selects partitions by their latest bounds.
+   */
+  static void findLostOffsets(
+      ControllerContext context,
+      boolean reconciled,
+      IntPredicate isSurveyed,
+      Predicate<Recovery.LogBounds> isIncluded,
+      Consumer<@Nullable List<AdminResponse.LostOffsets>> callback) {
+    Messenger messenger = context.steps().getMessenger();
+    if (messenger.getFormatVersion() < 3) {
+      callback.accept(null);
+      return;
+    }
+    List<Integer> nodeIds =
+        context.getFleet().listNodes().stream()
+            .map(CatalogNode::getNodeId)
+            .filter(isSurveyed::test)
+            .toList();
+    messenger.callAll(
+        nodeIds,
+        Recovery.LIST_OFFSETS,
+        new Endpoint.Empty(),
+        TIMEOUT_NANOS,
+        responses ->
+            callback.accept(
+                responses.size() < nodeIds.size()
+                    ? null
+                    : new OffsetSurvey(responses.values(), reconciled)
+                        .listLostOffsets(context, isIncluded)));
+  }
+
+  private List<AdminResponse.LostOffsets> listLostOffsets(
+      ControllerContext context, Predicate<Recovery.LogBounds> isIncluded) {
+    int fenceEpoch = context.state().getRecovery().getFenceEpoch();
+    List<AdminResponse.LostOffsets> lostOffsets = new ArrayList<>();
+    PartitionNames.findNames(context.state().listTopics(), latestBounds::containsKey)
+        .forEach(
+            (partitionId, name) -> {
+              Recovery.LogBounds bounds = requireNonNull(latestBounds.get(partitionId));
+              if (isIncluded.test(bounds)) {
+                for (OffsetRange range : listLostRanges(bounds, fenceEpoch)) {
+                  lostOffsets.add(
+                      new AdminResponse.LostOffsets(name, range.startOffset(), range.endOffset()));
+                }
+              }
+            });
+    return lostOffsets;
+  }
+
+  /** A partition that the recovery with {@code fenceEpoch} has restored starts after its loss. */
+  private List<OffsetRange> listLostRanges(Recovery.LogBounds bounds, int fenceEpoch) {
+    Recovery.LogBounds seal = latestSeals.get(bounds.partitionId());
+    long startOffset = bounds.offsets().startOffset();
+    if (seal != null && bounds.epoch() == fenceEpoch) {
+      startOffset = Math.min(startOffset, seal.offsets().startOffset());
+    }
+    return new OffsetRange(startOffset, bounds.offsets().endOffset())
+        .subtractRanges(survivingRanges.getOrDefault(bounds.partitionId(), List.of()));
+  }
+
+  private boolean isLatestOwnership(Recovery.LogBounds bounds) {
+    Recovery.LogBounds latest = latestBounds.get(bounds.partitionId());
+    return latest != null && !latest.sealed() && latest.epoch() == bounds.epoch();
+  }
+
+  private void addRanges(Map<Integer, List<OffsetRange>> rangesByPartition) {
+    rangesByPartition.forEach(
+        (partitionId, ranges) ->
+            survivingRanges.computeIfAbsent(partitionId, _ -> new ArrayList<>()).addAll(ranges));
+  }
+}

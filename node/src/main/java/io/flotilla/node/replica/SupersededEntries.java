@@ -1,0 +1,49 @@
+package io.flotilla.node.replica;
+
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.raft.Entry;
+import io.flotilla.raft.EntryId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Finds the entries of a survivor that a later leader has replaced. They were never committed, and
+ * their offsets belong to other appends. The evidence is that leader's last report to the catalog.
+ */
+public final class SupersededEntries {
+  private static final int REPORTED_TERM_COUNT = 8;
+
+  private SupersededEntries() {}
+
+  /** Returns the last committed entry of each of the latest terms of {@code leader}. */
+  public static List<EntryId> listCommittedEntries(Replica leader) {
+    List<EntryId> termEnds = leader.getCommits().listTermEnds();
+    return Stream.concat(
+            termEnds.stream().skip(Math.max(0, termEnds.size() + 1 - REPORTED_TERM_COUNT)),
+            Stream.of(leader.getAppliedEntry()))
+        .toList();
+  }
+
+  /** Returns the unapplied entries of {@code survivor} that precede the first superseded one. */
+  static List<Entry> listRemainingEntries(Replica survivor, List<EntryId> committedEntries) {
+    List<Entry> entries = survivor.getRaft().listUnappliedEntries();
+    if (committedEntries.isEmpty()) {
+      return entries;
+    }
+    EntryId lastEntry = committedEntries.getLast();
+    var history =
+        new TermHistory(committedEntries.subList(0, committedEntries.size() - 1), lastEntry);
+    EntryId localEntry = survivor.getRaft().getCommittedEntry();
+    // A recovered or rolled-back majority has replaced entries that can have been acknowledged.
+    if (Recovery.getGeneration(lastEntry.index()) != Recovery.getGeneration(localEntry.index())
+        || history.excludesEntry(localEntry)) {
+      return entries;
+    }
+    return entries.stream()
+        .takeWhile(
+            entry ->
+                entry.term() >= lastEntry.term()
+                    || !history.excludesEntry(new EntryId(entry.term(), entry.index())))
+        .toList();
+  }
+}
