@@ -78,9 +78,8 @@ The first version compared epochs without a ReadIndex round. In 1 of 300 seeds a
 
 These limits remain:
 
-- Operation IDs are reissued.
 - A lost partition whose topic no reachable node knows keeps its ID and records, but gets no topic.
-- If the catalog exceeds the lost version first, and no ID was lost, nothing restores lost retention limits or users.
+- [Some changes of retention and users](lost-retention-and-users.md) stay hidden.
 - If a data group's majority also loses a move's seal, two groups own the partition. Neither copy is deleted.
 
 ## Not detected

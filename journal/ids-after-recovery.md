@@ -10,6 +10,6 @@ Found by a model-made review, and reproduced in the simulator.
 Only the survivor applies either change, and publishes it as a snapshot, so no format changes.
 
 **Cost and limits.** Operation IDs have seven digits after a recovery of the catalog. Two empty restarts from one backup of the catalog,
-or after generation 32, are separated only by the clock, modulo 99 days. A catalog that is rolled back without a recovery still reissues operation IDs.
+or after generation 32, are separated only by the clock, modulo 99 days.
 
 **Test.** Both tests of `ReissuedIdScenarioTest` failed before the fix.

@@ -61,9 +61,7 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 
 - A duplicate of a refused operation can still start it, if it is over 10 s late or reaches a new leader of the catalog.
 - A deletion by a lost catalog that is not yet applied when the fence is proposed still releases the partition's history.
-- A peer whose segment file vanishes while a survivor copies it can delay the recovery until that peer stops.
 - If a replay's batch at the compared offset is unreadable, the replay counts as diverged, and its later segments are dropped.
-- The segment survey keeps no progress across its timeout of at most 120 s, so hundreds of large segments on a slow disk could make it repeat.
 - `node maintenance start` ignores pending segment repairs.
 - [surviving-history](surviving-history.md), [diverged-replicas](diverged-replicas.md) and [retried-batches](retried-batches.md)
   list further limits.

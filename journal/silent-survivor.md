@@ -20,7 +20,7 @@ and it then counted as one without a replica. The survey of the catalog required
 **Failed attempt.** Refusing the dry run too replaced the answer that names the `generation` of a second recovery.
 
 **Cost and limits.** A survivor that is lost after a dry run delays the recovery by 5 minutes, and an empty restart waits up to 10 s.
-Surveys are remembered in memory, by the catalog's leader or, for the catalog, by the node that got the request. A node that no survey
+Surveys are remembered by [the catalog](survivors-after-catalog-election.md) or, for the catalog, by the node that got the request. A node that no survey
 has seen and that neither the cluster nor the command reaches still counts as lost, and the plan lists it.
 
 **Tests.** `SilentSurvivorScenarioTest`, `LostNodeCheckTest` and the case `recoveries.paused_survivor`.

@@ -137,6 +137,32 @@ def test_paused_survivor(cluster):
     check_promise(lost_count == 0, "lost_count=0", f"{lost_count=} {is_empty_restart=}")
 
 
+@mark_slow
+def test_dry_run_before_catalog_election(cluster):
+    """The dry run's survivor stops. Except in a control run, the catalog's leader restarts."""
+    partition = cluster.create_separate_partition()
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("payment", 500, 1000))
+    check_condition(acknowledged, "The append was not acknowledged")
+    time.sleep(2)
+    cluster.kill_nodes([5, 6])
+    time.sleep(5)
+    plan = cluster.run_command("group recover 2 --dry-run")
+    check_condition("continues on node 4" in plan, plan)
+    cluster.stop_nodes([4])
+    if not cluster.is_control:
+        leader_ids = [cluster.get_status()["catalog"]["leader"]]
+        cluster.stop_nodes(leader_ids)
+        cluster.start_nodes(leader_ids)
+    time.sleep(3)
+    result = cluster.try_command("group recover 2 --accept-data-loss")
+    cluster.start_nodes([4])
+    time.sleep(5)
+    if result.returncode:
+        cluster.recover_group(2)
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
+    check_equal(f"{lost_count=}", "lost_count=0")
+
+
 def check_cut_off_majority(cluster, try_recovery):
     """The lost majority still runs and is reachable by clients. A control run kills it.
 

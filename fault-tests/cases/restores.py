@@ -147,7 +147,7 @@ def test_missing_backup(cluster):
         )
 
 
-def check_restore_of_one_group(cluster, allows_recovery):
+def restore_one_group(cluster):
     """Group 2 returns to the term of its backups. A control run also restarts the other nodes."""
     member_ids, partition = [4, 5, 6], cluster.create_separate_partition()
     producer = RecordingProducer(cluster, "auth", [partition]).append_records(100)
@@ -163,8 +163,27 @@ def check_restore_of_one_group(cluster, allows_recovery):
     cluster.kill_nodes(member_ids + restarted_ids)
     restore_nodes(cluster, member_ids, "state")
     cluster.start_nodes(restarted_ids)
-    later_producer = RecordingProducer(cluster, "auth", [partition])
-    if not poll_until(cluster.is_healthy, 30) and allows_recovery:
+    return producer, RecordingProducer(cluster, "auth", [partition])
+
+
+@mark_slow
+def test_group_beside_running_catalog(cluster):
+    """The group serves what it acknowledges, or acknowledges nothing and names the recovery."""
+    producer, later_producer = restore_one_group(cluster)
+    is_healthy = poll_until(cluster.is_healthy, 30)
+    acknowledged_count = later_producer.try_appends(100, 15)
+    if is_healthy:
+        violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
+        check_equal((acknowledged_count, violations), (100, []))
+    else:
+        names_recovery = "group recover 2" in cluster.try_command("status --problems").stdout
+        check_equal((acknowledged_count, names_recovery), (0, True))
+
+
+@mark_slow
+def test_recovery_beside_running_catalog(cluster):
+    producer, later_producer = restore_one_group(cluster)
+    if not poll_until(cluster.is_healthy, 30):
         later_producer.try_appends(100, 15)
         cluster.try_command("group recover 2 --accept-data-loss")
         cluster.try_command("partition resume --all")
@@ -174,16 +193,6 @@ def check_restore_of_one_group(cluster, allows_recovery):
         {"is_healthy": cluster.is_healthy(), "is_appended": is_appended, "violations": violations},
         {"is_healthy": True, "is_appended": True, "violations": []},
     )
-
-
-@mark_slow
-def test_group_beside_running_catalog(cluster):
-    check_restore_of_one_group(cluster, allows_recovery=False)
-
-
-@mark_slow
-def test_recovery_beside_running_catalog(cluster):
-    check_restore_of_one_group(cluster, allows_recovery=True)
 
 
 @mark_slow
@@ -291,3 +300,26 @@ def test_offsets_after_restore_on_new_machines(cluster):
     restore_nodes(cluster, NODE_IDS, *([] if cluster.is_control else ["state"]))
     later = wire.append_values(cluster, 0, [b"later"], 30)
     check_equal(f"reused_offsets={sorted(lost.keys() & later.keys())}", "reused_offsets=[]")
+
+
+def test_restore_beside_later_node(cluster):
+    """A restore undoes a deletion. Node 4 has no backup, and only a control run empties it."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    acknowledged = wire.append_values(cluster, 0, wire.create_values("payment", 500, 1000))
+    check_condition(acknowledged, "The append was not acknowledged")
+    time.sleep(2)
+    back_up_idle_nodes(cluster, NODE_IDS)
+    cluster.add_nodes([4])
+    cluster.run_command("topic delete auth --yes")
+    time.sleep(2)
+    cluster.stop_nodes([4])
+    if cluster.is_control:
+        cluster.nodes[4].erase_directories("data", "state")
+    restore_nodes(cluster, NODE_IDS)
+    cluster.start_nodes([4])
+    for group in ("catalog", 1):
+        time.sleep(5)
+        cluster.recover_group(group)
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, 0, 10))
+    check_equal(f"{lost_count=}", "lost_count=0")

@@ -88,7 +88,8 @@ final class CatalogRecoveryClient {
       throws RefusalException {
     Topology topology = cluster.getTopology();
     Recovery.ReplicaPosition survivor = survey.findSurvivor(/* minTerm= */ 0);
-    survivors.recordSurvey(survey, topology.version(), scheduler.getNanoTime());
+    survivors.recordSurvey(
+        survey, topology.version(), /* recordedIds= */ List.of(), scheduler.getNanoTime());
     // The command that founds the cluster follows the initial configuration and a no-op.
     if (survivor == null || survivor.lastEntry().index() <= 2) {
       throw new RefusalException(
@@ -126,7 +127,11 @@ final class CatalogRecoveryClient {
             List.of(),
             List.of());
     byte[] command =
-        CatalogCommand.CODEC.encode(new CatalogCommand.RecoverCatalog(configuration, topology));
+        CatalogCommand.CODEC.encode(
+            new CatalogCommand.RecoverCatalog(
+                configuration,
+                topology,
+                /* keepsTopics= */ !survivor.active() && messenger.getFormatVersion() >= 3));
     messenger.call(
         old.nodeId(),
         Recovery.RECOVER,

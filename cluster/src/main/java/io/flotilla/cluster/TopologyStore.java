@@ -218,15 +218,16 @@ final class TopologyStore {
   }
 
   /**
-   * A later version with fewer issued IDs comes from a catalog that has lost entries. The present
-   * topology stays until that catalog has merged it.
+   * A later version with fewer issued IDs or older topics comes from a catalog that has lost
+   * entries. The present topology stays until that catalog has merged it.
    */
   private boolean refuseIfIdsAreLost(Topology newTopology) {
     boolean refused =
         newTopology.version() > topology.version()
             && Recovery.getGeneration(newTopology.version())
                 == Recovery.getGeneration(topology.version())
-            && (newTopology.nextGroupId() < topology.nextGroupId()
+            && (newTopology.topicsVersion() < topology.topicsVersion()
+                || newTopology.nextGroupId() < topology.nextGroupId()
                 || newTopology.nextPartitionId() < topology.nextPartitionId());
     if (refused) {
       refusedVersion = newTopology.version();

@@ -32,7 +32,8 @@ final class AccessRequests {
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.ChangeAccess(change),
+            new CatalogCommand.ChangeAccess(
+                change, context.steps().getMessenger().getFormatVersion() >= 3),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

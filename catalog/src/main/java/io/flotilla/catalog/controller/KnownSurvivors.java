@@ -29,17 +29,25 @@ public final class KnownSurvivors {
    * Records the replicas of {@code survey}, and the earlier survivors that have not answered it.
    *
    * @param outageId changes when the group has had a leader again
+   * @param recordedIds the survivors that the catalog's log has, also from its earlier leaders
    */
-  public void recordSurvey(ReplicaSurvey survey, long outageId, long nowNanos) {
+  public void recordSurvey(
+      ReplicaSurvey survey, long outageId, List<Integer> recordedIds, long nowNanos) {
     Outage outage =
         outagesByGroup.merge(
             survey.getGroupId(),
             new Outage(outageId, new TreeMap<>(), new TreeSet<>()),
             (known, current) -> known.outageId == outageId ? known : current);
+    outage.nodeIds.addAll(recordedIds);
     outage.silentSinceNanos.keySet().removeIf(survey::hasAnswered);
     outage.nodeIds.removeIf(survey::hasAnswered);
     outage.nodeIds.forEach(nodeId -> outage.silentSinceNanos.putIfAbsent(nodeId, nowNanos));
     outage.nodeIds.addAll(survey.listReplicaNodeIds());
+  }
+
+  List<Integer> listSurvivorIds(int groupId) {
+    Outage outage = outagesByGroup.get(groupId);
+    return outage == null ? List.of() : List.copyOf(outage.nodeIds);
   }
 
   /** Throws if a survivor has not answered the last recorded survey of {@code groupId}. */

@@ -218,11 +218,14 @@ final class LostEntryDetector {
     Stream.concat(withheldReports.values().stream(), nodes.streamReports())
         .flatMap(report -> report.replicas().stream())
         .forEach(replica -> keptIds.add(replica.groupId()));
+    boolean hasFormatVersion3 = steps.getMessenger().getFormatVersion() >= 3;
     return new CatalogCommand.MergeTopology(
         topology,
         state.getFleet().listDataGroups().stream()
             .map(CatalogGroup::groupId)
             .filter(id -> id < topology.nextGroupId() && !keptIds.contains(id.intValue()))
-            .toList());
+            .toList(),
+        /* comparesTopicsVersions= */ hasFormatVersion3,
+        /* skipsOperationIds= */ hasFormatVersion3);
   }
 }

@@ -13,6 +13,7 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.SearchTimeout;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -31,6 +32,7 @@ final class RecoveryReconciler {
   private final RecoveryTable recovery;
   private final Steps steps;
   private final Messenger messenger;
+  private final SearchTimeout searchTimeout = new SearchTimeout();
 
   RecoveryReconciler(ControllerContext context) {
     this.messenger = context.steps().getMessenger();
@@ -41,6 +43,7 @@ final class RecoveryReconciler {
 
   void reconcile() {
     context.nodes().streamReports().forEach(this::closeFormerMembers);
+    context.nodes().streamReports().forEach(this::closeRolledBackGroups);
     if (!context.hasNodeStates()) {
       return;
     }
@@ -49,6 +52,9 @@ final class RecoveryReconciler {
     for (CatalogGroup group : context.getFleet().listGroups()) {
       if (context.hasRecordedLeader(group)) {
         addVoter(group);
+        if (!recovery.listSurvivorIds(group.groupId()).isEmpty()) {
+          steps.propose(new CatalogCommand.RecordSurvivors(group.groupId(), List.of()));
+        }
       } else if (recovering
           && recovery.includesGroup(group.groupId())
           && group.groupId() != CATALOG_GROUP_ID) {
@@ -80,13 +86,52 @@ final class RecoveryReconciler {
       }
       for (Member member : leadership.configuration().listVoters()) {
         if (context.getFleet().isRemoved(group.groupId(), member.replicaId())) {
-          steps.callNode(
-              member.nodeId(),
-              Recovery.CLOSE,
-              new Recovery.CloseReplica(group.groupId(), member.replicaId()));
+          closeReplica(group.groupId(), member);
         }
       }
     }
+  }
+
+  /**
+   * A quorum that follows a leader of an earlier term, after a later one has committed an entry,
+   * has lost that entry. It would assign offsets again, so it waits for a recovery.
+   */
+  private void closeRolledBackGroups(NodeReport report) {
+    int nodeId = report.node().nodeId();
+    for (NodeReport.Replica replica : report.replicas()) {
+      int groupId = replica.groupId();
+      NodeReport.Leadership leadership = replica.leadership();
+      if (groupId == CATALOG_GROUP_ID
+          || leadership == null
+          || replica.term() >= context.nodes().getLastLeaderTerm(groupId)
+          || Recovery.getGeneration(leadership.configuration().index())
+              != steps.getGeneration(groupId)
+          || !context.isUp(nodeId)) {
+        continue;
+      }
+      var request = new Recovery.ConfirmTerm(groupId, replica.term());
+      steps.runStep(
+          request,
+          onComplete ->
+              steps.sendToNode(
+                  nodeId,
+                  Recovery.CONFIRM_TERM,
+                  request,
+                  response -> {
+                    if (response instanceof GroupResponse.Accepted) {
+                      leadership
+                          .configuration()
+                          .listVoters()
+                          .forEach(voter -> closeReplica(groupId, voter));
+                    }
+                    onComplete.run();
+                  }));
+    }
+  }
+
+  private void closeReplica(int groupId, Member member) {
+    steps.callNode(
+        member.nodeId(), Recovery.CLOSE, new Recovery.CloseReplica(groupId, member.replicaId()));
   }
 
   /** One at a time, so that the second copy exists as early as possible. */
@@ -143,7 +188,10 @@ final class RecoveryReconciler {
             }
             if (pendingIds.remove(groupId) && pendingIds.isEmpty()) {
               finishRound(
-                  fenceEpoch, inventories, new SegmentSurvey(context, messenger), onComplete);
+                  fenceEpoch,
+                  inventories,
+                  new SegmentSurvey(context, messenger, searchTimeout),
+                  onComplete);
             }
           });
     }
@@ -176,6 +224,7 @@ final class RecoveryReconciler {
     } else if (awaitsSilentVoters(plannedSteps, inventories, survey)) {
       onComplete.run();
     } else if (plannedSteps.isEmpty()) {
+      searchTimeout.resetTimeout();
       steps.commitCommand(planner.createOutcome(), _ -> onComplete.run());
     } else {
       context

@@ -251,7 +251,10 @@ final class RecoveryRequests {
     }
     if (!repeated) {
       survivors.recordSurvey(
-          survey, context.nodes().getLastLeaderTerm(groupId), context.scheduler().getNanoTime());
+          survey,
+          context.nodes().getLastLeaderTerm(groupId),
+          recovery.listSurvivorIds(groupId),
+          context.scheduler().getNanoTime());
       checkNodesAnswered(survey, context::isUp);
     }
     long survivingIndex = survivor == null ? 0 : survivor.lastEntry().index();
@@ -275,13 +278,25 @@ final class RecoveryRequests {
                 survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex),
             /* lostOffsets= */ null);
     if (request.dryRun()) {
-      // The owner of any other sealed partition can merely be down.
-      OffsetSurvey.findLostOffsets(
-          context,
-          /* reconciled= */ false,
-          survey::hasAnswered,
-          bounds -> !bounds.sealed() || affectedIds.contains(bounds.partitionId()),
-          lostOffsets -> callback.handleResponse(plan.withLostOffsets(lostOffsets)));
+      List<Integer> survivorIds = survivors.listSurvivorIds(groupId);
+      Runnable response = () -> addLostOffsets(plan, survey, affectedIds, callback);
+      if (repeated
+          || messenger.getFormatVersion() < 3
+          || survivorIds.equals(recovery.listSurvivorIds(groupId))) {
+        response.run();
+      } else {
+        context
+            .steps()
+            .commitCommand(
+                new CatalogCommand.RecordSurvivors(groupId, survivorIds),
+                applied -> {
+                  if (applied) {
+                    response.run();
+                  } else {
+                    callback.handleResponse(null);
+                  }
+                });
+      }
       return;
     }
     if (repeated) {
@@ -314,6 +329,20 @@ final class RecoveryRequests {
             new CatalogCommand.BeginRecovery(
                 groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
             applied -> callback.handleResponse(applied ? plan : null));
+  }
+
+  private void addLostOffsets(
+      AdminResponse.RecoveryPlan plan,
+      ReplicaSurvey survey,
+      IntSet affectedIds,
+      Messenger.Callback<AdminResponse> callback) {
+    // The owner of any other sealed partition can merely be down.
+    OffsetSurvey.findLostOffsets(
+        context,
+        /* reconciled= */ false,
+        survey::hasAnswered,
+        bounds -> !bounds.sealed() || affectedIds.contains(bounds.partitionId()),
+        lostOffsets -> callback.handleResponse(plan.withLostOffsets(lostOffsets)));
   }
 
   /** Any node can have the most recent replica, which a recovery without it would give up. */

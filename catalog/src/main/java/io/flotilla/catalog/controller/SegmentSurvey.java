@@ -3,6 +3,7 @@ package io.flotilla.catalog.controller;
 import io.flotilla.catalog.planner.SurvivingHistory;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.SearchTimeout;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -27,6 +28,7 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
 
   private final ControllerContext context;
   private final Messenger messenger;
+  private final SearchTimeout timeout;
   private final Set<Recovery.SegmentQuery> knownQueries = new HashSet<>();
   private final Map<Integer, List<Recovery.SegmentQuery>> unsentQueriesByGroup = new TreeMap<>();
   private final Map<Recovery.SegmentQuery, SegmentInfo> prefixes = new HashMap<>();
@@ -35,8 +37,10 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   private final Map<Integer, Set<Integer>> silentNodeIdsByGroup = new HashMap<>();
   private int pendingGroupCount;
   private boolean complete = true;
+  private boolean timedOut;
 
-  SegmentSurvey(ControllerContext context, Messenger messenger) {
+  SegmentSurvey(ControllerContext context, Messenger messenger, SearchTimeout timeout) {
+    this.timeout = timeout;
     this.context = context;
     this.messenger = messenger;
   }
@@ -94,14 +98,19 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
         nodeIds,
         Recovery.FIND_SEGMENTS,
         request,
-        context.tuning().callTimeoutNanos() + request.getScanTimeoutNanos(),
+        timeout.getTimeoutNanos(context.tuning().callTimeoutNanos(), request),
         responses -> {
           complete &= responses.keySet().containsAll(requiredIds);
+          timedOut |=
+              requiredIds.stream().anyMatch(id -> !responses.containsKey(id) && context.isUp(id));
           nodeIds.stream()
               .filter(nodeId -> !responses.containsKey(nodeId))
               .forEach(silentNodeIdsByGroup.computeIfAbsent(groupId, _ -> new TreeSet<>())::add);
           responses.values().forEach(response -> mergeResponse(queries, response));
           if (--pendingGroupCount == 0) {
+            if (timedOut) {
+              timeout.recordTimeout();
+            }
             callback.accept(complete);
           }
         });

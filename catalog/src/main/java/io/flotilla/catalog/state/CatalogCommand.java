@@ -73,8 +73,14 @@ public sealed interface CatalogCommand {
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
 
+  /** A raised topics version exposes the loss of this entry. */
   @Tag(0xe49d8554)
-  record ChangeAccess(AccessChange change) implements CatalogCommand {}
+  record ChangeAccess(AccessChange change, @Since(3) boolean raisesTopicsVersion)
+      implements CatalogCommand {
+    public ChangeAccess(AccessChange change) {
+      this(change, /* raisesTopicsVersion= */ false);
+    }
+  }
 
   /** Records that the owner has committed the creation of these partitions. */
   @Tag(0xa4cedd89)
@@ -145,16 +151,34 @@ public sealed interface CatalogCommand {
   @Tag(0x2aa1d33e)
   record BeginRecovery(int groupId, int nodeId, long firstIndex) implements CatalogCommand {}
 
-  /** The first command of a recovered catalog. {@code topology} can be newer than its state. */
+  /**
+   * Records the nodes on which a dry run has found replicas, or none once the group has a leader.
+   */
+  @Tag(0x5b7e21c9)
+  @Since(3)
+  record RecordSurvivors(int groupId, List<Integer> nodeIds) implements CatalogCommand {}
+
+  /**
+   * The first command of a recovered catalog. {@code topology} can be newer than its state.
+   *
+   * @param keepsTopics the state can be a backup, so the topology deletes no topic and lowers no
+   *     retention limit
+   */
   @Tag(0xdb107e35)
-  record RecoverCatalog(Configuration configuration, Topology topology) implements CatalogCommand {}
+  record RecoverCatalog(
+      Configuration configuration, Topology topology, @Since(3) boolean keepsTopics)
+      implements CatalogCommand {}
 
   /**
    * Adds what lost entries have created according to {@code topology}, and reconciles ownership.
    */
   @Tag(20)
   @Since(2)
-  record MergeTopology(Topology topology, List<Integer> deletedGroupIds)
+  record MergeTopology(
+      Topology topology,
+      List<Integer> deletedGroupIds,
+      @Since(3) boolean comparesTopicsVersions,
+      @Since(3) boolean skipsOperationIds)
       implements CatalogCommand {}
 
   /** Records the reconciled owners by partition ID, and ends all open moves. */

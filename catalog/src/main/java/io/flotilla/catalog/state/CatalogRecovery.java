@@ -6,6 +6,7 @@ import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.Collections;
@@ -34,7 +35,13 @@ final class CatalogRecovery {
     // The index of a generation exceeds all replica IDs of the earlier ones, and is the survivor's.
     fleet.skipIds(command.topology().nextGroupId(), command.configuration().index() + 1);
     if (command.topology().version() > state.getTopologyVersion()) {
-      adoptTopology(state, command.topology());
+      Topology topology = command.topology();
+      adoptTopology(
+          state,
+          topology,
+          command.keepsTopics()
+              ? state.getTopics().addOwnTopics(topology.topics())
+              : topology.topics());
     }
     state.getRecovery().beginGeneration(fleet.getGroup(CATALOG_GROUP_ID), command.configuration());
     beginReconciliation(state);
@@ -45,6 +52,9 @@ final class CatalogRecovery {
     Fleet fleet = state.getFleet();
     Topology topology = command.topology();
     cancelOperations(state, "The catalog has lost committed entries; submit the operation again");
+    if (command.skipsOperationIds()) {
+      state.getOperations().skipIds(OPERATION_ID_MARGIN);
+    }
     for (NodeInfo node : topology.nodes()) {
       if (fleet.findNode(node.nodeId()) == null) {
         fleet.putNode(new CatalogNode(node, topology.retiredNodeIds().contains(node.nodeId())));
@@ -105,7 +115,7 @@ final class CatalogRecovery {
         .forEach(group -> state.getFleet().putGroup(group.withoutReplacements(_ -> true)));
   }
 
-  private static void adoptTopology(CatalogState state, Topology topology) {
+  private static void adoptTopology(CatalogState state, Topology topology, List<Topic> topics) {
     Fleet fleet = state.getFleet();
     topology
         .nodes()
@@ -131,7 +141,7 @@ final class CatalogRecovery {
     state
         .getPartitions()
         .reassignPartitions(groupId -> fleet.findGroup(groupId) == null, firstGroupId);
-    state.getTopics().replaceTopics(topology.topics(), firstGroupId);
+    state.getTopics().replaceTopics(topics, firstGroupId);
     state.getPartitions().skipIds(topology.nextPartitionId());
   }
 

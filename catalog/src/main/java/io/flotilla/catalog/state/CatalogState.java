@@ -235,8 +235,12 @@ public final class CatalogState {
         topics.confirmDeletion(c.partitionIds());
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
-      case CatalogCommand.ChangeAccess c ->
-          accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
+      case CatalogCommand.ChangeAccess c -> {
+        accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
+        if (c.raisesTopicsVersion()) {
+          topicsVersion = getNextVersion();
+        }
+      }
       case CatalogCommand.ConfirmPartitions c -> recovery.confirmPartitions(c);
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
       case CatalogCommand.EndMoves c -> partitions.endMoves(c);
@@ -248,6 +252,7 @@ public final class CatalogState {
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
       case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
+      case CatalogCommand.RecordSurvivors c -> recovery.recordSurvivors(c);
       case CatalogCommand.RecoverCatalog c -> {
         CatalogRecovery.recoverCatalog(this, c);
         if (c.topology().version() > topologyVersion) {
@@ -281,7 +286,8 @@ public final class CatalogState {
       return;
     }
     CatalogRecovery.mergeTopology(this, command);
-    if (topology.version() > topologyVersion) {
+    if (topology.version() > topologyVersion
+        || (command.comparesTopicsVersions() && topology.topicsVersion() > topicsVersion)) {
       accessPolicy = topology.accessPolicy();
     }
     topologyVersion = Math.max(topologyVersion, topology.version()) + VERSION_MARGIN;

@@ -3,9 +3,12 @@ package io.flotilla.catalog.state;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Configuration;
+import io.flotilla.schema.Since;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -22,14 +25,19 @@ public final class RecoveryTable {
   /** Exceeds the epochs that one generation of the catalog uses. */
   private static final int EPOCHS_PER_GENERATION = 10 * LOST_ENTRIES_EPOCH_MARGIN;
 
-  record Snapshot(int fenceEpoch, List<Integer> groupIds, List<Integer> readOnlyIds) {
-    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
+  record Snapshot(
+      int fenceEpoch,
+      List<Integer> groupIds,
+      List<Integer> readOnlyIds,
+      @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup) {
+    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of());
   }
 
   private final Fleet fleet;
   private final PartitionTable partitions;
   private final NavigableSet<Integer> groupIds;
   private final NavigableSet<Integer> readOnlyIds;
+  private final Map<Integer, List<Integer>> survivorIdsByGroup;
   private int fenceEpoch;
 
   RecoveryTable(Snapshot snapshot, Fleet fleet, PartitionTable partitions) {
@@ -38,10 +46,15 @@ public final class RecoveryTable {
     fenceEpoch = snapshot.fenceEpoch();
     groupIds = new TreeSet<>(snapshot.groupIds());
     readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
+    survivorIdsByGroup = new TreeMap<>(snapshot.survivorIdsByGroup());
   }
 
   Snapshot captureSnapshot() {
-    return new Snapshot(fenceEpoch, List.copyOf(groupIds), List.copyOf(readOnlyIds));
+    return new Snapshot(
+        fenceEpoch,
+        List.copyOf(groupIds),
+        List.copyOf(readOnlyIds),
+        new TreeMap<>(survivorIdsByGroup));
   }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
@@ -63,6 +76,16 @@ public final class RecoveryTable {
 
   public boolean isReadOnly(int partitionId) {
     return readOnlyIds.contains(partitionId) && !partitions.isDeleted(partitionId);
+  }
+
+  /** Returns the nodes on which dry runs have found replicas since the group's last leader. */
+  public List<Integer> listSurvivorIds(int groupId) {
+    return survivorIdsByGroup.getOrDefault(groupId, List.of());
+  }
+
+  void recordSurvivors(CatalogCommand.RecordSurvivors command) {
+    survivorIdsByGroup.compute(
+        command.groupId(), (_, _) -> command.nodeIds().isEmpty() ? null : command.nodeIds());
   }
 
   void beginRecovery(CatalogCommand.BeginRecovery command) {

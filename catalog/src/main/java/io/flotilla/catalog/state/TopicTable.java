@@ -6,12 +6,15 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -149,6 +152,39 @@ public final class TopicTable {
   }
 
   /**
+   * Returns {@code laterTopics} without their deletions and their lower retention limits. A present
+   * topic whose name they have reused gets another one.
+   */
+  List<Topic> addOwnTopics(List<Topic> laterTopics) {
+    Map<String, Topic> merged = new TreeMap<>();
+    BitSet laterIds = new BitSet();
+    for (Topic later : laterTopics) {
+      Topic own = topics.get(later.name());
+      Arrays.stream(later.partitionIds()).forEach(laterIds::set);
+      merged.put(
+          later.name(),
+          own == null || !own.topicId().equals(later.topicId())
+              ? later
+              : new Topic(
+                  later.name(),
+                  later.topicId(),
+                  later.partitionIds(),
+                  selectLongerRetention(own, later)));
+    }
+    for (Topic own : topics.values()) {
+      if (Arrays.stream(own.partitionIds()).noneMatch(laterIds::get)) {
+        Topic kept =
+            merged.containsKey(own.name())
+                ? renameTopic(
+                    own, own.partitionIds(), name -> isNameFree(name) && !merged.containsKey(name))
+                : own;
+        merged.put(kept.name(), kept);
+      }
+    }
+    return List.copyOf(merged.values());
+  }
+
+  /**
    * Adds the partitions that lost entries have created, as {@link #replaceTopics} does, and keeps
    * all present ones. Of two retention limits, the one that deletes less stays.
    */
@@ -166,10 +202,7 @@ public final class TopicTable {
                 known.name(),
                 known.topicId(),
                 (extensible ? lost : known).partitionIds(),
-                new Retention(
-                    selectHigherLimit(
-                        known.retention().maxAgeMillis(), lost.retention().maxAgeMillis()),
-                    selectHigherLimit(known.retention().maxBytes(), lost.retention().maxBytes()))));
+                selectLongerRetention(known, lost)));
         if (extensible) {
           continue;
         }
@@ -177,10 +210,16 @@ public final class TopicTable {
       if (issuedIds.length == 0 && isNameFree(lost.name())) {
         putTopic(lost);
       } else if (newIds.length > 0) {
-        putRenamedTopic(lost, newIds);
+        putTopic(renameTopic(lost, newIds, this::isNameFree));
       }
     }
     restorePartitions(lostTopics, groupId);
+  }
+
+  private static Retention selectLongerRetention(Topic first, Topic second) {
+    return new Retention(
+        selectHigherLimit(first.retention().maxAgeMillis(), second.retention().maxAgeMillis()),
+        selectHigherLimit(first.retention().maxBytes(), second.retention().maxBytes()));
   }
 
   private static long selectHigherLimit(long first, long second) {
@@ -189,17 +228,17 @@ public final class TopicTable {
         : Math.max(first, second);
   }
 
-  private void putRenamedTopic(Topic lost, int[] partitionIds) {
+  private static Topic renameTopic(Topic lost, int[] partitionIds, Predicate<String> isFree) {
     String prefix =
         lost.name().substring(0, Math.min(lost.name().length(), MAX_PREFIX_LENGTH)) + ".lost-";
     int number = partitionIds[0];
-    while (!isNameFree(prefix + number)) {
+    while (!isFree.test(prefix + number)) {
       number++;
     }
     UUID topicId =
         UUID.nameUUIDFromBytes(
             (lost.topicId() + "/" + partitionIds[0]).getBytes(StandardCharsets.UTF_8));
-    putTopic(new Topic(prefix + number, topicId, partitionIds, lost.retention()));
+    return new Topic(prefix + number, topicId, partitionIds, lost.retention());
   }
 
   private boolean isNameFree(String name) {

@@ -61,7 +61,8 @@ final class TopologyMergeTest {
 
   private void mergeLostTopology() {
     assertThat(isLostTopologyAhead()).isTrue();
-    restored.apply(new CatalogCommand.MergeTopology(lost.state.createTopology(), List.of()));
+    restored.apply(
+        new CatalogCommand.MergeTopology(lost.state.createTopology(), List.of(), true, true));
     assertThat(isLostTopologyAhead()).isFalse();
   }
 

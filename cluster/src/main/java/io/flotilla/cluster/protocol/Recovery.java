@@ -41,6 +41,13 @@ public final class Recovery {
   public static final Endpoint<Endpoint.Empty, NodeOffsets> LIST_OFFSETS =
       Endpoint.create("list-stored-offsets", Lane.BULK, Endpoint.Empty.class, NodeOffsets.class);
 
+  /**
+   * Served by every node that supports format version 3. Answers Accepted if a quorum still follows
+   * the node's replica in that term.
+   */
+  public static final Endpoint<ConfirmTerm, GroupResponse> CONFIRM_TERM =
+      Endpoint.create("confirm-term", Lane.CONTROL, ConfirmTerm.class, GroupResponse.class);
+
   private static final int INDEX_BITS = 40;
   private static final int TERM_BITS = 20;
 
@@ -63,7 +70,12 @@ public final class Recovery {
 
   public record InspectReplica(int groupId) {}
 
-  /** Stops a removed replica until its node restarts. A recovery can still continue from it. */
+  public record ConfirmTerm(int groupId, long term) {}
+
+  /**
+   * Stops a removed or rolled-back replica until its node restarts. A recovery can still continue
+   * from it.
+   */
   public record CloseReplica(int groupId, long replicaId) {}
 
   /**

@@ -12,7 +12,8 @@ import java.util.List;
  * @param groups the existing groups, the catalog included
  * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted for good
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
- * @param topicsVersion the version of the last change to {@code topics}
+ * @param topicsVersion the version of the last change to {@code topics}, or from format version 3
+ *     on also to {@code accessPolicy}
  */
 public record Topology(
     long version,

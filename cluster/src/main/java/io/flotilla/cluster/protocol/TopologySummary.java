@@ -27,6 +27,7 @@ public record TopologySummary(
   public boolean isAheadOf(TopologySummary other) {
     return Recovery.getGeneration(version) == Recovery.getGeneration(other.version)
         && (version > other.version
+            || topicsVersion > other.topicsVersion
             || nextGroupId > other.nextGroupId
             || nextPartitionId > other.nextPartitionId
             || (topicsVersion == other.topicsVersion && topicsHash != other.topicsHash));

@@ -77,6 +77,8 @@ public final class ReplicaRecovery {
         Recovery.LIST_OFFSETS,
         (_, _, responder) ->
             new OffsetListing(context.getStore(), host, setAsideReplicas).listOffsets(responder));
+    messenger.serve(
+        Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -101,13 +103,24 @@ public final class ReplicaRecovery {
         FormatVersion.toComponent(context.getMessenger().getFormatVersion()));
   }
 
+  private void confirmTerm(Recovery.ConfirmTerm request, Consumer<GroupResponse> responder) {
+    Replica replica = host.findReplica(request.groupId());
+    var refusal = new GroupResponse.Refused("The replica does not lead: term=" + request.term());
+    if (replica == null || replica.getTerm() != request.term()) {
+      responder.accept(refusal);
+    } else {
+      replica.confirmRead(
+          confirmed -> responder.accept(confirmed ? new GroupResponse.Accepted() : refusal));
+    }
+  }
+
   private GroupResponse closeReplica(Recovery.CloseReplica request) {
     Replica replica = host.findReplica(request.groupId());
     if (replica != null
         && replica.getMember().replicaId() == request.replicaId()
         && !replica.isFrozen()) {
       LOGGER.warn(
-          "Closing the replica of a former member: groupId={} member={}",
+          "Closing the replica of a former member or a rolled-back group: groupId={} member={}",
           request.groupId(),
           replica.getMember());
       host.cancelCatchUp(request.groupId());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.SearchTimeout;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.storage.segment.SegmentId;
@@ -52,6 +53,7 @@ final class SurvivorCopier {
   private final NodeContext context;
   private final Checkpointer checkpointer;
   private final Set<Integer> busyGroupIds = new HashSet<>();
+  private final Map<Integer, SearchTimeout> timeoutsByGroup = new HashMap<>();
 
   SurvivorCopier(NodeContext context, Checkpointer checkpointer) {
     this.context = context;
@@ -142,6 +144,7 @@ final class SurvivorCopier {
     Consumer<Collection<SegmentInfo>> finish =
         continuations -> {
           busyGroupIds.remove(round.groupId);
+          timeoutsByGroup.remove(round.groupId);
           round.callback.accept(
               Stream.concat(intactPrefixes.stream(), continuations.stream()).toList());
         };
@@ -179,13 +182,15 @@ final class SurvivorCopier {
   }
 
   private void queryPeers(Round round, Recovery.StoredPrefixes local, List<Integer> nodeIds) {
+    SearchTimeout timeout =
+        timeoutsByGroup.computeIfAbsent(round.groupId, _ -> new SearchTimeout());
     context
         .getMessenger()
         .callAll(
             nodeIds,
             Recovery.FIND_SEGMENTS,
             round.request,
-            QUERY_TIMEOUT_NANOS + round.request.getScanTimeoutNanos(),
+            timeout.getTimeoutNanos(QUERY_TIMEOUT_NANOS, round.request),
             responses -> {
               for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
                 if (tryStartDownloads(
@@ -197,6 +202,7 @@ final class SurvivorCopier {
               if (responses.size() == nodeIds.size()) {
                 salvageSegment(round, local, 0, new ArrayList<>());
               } else {
+                timeout.recordTimeout();
                 busyGroupIds.remove(round.groupId);
                 round.callback.accept(null);
               }

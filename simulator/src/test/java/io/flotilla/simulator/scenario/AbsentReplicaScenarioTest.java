@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.LogError;
 import io.flotilla.partition.GroupState;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -178,6 +179,28 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
 
     recoverGroups(SOURCE);
 
+    resumePartitions();
+  }
+
+  @Test
+  void groupThatIsRestoredBehindItsLastTermReusesNoOffset() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    List<SimulatedDisk> backups = copyDisks(voters);
+    long backupEndOffset = client.getEndOffset();
+    for (int i = 1; i <= 6; i++) {
+      cluster.transferLeadership(SOURCE, voters.get(i % 3));
+    }
+    client.appendBatches(1);
+    cluster.runFor(ofSeconds(1));
+    client.forgetBatchesFrom(backupEndOffset);
+
+    restoreDisks(voters, backups);
+
+    for (SimulatedNode voter : voters) {
+      assertThat(client.tryAppend(voter, client.createFillerBatch()).error())
+          .isNotEqualTo(LogError.NONE);
+    }
+    recoverGroups(SOURCE);
     resumePartitions();
   }
 

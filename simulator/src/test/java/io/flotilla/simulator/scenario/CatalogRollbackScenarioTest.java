@@ -4,9 +4,11 @@ import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.security.Role;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +86,41 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     restoreBackups();
 
     assertThat(describeTopic(TOPIC_NAME).retentionBytes()).isEqualTo(1L << 40);
+  }
+
+  @Test
+  void longerRetentionStaysAfterCatalogHasExceededLostVersion() {
+    cluster.setRetentionBytes(TOPIC_NAME, 1L << 30);
+    createBackups();
+    cluster.setRetentionBytes(TOPIC_NAME, 1L << 40);
+
+    exceedLostVersionWithoutTopicChange();
+
+    assertThat(describeTopic(TOPIC_NAME).retentionBytes()).isEqualTo(1L << 40);
+  }
+
+  @Test
+  void userStaysDeletedAfterCatalogHasExceededLostVersion() {
+    changeAccess(new AccessChange.CreateUser("former", Role.NONE, List.of()));
+    createBackups();
+    changeAccess(new AccessChange.DeleteUser("former"));
+
+    exceedLostVersionWithoutTopicChange();
+
+    assertThat(
+            cluster
+                .executeAdminRequest(new AdminRequest.ListUsers(), AdminResponse.UserList.class)
+                .users())
+        .isEmpty();
+  }
+
+  @Test
+  void newOperationGetsNoLostId() {
+    long lostId = submitMove(DESTINATION);
+    cluster.waitForSuccess(lostId);
+    restoreBackups();
+
+    assertThat(submitMove(SOURCE)).isGreaterThan(lostId);
   }
 
   @Test
@@ -199,12 +236,31 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
 
   /** The catalog exceeds the version of the lost topology while it reaches no other node. */
   private void restoreBackupsInIsolation() {
-    cluster.runFor(ofSeconds(1));
-    cluster.listNodes().stream().skip(restoredNodes.size()).forEach(cluster::isolateNode);
-    restoreBackups();
+    isolateAndRestoreBackups();
     for (int index = 0; index < 20; index++) {
       cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + index);
     }
+  }
+
+  private void isolateAndRestoreBackups() {
+    cluster.runFor(ofSeconds(1));
+    cluster.listNodes().stream().skip(restoredNodes.size()).forEach(cluster::isolateNode);
+    restoreBackups();
+  }
+
+  /** Each reinstatement raises the version. */
+  private void exceedLostVersionWithoutTopicChange() {
+    isolateAndRestoreBackups();
+    for (int index = 0; index < 10; index++) {
+      cluster.executeAdminRequest(new AdminRequest.ReinstateNodes(List.of(1)), AdminResponse.class);
+    }
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(10));
+  }
+
+  private void changeAccess(AccessChange change) {
+    cluster.executeAdminRequest(
+        new AdminRequest.ChangeAccess(change), AdminResponse.AccessChanged.class);
   }
 
   private void assertNewPartitions(List<ScenarioClient> clients, List<ScenarioClient> lostClients) {

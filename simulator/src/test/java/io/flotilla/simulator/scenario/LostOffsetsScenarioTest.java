@@ -23,7 +23,7 @@ final class LostOffsetsScenarioTest extends RecoveredHistoryScenarioBase {
     cluster.runFor(ofSeconds(1));
     long endOffset = client.getEndOffset();
     cluster.isolateNode(survivor);
-    var unused = client.sendAppend(survivor, client.createFillerBatch());
+    var _ = client.sendAppend(survivor, client.createFillerBatch());
     cluster.runFor(ofMillis(100));
     survivor.getMachine().crashProcess();
     cluster.runFor(ofSeconds(3));

@@ -10,8 +10,10 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.schema.Since;
 import io.flotilla.simulated.SimulatedNetwork;
+import io.flotilla.simulated.Simulation;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -136,6 +138,25 @@ final class PeerFrames {
   List<Frame> recordFrames(Predicate<Frame> condition) {
     rules.add(new Rule(condition, false, new ArrayList<>()));
     return rules.getLast().matches;
+  }
+
+  /** Delays the frames that match, until {@link #stopDropping}. */
+  void delayFrames(Predicate<Frame> condition, Duration delay, Simulation simulation) {
+    List<Frame> dueFrames = new ArrayList<>();
+    dropFrames(
+        frame -> {
+          boolean matches = dueFrames.isEmpty() && condition.test(frame);
+          if (matches) {
+            simulation.schedule(
+                delay.toNanos(),
+                () -> {
+                  dueFrames.add(frame);
+                  replayFrames(dueFrames);
+                  dueFrames.clear();
+                });
+          }
+          return matches;
+        });
   }
 
   void stopDropping() {

@@ -26,6 +26,35 @@ class SilentSurvivorScenarioTest extends RecoveryScenarioBase {
   }
 
   @Test
+  void newCatalogLeaderWaitsForSurvivorOfEarlierPlan() {
+    SimulatedNode survivor = crashSurvivorAfterDryRun();
+    cluster.restartAfterPowerLoss(cluster.listVoters(CATALOG));
+    cluster.runFor(ofSeconds(30));
+
+    assertRefusal(SOURCE, "in an earlier plan");
+
+    cluster.startNode(survivor);
+    recoverGroups(SOURCE);
+    resumePartitions();
+  }
+
+  @Test
+  void forgetsSurvivorsOnceGroupHasHadLeader() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    crashSurvivorAfterDryRun();
+    voters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+    crashNodes(voters);
+    cluster.restartAfterPowerLoss(cluster.listVoters(CATALOG));
+    cluster.runFor(ofSeconds(30));
+
+    recoverGroups(SOURCE);
+
+    client.forgetBatchesFrom(0);
+    resumePartitions();
+  }
+
+  @Test
   void restartsEmptyAfterTimeoutForSurvivor() {
     crashSurvivorAfterDryRun();
     assertRefusal(SOURCE, "repeat the request in 300 s");

@@ -1,0 +1,85 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.Retention;
+import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * All nodes are restored, except one that has joined after the backups and has a later topology.
+ */
+final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
+  @Test
+  void keepsTopicThatWasDeletedAfterBackups() {
+    restoreAfter(this::deleteTopic);
+
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME);
+  }
+
+  @Test
+  void renamesTopicThatWasRecreatedAfterBackups() {
+    restoreAfter(
+        () -> {
+          deleteTopic();
+          cluster.createTopic(TOPIC_NAME, 1);
+        });
+
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, TOPIC_NAME + ".lost-0");
+  }
+
+  @Test
+  void keepsRetentionThatWasShortenedAfterBackups() {
+    restoreAfter(() -> cluster.setRetentionBytes(TOPIC_NAME, 1L << 30));
+
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.DescribeTopic(TOPIC_NAME),
+                    AdminResponse.TopicDescription.class)
+                .retentionBytes())
+        .isEqualTo(Retention.UNLIMITED);
+  }
+
+  private void restoreAfter(Runnable laterSteps) {
+    cluster.runFor(ofSeconds(1));
+    List<SimulatedNode> nodes = cluster.listNodes();
+    List<SimulatedDisk> backups =
+        nodes.stream().map(node -> node.getMachine().getDataDisk().copy()).toList();
+    cluster.addNodes(1);
+    laterSteps.run();
+    // The next start moves each state directory ahead of its backup.
+    cluster.restartAfterPowerLoss(nodes);
+    cluster.runFor(ofSeconds(3));
+    crashNodes(cluster.listNodes());
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).getMachine().getDataDisk().restoreFrom(backups.get(i));
+    }
+    cluster.listNodes().forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(3));
+    recoverGroups(1, SOURCE, DESTINATION);
+    resumePartitions();
+  }
+
+  private void deleteTopic() {
+    cluster.executeAdminRequest(
+        new AdminRequest.DeleteTopic(TOPIC_NAME, null), AdminResponse.TopicDeleted.class);
+  }
+
+  private List<String> listTopicNames() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListTopics(), AdminResponse.TopicList.class)
+        .topics()
+        .stream()
+        .map(AdminResponse.TopicSummary::name)
+        .toList();
+  }
+}
