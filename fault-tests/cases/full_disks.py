@@ -5,6 +5,7 @@ import itertools
 import os
 import time
 
+from harness import wire
 from harness.file_systems import LoopFileSystem, copy_directory
 from harness.librdkafka import RecordingProducer
 from harness.network import run_command
@@ -255,3 +256,44 @@ def test_catch_up_under_retention(cluster):
     time.sleep(20)
     operation_id = cluster.submit_operation(type="replace_node", node=3, with_node=4)
     check_equal(cluster.wait_for_operation(operation_id, 150)["state"], "succeeded")
+
+
+def test_lagging_full_voter(cluster):
+    """Node 3 fills through appends, and falls about 9 MB behind. Then the other follower dies.
+
+    In a control run it is about 2 MB behind, which is within the leader's window of 4 MiB.
+    """
+
+    def get_available_mb():
+        reserve_path = cluster.nodes[3].data_directory / "reserve"
+        return disk.get_free_mb() + (reserve_path.stat().st_size >> 20)
+
+    def append_megabyte():
+        values = wire.create_values("record", 10, 100_000)
+        check_condition(wire.append_values(cluster, 0, values, node_ids=[1, 2]), "an append failed")
+
+    disk = LoopFileSystem(cluster, 3, 400)
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.create_topic("auth")
+    # Only a closed segment can expire.
+    cluster.append_megabytes("auth", 70)
+    cluster.wait_until_healthy()
+    disk.make_node_full()
+    while get_available_mb() >= RESERVE_MB // 2:
+        append_megabyte()
+        time.sleep(0.3)
+    time.sleep(2)
+    for _ in range(1 if cluster.is_control else 8):
+        append_megabyte()
+    time.sleep(2)
+    dead_id = 3 - cluster.get_leader().node_id
+    cluster.kill_nodes([dead_id])
+    time.sleep(5)
+    cluster.run_command("topic alter auth --retention-bytes 1M --yes")
+    results = {
+        "retention": poll_until(lambda: cluster.list_partitions("auth")[0]["start_offset"], 30)
+    }
+    cluster.try_command(f"node replace {dead_id} --with 4")
+    results["replacement"] = poll_until(lambda: 4 in cluster.get_group()["voters"], 30)
+    check_equal(f"failed={[name for name, held in results.items() if not held]}", "failed=[]")

@@ -9,7 +9,9 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
+import io.flotilla.schema.Since;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Expedites the downloads of a node while a group can commit nothing before one of its voters has
@@ -25,13 +27,13 @@ final class QuorumWaitMonitor {
 
   private record QuorumQuery(int groupId) {}
 
-  private record QuorumStatus(boolean waitingForCatchUp) {}
+  record QuorumStatus(boolean waitingForCatchUp, @Since(3) long lastIndex) {}
 
   private final NodeContext context;
   private final Replica replica;
   private long lastQueryNanos;
 
-  /** Belongs to one catch-up of {@code replica}. A short one sends no query. */
+  /** The first query is due after one interval, so a short catch-up sends none. */
   QuorumWaitMonitor(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -47,12 +49,24 @@ final class QuorumWaitMonitor {
               Replica replica = host.findReplica(query.groupId);
               responder.accept(
                   new QuorumStatus(
-                      replica != null && isWaitingFor(senderNodeId, replica.getStatus())));
+                      replica != null && isWaitingFor(senderNodeId, replica.getStatus()),
+                      replica != null && context.getMessenger().getFormatVersion() >= 3
+                          ? replica.getRaft().getLastIndex()
+                          : 0));
             });
   }
 
-  /** Asks the leader, if a query is due. */
   void queryLeader() {
+    queryLeader(
+        status -> {
+          if (status.waitingForCatchUp) {
+            context.getTransfer().expediteDownloads(EXPEDITED_NANOS);
+          }
+        });
+  }
+
+  /** Asks the leader, if a query is due. */
+  void queryLeader(Consumer<QuorumStatus> statusHandler) {
     int leaderNodeId = replica.getLeaderNodeId();
     if (leaderNodeId == GroupResponse.NO_LEADER
         || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
@@ -67,8 +81,8 @@ final class QuorumWaitMonitor {
             new QuorumQuery(replica.getGroupId()),
             EXPEDITED_NANOS,
             status -> {
-              if (status != null && status.waitingForCatchUp) {
-                context.getTransfer().expediteDownloads(EXPEDITED_NANOS);
+              if (status != null) {
+                statusHandler.accept(status);
               }
             });
   }

@@ -89,7 +89,7 @@ public final class Replica implements ReplicatedLog {
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
     commits = new CommitRecorder(context, host.getLog(), manifest);
-    admission = new ReserveAdmission(context);
+    admission = new ReserveAdmission(context, new QuorumWaitMonitor(context, this));
     startSequence = context.getStore().advanceVerificationSequence();
   }
 

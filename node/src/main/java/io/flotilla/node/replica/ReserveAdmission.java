@@ -18,13 +18,15 @@ final class ReserveAdmission {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
+  private final QuorumWaitMonitor quorumWait;
 
-  /** The leader's commit index in the latest refused request that ended beyond it. */
+  /** The leader's commit index when it last had later entries and a request was refused. */
   private long refusedCommitIndex = -1;
 
   private long firstRefusalNanos;
 
-  ReserveAdmission(NodeContext context) {
+  ReserveAdmission(NodeContext context, QuorumWaitMonitor quorumWait) {
+    this.quorumWait = quorumWait;
     this.context = context;
   }
 
@@ -38,13 +40,25 @@ final class ReserveAdmission {
       return true;
     }
     if (request.commitIndex() != refusedCommitIndex) {
-      if (previousIndex + request.entries().size() <= request.commitIndex()) {
+      long commitIndex = request.commitIndex();
+      if (previousIndex + request.entries().size() <= commitIndex) {
+        // The leader's window can end before its uncommitted entries.
+        quorumWait.queryLeader(
+            status -> {
+              if (status.lastIndex() > commitIndex && commitIndex > refusedCommitIndex) {
+                startCommitTimeout(commitIndex);
+              }
+            });
         return false;
       }
-      refusedCommitIndex = request.commitIndex();
-      firstRefusalNanos = context.getNanoTime();
+      startCommitTimeout(commitIndex);
     }
     return context.getNanoTime() - firstRefusalNanos >= COMMIT_TIMEOUT_NANOS;
+  }
+
+  private void startCommitTimeout(long commitIndex) {
+    refusedCommitIndex = commitIndex;
+    firstRefusalNanos = context.getNanoTime();
   }
 
   private static boolean isAppend(Entry entry) {

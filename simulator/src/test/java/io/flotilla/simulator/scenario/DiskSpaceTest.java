@@ -13,6 +13,7 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.Collections;
@@ -358,6 +359,29 @@ class DiskSpaceTest {
   void quorumBelowAnEighthOfTheReserveElectsLeaderAndAppliesRetention(
       int exhaustedCount, boolean appendPending, boolean thirdVoterDead) {
     checkExhaustedQuorum(exhaustedCount, appendPending, thirdVoterDead, RESERVED_BYTES / 16);
+  }
+
+  @Test
+  void exhaustedVoterBeyondLeadersWindowCatchesUpWhenTheQuorumNeedsIt() {
+    cluster = ScenarioCluster.createWithTopic(18, 3, 1);
+    ScenarioClient client = cluster.getClient(0);
+    client.appendFillerBatches(2000);
+    cluster.runFor(CHECKPOINT_DURATION);
+    List<SimulatedNode> voters = cluster.listVoters(1);
+    SimulatedNode exhausted = voters.getLast();
+    exhausted.setAvailableBytes(RESERVED_BYTES * 2 / 5);
+    cluster.runFor(ofMillis(1200));
+    client.appendBytes(cluster.getTuning().raft().maxInFlightBytes() * 5 / 4);
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.isCaughtUp(exhausted, 1)).as("while the group commits without it").isFalse();
+    assertThat(ScenarioCluster.findReplica(voters.getFirst(), 1).getStatus().members())
+        .noneMatch(MemberStatus::snapshotNeeded);
+
+    voters.get(1).getMachine().crashProcess();
+    cluster.setAdminNode(voters.getFirst());
+    cluster.setRetentionBytes(TOPIC_NAME, 10_000);
+
+    client.appendFillerBatches(100);
   }
 
   private void checkExhaustedQuorum(
