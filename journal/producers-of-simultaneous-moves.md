@@ -1,9 +1,9 @@
 # Simultaneous moves brought more producer state than a node could hold
 
-**Found by** a model-made review, and reproduced in the simulator and on real processes.
+**Found by** a model-made review, and reproduced in the simulator only.
 
-**Symptom.** A shrink moved 70 partitions with 55,000 producers each from nodes with larger heaps into the 70 groups of one with 256 MiB.
-That node exited with `OutOfMemoryError`.
+**Symptom.** A shrink moved four partitions into four groups of one node at once, which took it beyond 1.5 times its budget. On real processes, a node
+with 256 MiB survived one such shrink of 70 partitions with 55,000 producers each.
 
 **Cause.** A group admitted a move of any size while it was below its share of the [budget](producer-budget.md), and all groups did so at once.
 The rows of a move also counted only for 100 ms, until its activation.
@@ -15,4 +15,4 @@ each of the group's nodes, for 5 s, from the same headroom as [snapshots](produc
 
 **Cost.** One more round trip before the seal of such a move, or 500 ms if a node is silent. One more peer request in format version 3.
 
-**Tests.** `ProducerMemoryTest.simultaneousMovesIntoManyGroupsOfOneNodeShareItsLimit`, and the case `memory_limits.simultaneous_moves_of_many_producers`.
+**Test.** `ProducerMemoryTest.simultaneousMovesIntoManyGroupsOfOneNodeShareItsLimit`.

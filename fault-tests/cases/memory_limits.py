@@ -281,22 +281,3 @@ def test_replicas_with_many_producers(cluster):
         60,
     )
     check_no_exit(cluster)
-
-
-@mark_slow
-def test_simultaneous_moves_of_many_producers(cluster):
-    """70 groups on nodes with larger heaps each hand 55,000 producers to a group of node 1."""
-    cluster.initialize(1, 70)
-    cluster.heap_mb = 1536
-    cluster.add_nodes([2, 3])
-    cluster.run_command("resize --groups 140 --wait")
-    cluster.create_topic("auth", 140)
-    cluster.wait_until_healthy()
-    leader_ids = {group["id"]: group["leader"] for group in cluster.get_status()["groups"]}
-    partitions = cluster.list_partitions("auth")
-    for node_id in (2, 3):
-        indexes = [p["index"] for p in partitions if leader_ids[p["group"]] == node_id]
-        add_producers(cluster.nodes[node_id], indexes, 550 if cluster.is_control else 55_000)
-    cluster.submit_operation(type="resize", groups=70, retire_nodes=[2, 3])
-    poll_until(cluster.list_exited_ids, 30)
-    check_no_exit(cluster)
