@@ -13,3 +13,6 @@ also overwrote its released files, whatever their links.
 
 **Tests.** `FileDiskTest.gradualRemovalKeepsContentsOfOtherHardLink`, `WalTest.keepsContentsOfReleasedFilesThatHaveHardLinks` and
 the case `restores.backup_of_hard_links`.
+
+A later model-made test linked `replicas` too. That changed the times by which a node [recognizes a copy](rolled-back-voters.md), so after a reboot it waited
+for a dead voter. A node cannot tell such a link from a restore, so the manual's commands link only `segments`.
