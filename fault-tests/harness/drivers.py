@@ -8,6 +8,8 @@ from harness.support import ROOT_DIRECTORY, check_condition, log_event
 
 DRIVER_DIRECTORY = ROOT_DIRECTORY / "fault-tests" / "cases" / "drivers"
 JAVA_OPTIONS = ["-Xmx1500m", "-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+# Cases in different PID namespaces would share a file in /tmp/hsperfdata, and warn on their output.
+JAVA_OPTIONS += ["-XX:-UsePerfData"]
 JAVA_OPTIONS += ["--enable-native-access=ALL-UNNAMED"]
 JAVA_OPTIONS += ["-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
 
