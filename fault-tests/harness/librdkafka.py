@@ -17,6 +17,7 @@ FAILOVER_SETTINGS = {
     "reconnect.backoff.ms": 10,
     "reconnect.backoff.max.ms": 100,
     "socket.timeout.ms": 1000,
+    "request.timeout.ms": 1000,
     "socket.connection.setup.timeout.ms": 1000,
 }
 
