@@ -14,6 +14,6 @@ each copy was replicated before it was recognized as a retry ([the same storm](r
 size condition spares a group that has merely stalled. Dropping the batches of closed connections was not needed, and a client
 may close its side before it reads its responses.
 
-**Cost.** Under overload, clients with long timeouts are served before those with short ones.
+**Cost.** Under overload, clients with short timeouts get refusals while others wait. The first version [starved them](starvation-beside-backfill.md).
 
 **Tests.** `BacklogScenarioTest`, and the case `overload.recovery_after_surge`.

@@ -61,7 +61,7 @@ final class AppendQueue {
   /** The burst of the entry that is being applied, if it was proposed here. */
   private @Nullable Burst applying;
 
-  /** The total size of all batches so far. */
+  /** The total size so far of the batches whose timeout is short enough for a refusal. */
   private long enqueuedBytes;
 
   AppendQueue(
@@ -94,13 +94,16 @@ final class AppendQueue {
     }
     burst.command.addBatch(partitionId, batch);
     burst.callbacks.add(callback);
-    enqueuedBytes += batch.length;
+    if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
+      enqueuedBytes += batch.length;
+    }
     burst.newProducerCount += newProducer ? 1 : 0;
   }
 
   /**
    * Returns whether a client would time out and repeat its batch. Each copy is replicated in full,
-   * which sustains the overload. A small backlog that is merely stalled clears at once.
+   * which sustains the overload. A small backlog that is merely stalled clears at once. Batches
+   * with long timeouts do not count: they are never refused, and would starve all others.
    */
   private boolean isBacklogTooLong(long timeoutNanos) {
     Burst oldest = proposed.isEmpty() ? unproposed.peekFirst() : proposed.getFirst();

@@ -26,7 +26,7 @@ final class BacklogScenarioTest extends ScenarioBase {
 
   @Test
   void longBacklogRefusesOnlyAppendsWhoseClientWouldTimeOut() {
-    createBacklog(cluster.getTuning().maxUncommittedBytes());
+    createBacklog(cluster.getTuning().maxUncommittedBytes(), ofSeconds(1));
     CompletableFuture<LogError> shortTimeoutResult = sendAppend(ofSeconds(1));
     CompletableFuture<LogError> longTimeoutResult = sendAppend(ofSeconds(30));
 
@@ -37,25 +37,40 @@ final class BacklogScenarioTest extends ScenarioBase {
 
   @Test
   void stalledSmallBacklogRefusesNothing() {
-    createBacklog(1);
+    createBacklog(1, ofSeconds(1));
     CompletableFuture<LogError> result = sendAppend(ofSeconds(1));
 
     frames.stopDropping();
     assertThat(cluster.waitForResult(result)).isEqualTo(LogError.NONE);
   }
 
-  private void createBacklog(long sizeBytes) {
+  @Test
+  void backlogWithLongTimeoutsRefusesNothing() {
+    createBacklog(cluster.getTuning().maxUncommittedBytes(), ofSeconds(30));
+    CompletableFuture<LogError> result = sendAppend(ofSeconds(1));
+
+    frames.stopDropping();
+    assertThat(cluster.waitForResult(result)).isEqualTo(LogError.NONE);
+  }
+
+  private void createBacklog(long sizeBytes, Duration timeout) {
     SimulatedNode leader = other.findLeader();
     frames.dropFrames(frame -> frame.lane() == Lane.REPLICATION && !frame.isAddressedTo(leader));
     for (long sentBytes = 0; sentBytes < sizeBytes; ) {
       ProducedBatch batch = other.createFillerBatch();
-      var _ = other.sendAppend(leader, batch);
+      var _ = sendBatch(batch, timeout);
       sentBytes += batch.bytes().length;
     }
     cluster.runFor(ofMillis(500));
   }
 
   private CompletableFuture<LogError> sendAppend(Duration timeout) {
+    CompletableFuture<LogError> result = sendBatch(other.createFillerBatch(), timeout);
+    cluster.runFor(ofMillis(10));
+    return result;
+  }
+
+  private CompletableFuture<LogError> sendBatch(ProducedBatch producedBatch, Duration timeout) {
     SimulatedNode leader = other.findLeader();
     var result = new CompletableFuture<LogError>();
     var callback =
@@ -76,8 +91,7 @@ final class BacklogScenarioTest extends ScenarioBase {
             leader,
             (partitionId, batch, _) ->
                 leader.findNode().getLogService().append(partitionId, batch, callback),
-            other.createFillerBatch());
-    cluster.runFor(ofMillis(10));
+            producedBatch);
     return result;
   }
 }
