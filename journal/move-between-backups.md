@@ -25,6 +25,9 @@ Once the source has made a checkpoint after the release, no file of either backu
 that kept released history until all nodes had been backed up again could prevent that. It does not know of backups, and a move would free no space.
 [The manual](../docs/operations.md#restore-from-backups) therefore takes all backups between two operations.
 
+By reading, and not attempted: if another node of the source has a backup from before the move, the recovery still continues from the later one. It names the
+offsets as lost, and the restored copy of the earlier backup is deleted once its node is rebuilt. The backup itself keeps the records.
+
 A dry run reads no segment, so it misses damaged blocks, and counts a partly copied segment as lost. The result after the recovery has neither
 error. Neither names appends after the end of all surviving logs.
 
