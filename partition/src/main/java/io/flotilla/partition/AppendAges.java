@@ -17,7 +17,7 @@ public record AppendAges(List<Mark> marks, boolean counting) {
   public record Mark(long endOffset, long ageMillis) {}
 
   /** Returns the offset below which all records are older than {@code maxAgeMillis}. */
-  long getExpiredEndOffset(long maxAgeMillis) {
+  public long getExpiredEndOffset(long maxAgeMillis) {
     return marks.stream()
         .takeWhile(mark -> mark.ageMillis > maxAgeMillis)
         .mapToLong(Mark::endOffset)
@@ -29,6 +29,11 @@ public record AppendAges(List<Mark> marks, boolean counting) {
    * of the records that {@code partition} has received since.
    */
   public AppendAges advanceAges(long elapsedMillis, OwnedPartition partition) {
+    return advanceAges(elapsedMillis, partition, /* overlapMillis= */ 0);
+  }
+
+  /** The interval of the next step has begun {@code overlapMillis} before this call. */
+  public AppendAges advanceAges(long elapsedMillis, OwnedPartition partition, long overlapMillis) {
     List<Mark> advanced = new ArrayList<>();
     for (Mark mark : marks) {
       if (mark.endOffset > partition.getStartOffset()) {
@@ -43,7 +48,7 @@ public record AppendAges(List<Mark> marks, boolean counting) {
           && partition.hasActiveRecordsBelow(advanced.get(advanced.size() - 2).endOffset)) {
         advanced.removeLast();
       }
-      advanced.add(new Mark(partition.getEndOffset(), 0));
+      advanced.add(new Mark(partition.getEndOffset(), -overlapMillis));
     }
     return new AppendAges(List.copyOf(advanced), true);
   }

@@ -17,8 +17,9 @@ import java.util.function.Supplier;
 
 /**
  * Advances the {@link AppendAges} of a group's partitions. Every replica measures the time since it
- * applied the last step, so an election loses none. Format version 1 cannot store ages, so at that
- * version each replica counts them in memory.
+ * applied the last step, so an election loses none. Each replica also counts ages in memory, with
+ * every step of the clock: format version 1 cannot store them, and the replicated steps can be too
+ * long for a later limit.
  */
 final class AgeDriver {
   /** Also applies without an age limit, so that a later limit covers the earlier records. */
@@ -30,6 +31,7 @@ final class AgeDriver {
   private final Replica replica;
   private final Supplier<GroupState> state;
   private Map<PartitionEpoch, AppendAges> localAges = Map.of();
+  private long localStepMillis;
   private long intervalStartMillis;
 
   /** The clock advances less often than {@link #advanceAges} is called. */
@@ -44,13 +46,17 @@ final class AgeDriver {
     restartInterval();
   }
 
-  AppendAges getAges(OwnedPartition partition) {
-    return areAgesReplicated()
-        ? partition.getAges()
-        : localAges.getOrDefault(partition.getOwnership(), AppendAges.EMPTY);
+  /** Both kinds of ages are lower bounds, so the one that expires more applies. */
+  AppendAges getAges(OwnedPartition partition, Retention retention) {
+    AppendAges local = getLocalAges(partition);
+    long maxAgeMillis = retention.maxAgeMillis();
+    return local.getExpiredEndOffset(maxAgeMillis)
+            > partition.getAges().getExpiredEndOffset(maxAgeMillis)
+        ? local
+        : partition.getAges();
   }
 
-  /** Called when the ages can include the time until now. */
+  /** Called when the replicated ages can include the time until now. */
   void restartInterval() {
     intervalStartMillis = context.getAgeClock().getStartMillis();
     checkedElapsedMillis = 0;
@@ -58,6 +64,13 @@ final class AgeDriver {
 
   /** Called periodically on every replica. */
   void advanceAges() {
+    advanceLocalAges();
+    if (context.getMessenger().getFormatVersion() >= 2) {
+      proposeStep();
+    }
+  }
+
+  private void proposeStep() {
     // A start value includes local time that the clock can fail to confirm, as after a pause. A
     // later start value is then lower, and still yields a lower bound of the interval.
     intervalStartMillis = Math.min(intervalStartMillis, context.getAgeClock().getStartMillis());
@@ -67,29 +80,34 @@ final class AgeDriver {
       return;
     }
     checkedElapsedMillis = elapsedMillis;
-    if (!isStepDue(elapsedMillis)) {
-      return;
-    }
-    if (areAgesReplicated()) {
+    if (isStepDue(elapsedMillis)) {
       proposing = true;
       replica.propose(new GroupCommand.AdvanceAges(elapsedMillis).encode(), _ -> proposing = false);
-    } else {
-      advanceLocalAges(elapsedMillis);
     }
   }
 
-  private boolean areAgesReplicated() {
-    return context.getMessenger().getFormatVersion() >= 2;
+  private AppendAges getLocalAges(OwnedPartition partition) {
+    return localAges.getOrDefault(partition.getOwnership(), AppendAges.EMPTY);
   }
 
-  private void advanceLocalAges(long elapsedMillis) {
+  /** The steps are contiguous, so that no time is lost between two of them. */
+  private void advanceLocalAges() {
+    long confirmedMillis = context.getAgeClock().getElapsedMillis(/* startMillis= */ 0);
+    long elapsedMillis = confirmedMillis - localStepMillis;
+    if (elapsedMillis == 0) {
+      return;
+    }
+    long overlapMillis = context.getAgeClock().getStartMillis() - confirmedMillis;
     Map<PartitionEpoch, AppendAges> advanced = new LinkedHashMap<>();
     for (OwnedPartition partition : state.get().getPartitions()) {
-      advanced.put(
-          partition.getOwnership(), getAges(partition).advanceAges(elapsedMillis, partition));
+      if (partition.getEndOffset() > partition.getStartOffset()) {
+        advanced.put(
+            partition.getOwnership(),
+            getLocalAges(partition).advanceAges(elapsedMillis, partition, overlapMillis));
+      }
     }
     localAges = advanced;
-    restartInterval();
+    localStepMillis = confirmedMillis;
   }
 
   private boolean isStepDue(long elapsedMillis) {

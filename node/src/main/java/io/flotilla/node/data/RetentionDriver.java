@@ -70,7 +70,8 @@ final class RetentionDriver {
         GroupCommand.Expiry expiry =
             partition == null
                 ? null
-                : RetentionPolicy.findExpiry(partition, topic.retention(), ages.getAges(partition));
+                : RetentionPolicy.findExpiry(
+                    partition, topic.retention(), ages.getAges(partition, topic.retention()));
         if (expiry != null) {
           expiries.add(expiry);
         }

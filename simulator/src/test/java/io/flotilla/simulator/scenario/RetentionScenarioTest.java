@@ -78,6 +78,21 @@ class RetentionScenarioTest {
     assertThat(getStartOffsetAfter(ofSeconds(5))).isEqualTo(client.getEndOffset());
   }
 
+  @ParameterizedTest(name = "leaderChanged={0}")
+  @ValueSource(booleans = {false, true})
+  void newAgeLimitCountsTimeWithoutLimit(boolean leaderChanged) {
+    appendWithTimestamp(getTrueTimeMillis());
+    cluster.runFor(ofSeconds(30));
+    if (leaderChanged) {
+      cluster.transferLeadership(GROUP_ID, cluster.listVoters(GROUP_ID).getLast());
+    }
+
+    setMaxAge(ofSeconds(40));
+
+    assertThat(getStartOffsetAfter(ofSeconds(8))).isZero();
+    assertThat(getStartOffsetAfter(ofSeconds(7))).isEqualTo(client.getEndOffset());
+  }
+
   @Test
   void ageSurvivesPowerLossOfAllNodes() {
     setMaxAge(ofSeconds(40));
