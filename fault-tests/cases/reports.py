@@ -44,6 +44,33 @@ def test_empty_group_without_catalog(cluster):
     check_equal([cause for cause in causes if "No leader in group 2" in cause], [])
 
 
+def read_page_figure(cluster, name):
+    flags = ["--headless", "--disable-gpu", "--disable-background-networking", "--dump-dom"]
+    flags += ["--virtual-time-budget=2500", f"--user-data-dir={cluster.directory}/nodes/browser"]
+    flags += ["--no-sandbox"] if os.geteuid() == 0 else []
+    page = network.run_command(
+        "chromium", *flags, f"http://{cluster.nodes[1].get_address('admin')}"
+    )
+    return re.search(f"{name}</dt><dd>(.*?)<", page)[1]
+
+
+def test_latency_beside_lost_group(cluster):
+    """Group 1 takes appends, while those of group 2 wait for a majority."""
+    cluster.create_separate_partition()
+    cluster.create_topic("load", 1)
+    if cluster.list_partitions("load")[0]["group"] != 1:
+        cluster.run_command("move load --to-group 1 --wait")
+    RecordingProducer(cluster, "load").start_load(50)
+    cluster.kill_nodes([4] if cluster.is_control else [4, 5])
+    time.sleep(8)
+    figure = read_page_figure(cluster, "append p99")
+    check_promise(
+        figure.endswith("s") if cluster.is_control else figure == "unknown",
+        "the status page shows a p99 only while every partition has a leader",
+        figure,
+    )
+
+
 def test_down_node_in_maintenance(cluster):
     cluster.initialize(3, 1)
     if not cluster.is_control:
@@ -51,16 +78,10 @@ def test_down_node_in_maintenance(cluster):
     cluster.kill_nodes([3])
     time.sleep(8)
     catalog_leader = cluster.nodes[cluster.get_status()["catalog"]["leader"]]
-    flags = ["--headless", "--disable-gpu", "--disable-background-networking", "--dump-dom"]
-    flags += ["--virtual-time-budget=2500", f"--user-data-dir={cluster.directory}/nodes/browser"]
-    flags += ["--no-sandbox"] if os.geteuid() == 0 else []
-    page = network.run_command(
-        "chromium", *flags, f"http://{cluster.nodes[1].get_address('admin')}"
-    )
     check_equal(
         {
             "down_count": catalog_leader.read_metric('flotilla_cluster_nodes{state="down"}'),
-            "running": re.search("nodes running</dt><dd>(.*?)<", page)[1],
+            "running": read_page_figure(cluster, "nodes running"),
         },
         {"down_count": 1, "running": "2 of 3"},
     )

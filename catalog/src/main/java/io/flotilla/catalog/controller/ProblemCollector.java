@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
 /** Builds a list of problems, starting with those that a status shows, even a stale one. */
@@ -28,15 +29,19 @@ public final class ProblemCollector {
   /** {@code ownerLookup} maps a partition ID to a group ID. */
   public ProblemCollector(
       AdminResponse.Status status, List<Topic> topics, IntUnaryOperator ownerLookup) {
-    this(status, topics, ownerLookup, _ -> false);
+    this(status, topics, ownerLookup, _ -> false, _ -> 0);
   }
 
-  /** {@code isDown} is asked about the nodes in maintenance, whose state does not show it. */
+  /**
+   * {@code isDown} is asked about the nodes in maintenance, whose state does not show it. {@code
+   * copyBytesLookup} maps a group ID to the bytes that its running voters have yet to copy.
+   */
   ProblemCollector(
       AdminResponse.Status status,
       List<Topic> topics,
       IntUnaryOperator ownerLookup,
-      IntPredicate isDown) {
+      IntPredicate isDown,
+      IntToLongFunction copyBytesLookup) {
     this.status = status;
     this.topics = topics;
     this.ownerLookup = ownerLookup;
@@ -50,11 +55,11 @@ public final class ProblemCollector {
             .map(AdminResponse.NodeStatus::id)
             .toList();
     if (status.stale()) {
-      addLeaderlessGroup(CATALOG_GROUP_ID, status.catalog().voters());
+      addLeaderlessGroup(CATALOG_GROUP_ID, status.catalog().voters(), /* remainingBytes= */ 0);
     }
     for (AdminResponse.GroupStatus group : status.groups()) {
       if (group.leader() == null) {
-        addLeaderlessGroup(group.id(), group.voters());
+        addLeaderlessGroup(group.id(), group.voters(), copyBytesLookup.applyAsLong(group.id()));
       }
     }
     status.nodes().forEach(this::addNodeState);
@@ -98,7 +103,7 @@ public final class ProblemCollector {
     return partitionId -> groupIds.contains(ownerLookup.applyAsInt(partitionId));
   }
 
-  private void addLeaderlessGroup(int groupId, List<Integer> voterIds) {
+  private void addLeaderlessGroup(int groupId, List<Integer> voterIds, long remainingBytes) {
     List<Integer> downIds = voterIds.stream().filter(downNodeIds::contains).toList();
     String cause;
     if (2 * downIds.size() >= voterIds.size()) {
@@ -119,11 +124,19 @@ public final class ProblemCollector {
                   + " If they reach each other and this lasts, only a recovery ends it")
               .formatted(Names.formatList(voterIds));
     }
+    boolean copying = remainingBytes > 0 && 2 * downIds.size() < voterIds.size();
+    if (copying) {
+      cause =
+          "its quorum can need a voter that is copying segments: remaining_bytes=%d. Wait while that number falls. Otherwise %s"
+              .formatted(remainingBytes, cause);
+    }
     addProblem(
         AdminResponse.ProblemKind.NO_LEADER,
         "No leader in %s: %s".formatted(Names.formatGroup(groupId), cause),
         selectPartitionsOfGroup(groupId),
-        Names.formatRecoveryCommand(groupId) + " --dry-run");
+        copying
+            ? "flotilla status --problems"
+            : Names.formatRecoveryCommand(groupId) + " --dry-run");
   }
 
   private void addNodeState(AdminResponse.NodeStatus node) {

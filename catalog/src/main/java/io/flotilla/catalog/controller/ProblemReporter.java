@@ -45,7 +45,8 @@ final class ProblemReporter {
             status.createStatus(),
             context.state().listTopics(),
             context.getPartitions()::getOwner,
-            context.nodes()::isDown);
+            context.nodes()::isDown,
+            this::sumRemainingCopyBytes);
     new PlacementProblems(context.getFleet(), problems, messenger.getFormatVersion()).addProblems();
     addRecoveryProblems(problems);
     addFullDisks(problems);
@@ -60,6 +61,14 @@ final class ProblemReporter {
         .listUnfinished()
         .forEach(operation -> addBlockedOperation(problems, operation));
     return problems.createList();
+  }
+
+  private long sumRemainingCopyBytes(int groupId) {
+    CatalogGroup group = context.getFleet().getGroup(groupId);
+    return group.configuration().listVoters().stream()
+        .filter(voter -> context.isUp(voter.nodeId()))
+        .mapToLong(voter -> status.getRemainingCopyBytes(group, voter))
+        .sum();
   }
 
   private void addRecoveryProblems(ProblemCollector problems) {

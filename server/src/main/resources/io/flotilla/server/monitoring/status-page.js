@@ -61,13 +61,15 @@ function renderHeader() {
   const nodes = listActiveNodes();
   const point = activity.latency.findLast(({ time_ms }) => time_ms > activity.now_ms - 4000);
   const allLeadersAnswered = status.groups.every((group) => findGroupActivity(group.id));
+  // Only leaders measure appends, so nothing counts those that wait for one.
+  const latencyKnown = status.groups.every((group) => group.partition_count === 0 || findGroupActivity(group.id));
   const figures = [
     ["nodes running", `${nodes.filter((node) => node.running ?? node.state !== "down").length} of ${nodes.length}`],
     ["groups", formatCount(status.groups.length)],
     ["partitions", formatCount(sumField(status.groups, "partition_count"))],
     ["stored", allLeadersAnswered ? formatBytes(sumField(activity.groups, "stored_bytes")) : "unknown"],
     ["appends/s", formatCount(point?.append_count ?? 0)],
-    ["append p99", point ? formatDuration(point.p99_ms) : "none"],
+    ["append p99", !latencyKnown ? "unknown" : point ? formatDuration(point.p99_ms) : "none"],
   ];
   setChildren("summary", figures.map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));

@@ -119,6 +119,34 @@ class CatchUpScenarioTest extends ScenarioBase {
     assertThat(cluster.measureDuration(() -> client.appendBatches(1))).isLessThan(ofSeconds(10));
   }
 
+  @Test
+  void statusSuggestsNoRecoveryWhileQuorumWaitsForCatchUp() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode lagging = voters.getLast();
+    cluster.isolateNode(lagging);
+    appendBeyondLogTail();
+    frames.dropFrames(frame -> frame.hasEndpoint("transfer.ranges"));
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(3));
+    voters.getFirst().getMachine().losePower();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+                .problems())
+        .filteredOn(problem -> problem.cause().startsWith("No leader in group " + SOURCE))
+        .singleElement()
+        .satisfies(
+            problem -> {
+              assertThat(problem.cause()).contains("remaining_bytes=");
+              assertThat(problem.nextCommand()).doesNotContain("recover");
+            });
+    frames.stopDropping();
+    client.appendBatches(1);
+  }
+
   private static boolean hasSegment(SimulatedNode node, int partitionId) {
     return node.findNode().getSegmentStore().listSegments().stream()
         .anyMatch(segmentId -> segmentId.partitionId() == partitionId);
