@@ -133,20 +133,29 @@ def test_election_with_slow_syncs(cluster):
     check_history(producer)
 
 
-@mark_slow
-def test_replacement_with_slow_syncs(cluster):
+def check_replacement_under_load(cluster, sync_delay_ms):
     """The leader is replaced under steady appends, which needs a transfer of its leadership."""
     producer = start_load(cluster, 20, node_count=4)
     # Without idempotence a producer has no limit of five unacknowledged batches.
     settings = FAILOVER_SETTINGS | {"enable.idempotence": False, "retries": 0, "linger.ms": 0}
     RecordingProducer(cluster, "auth", range(4), settings=settings).start_load(200)
     for node in cluster.nodes.values():
-        node.delay_wal_syncs(5 if cluster.is_control else 80)
+        node.delay_wal_syncs(5 if cluster.is_control else sync_delay_ms)
     time.sleep(5)
     command_line = f"node replace {cluster.get_leader().node_id} --with 4 --wait --yes"
     result = cluster.try_command(command_line, timeout_seconds=90)
     check_equal(f"exit_status={result.returncode}", "exit_status=0")
     check_history(producer)
+
+
+@mark_slow
+def test_replacement_with_slow_syncs(cluster):
+    check_replacement_under_load(cluster, 80)
+
+
+@mark_slow
+def test_promotion_with_slow_syncs(cluster):
+    check_replacement_under_load(cluster, 200)
 
 
 @mark_slow

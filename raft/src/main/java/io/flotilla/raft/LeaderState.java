@@ -136,7 +136,8 @@ final class LeaderState implements RoleState {
     advanceCommitIndex();
     membership.advance();
     context.reads().startRoundIfNeeded();
-    replicator.sendMessages();
+    // A member cannot be expected to fsync faster than both the quorum and the leader's disk.
+    replicator.sendMessages(Math.min(2 * commits.getLagNanos(), context.estimateVoteSyncNanos()));
     if (context.reads().hasUnconfirmedReads()) {
       context.reads().confirmReads(replicator.computeConfirmedReadRound());
     }

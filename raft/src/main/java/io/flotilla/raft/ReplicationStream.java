@@ -30,6 +30,7 @@ final class ReplicationStream {
   private long confirmedReadRound;
   private long responseNanos;
   private long progressNanos;
+  private long extraLagNanos;
   private boolean reachable;
   private boolean regressed;
   private boolean probeDue;
@@ -81,7 +82,8 @@ final class ReplicationStream {
   }
 
   boolean isKeepingUp() {
-    return isReplicating() && lag.getLagNanos() <= context.options().maxPromotionLagNanos();
+    return isReplicating()
+        && lag.getLagNanos() <= context.options().maxPromotionLagNanos() + extraLagNanos;
   }
 
   MemberStatus getStatus() {
@@ -149,7 +151,9 @@ final class ReplicationStream {
             && context.getNowNanos() - progressNanos >= context.options().heartbeatIntervalNanos();
   }
 
-  void sendEntries(boolean isVoter, boolean suspended) {
+  /** {@code extraLagNanos} raises the lag up to which the member counts as keeping up. */
+  void sendEntries(boolean isVoter, boolean suspended, long extraLagNanos) {
+    this.extraLagNanos = extraLagNanos;
     updateLag();
     if (regressed) {
       return;

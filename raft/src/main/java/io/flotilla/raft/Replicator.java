@@ -68,7 +68,7 @@ final class Replicator {
     return computeQuorumValue(context.reads().getRound(), ReplicationStream::getConfirmedReadRound);
   }
 
-  void sendMessages() {
+  void sendMessages(long extraLagNanos) {
     if (context.getNowNanos() >= nextHeartbeatNanos) {
       nextHeartbeatNanos = context.getNowNanos() + context.options().heartbeatIntervalNanos();
       streams.forEach(ReplicationStream::sendHeartbeat);
@@ -77,7 +77,8 @@ final class Replicator {
     suspender.updateSuspensions();
     for (ReplicationStream stream : streams) {
       Member member = stream.getMember();
-      stream.sendEntries(configuration.isVoter(member), suspender.isSuspended(member));
+      stream.sendEntries(
+          configuration.isVoter(member), suspender.isSuspended(member), extraLagNanos);
     }
   }
 

@@ -102,6 +102,25 @@ class LeaderProgressTest extends ScenarioBase {
     assertThat(follower.replica.getTerm()).isEqualTo(initialTerm + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "400, 400, 400, ACCEPTED",
+    "400, 400, 2000, LEARNER_LAGGING",
+    "400, 1, 400, LEARNER_LAGGING"
+  })
+  void promotionLimitFollowsSyncLatencyOfQuorum(
+      int leaderSyncMillis,
+      int followerSyncMillis,
+      int learnerSyncMillis,
+      MembershipResult expected) {
+    TestHost learner = group.addLearner();
+    setLatencies(followerSyncMillis, 0);
+    leader.diskLatencyMillis = leaderSyncMillis;
+    learner.diskLatencyMillis = learnerSyncMillis;
+    proposeFor(5_000);
+    assertThat(replaceVoter(follower, learner)).isEqualTo(expected);
+  }
+
   private void setLatencies(int syncMillis, int delayMillis) {
     group.hosts.forEach(host -> host.diskLatencyMillis = syncMillis);
     network.baseDelayMillis = delayMillis;
