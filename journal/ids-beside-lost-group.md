@@ -4,7 +4,11 @@ Found by reading the code; the case `operations.topic_beside_lost_group` shows i
 group ID until a majority of every data group has reported, because [the catalog can have lost IDs](diverged-replicas.md#the-catalog)
 that only this group knows. An ID that is issued twice gives one topic the records of another.
 
-These ways around the wait were examined on paper, and none was built:
+Accepting the report of one voter instead of a majority was built and rejected. In
+`CatalogRollbackScenarioTest.newTopicWaitsForSilentMajorityOfGroup` that voter has missed the lost topic, and a new partition then had 10
+records of it.
+
+These ways around the wait were examined only on paper:
 
 | Option | Why not |
 | --- | --- |
@@ -14,3 +18,5 @@ These ways around the wait were examined on paper, and none was built:
 | Skip a range of IDs | The lost IDs have no bound, and partition IDs index arrays on every node |
 
 The wait stays: it blocks only new topics, partitions and groups, says why, and ends when the group is started or recovered.
+
+A coordinator whose uncopied history is in that group waits too. Loading only the rest would answer with missing or outdated offsets.

@@ -50,6 +50,25 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "later", "lost");
   }
 
+  /** The voter that reports has missed the lost topic. */
+  @Test
+  void newTopicWaitsForSilentMajorityOfGroup() {
+    resizeCluster(2);
+    createBackups();
+    List<SimulatedNode> silentVoters = cluster.listVoters(SOURCE).subList(0, 2);
+    cluster.listNodes().stream()
+        .filter(node -> node.getNodeId() > 3 && !silentVoters.contains(node))
+        .forEach(cluster::isolateNode);
+    List<ScenarioClient> lostClients = createTopicWithRecords("lost");
+    restoreBackupsInIsolation();
+    cluster.getNetwork().heal();
+    cluster.isolateNode(cluster.getNode(3));
+    silentVoters.forEach(cluster::isolateNode);
+    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+
+    assertNewPartitions(cluster.createTopic("later", 3), lostClients);
+  }
+
   @Test
   void extensionWaitsForSilentGroups() {
     createTopicWithRecords("lost");

@@ -116,14 +116,7 @@ final class DiskEvidenceTest {
     cluster.runFor(CONTACT_LOSS_DURATION);
     machine.crashProcess();
     takeBackup();
-    cluster
-        .getNetwork()
-        .partition(
-            List.of(machine.getAddress(), holder.getMachine().getAddress()),
-            cluster.listNodes().stream()
-                .filter(node -> !node.equals(restarted) && !node.equals(holder))
-                .map(node -> node.getMachine().getAddress())
-                .toList());
+    isolateWithHolder();
     cluster.startNode(holder);
     cluster.startNode(restarted);
     client.appendBatches(3);
@@ -275,6 +268,25 @@ final class DiskEvidenceTest {
     assertGroupServes();
   }
 
+  /** The snapshot and all witnesses equal those of a plain reboot after a start without a link. */
+  @Test
+  void snapshotFromStartWithoutLinkDoesNotVoteAfterUnwitnessedReturn() {
+    crashProcesses(holder);
+    cluster.runFor(CONTACT_LOSS_DURATION);
+    crashProcesses(restarted);
+    cluster.isolateNode(restarted);
+    cluster.startNode(restarted);
+    cluster.runFor(ofSeconds(2));
+    takeBackup();
+    isolateWithHolder();
+    cluster.startNode(holder);
+    client.appendBatches(3);
+    holder.getMachine().losePower();
+    restoreSnapshot(/* rebooted= */ true);
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
   /** The follower hears the run that the rollback loses, but not the run that repairs it. */
   @Test
   void witnessOfRepairedRollbackDoesNotSuspendIntactDisk() {
@@ -346,6 +358,18 @@ final class DiskEvidenceTest {
     cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
 
     assertNoLeaderUntilHolderReturns();
+  }
+
+  private void isolateWithHolder() {
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(machine.getAddress(), holder.getMachine().getAddress()),
+            cluster.listNodes().stream()
+                .filter(node -> !node.equals(restarted) && !node.equals(holder))
+                .map(node -> node.getMachine().getAddress())
+                .toList());
   }
 
   private void dropReplicationToFollower() {

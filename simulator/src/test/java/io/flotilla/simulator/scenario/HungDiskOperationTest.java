@@ -32,6 +32,24 @@ final class HungDiskOperationTest {
     assertThat(cluster.listVoterNodeIds(1)).doesNotContain(nodeId);
   }
 
+  /** The voter's WAL works and it answers its leader, so only its reported stall shows the hang. */
+  @Test
+  void moveNamesVoterWhoseSegmentWritesHang() {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 2);
+    int nodeId = cluster.waitForLeader(1).getNodeId() % 3 + 1;
+    cluster.getNode(nodeId).getMachine().findProcess().getIoExecutors().stream()
+        .filter(executor -> executor.getName().equals("segment-write"))
+        .forEach(executor -> executor.setStalled(true));
+    cluster.getClient(1).appendFillerBatches(4000);
+
+    long operationId =
+        cluster.submitOperation(new OperationSpec.Move(List.of(TOPIC_NAME + ":1"), 1));
+    cluster.runFor(ofSeconds(40));
+
+    assertThat(cluster.getOperation(operationId).blockedReason())
+        .contains("the disk of node %d hangs".formatted(nodeId));
+  }
+
   @Test
   void retirementSkipsHungSpare() {
     createClusterWithHungSpare(2);
