@@ -68,7 +68,7 @@ more, relays that pass updates on through a tree, and catalog members without da
 
 ## Limits
 - A change to any topic sends the whole topic list to every node.
-- A leader that reaches no relay, while the other nodes do, cannot spread its routes.
+- A group that reaches no relay [through any member](leader-without-relay.md), while the other nodes do, cannot spread its routes.
 
 ## Calls to a group's leader
 A fixed timeout per attempt cannot be both short for a silent leader and long enough for a request

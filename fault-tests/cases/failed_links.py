@@ -1,8 +1,11 @@
 """Operations and new clients succeed while one link is down. A control run cuts no link."""
 
+import subprocess
 import time
 
+from harness import wire
 from harness.drivers import start_java
+from harness.packet_delay import delay_packets
 from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, poll_until
 
@@ -80,6 +83,33 @@ def test_repair_with_unconnected_spare(cluster):
         f"node {follower_id} is replaced within {TIMEOUT_SECONDS} s",
         f"{voter_ids=}",
     )
+
+
+def test_leader_without_link_to_catalog(cluster):
+    """Both followers of group 2 lose their links to nodes 1 to 3, and its leader is restarted."""
+    partition = cluster.create_separate_partition()
+    former_id = cluster.get_leader(2).node_id
+    if not cluster.is_control:
+        cluster.cut_links(sorted({4, 5, 6} - {former_id}), [1, 2, 3])
+    cluster.kill_nodes([former_id])
+    time.sleep(2)
+    cluster.start_nodes([former_id])
+    command = ["kcat", "-P", "-b", cluster.get_bootstrap([1, 2, 3]), "-t", "auth"]
+    command += ["-p", str(partition), "-X", "message.timeout.ms=15000"]
+    result = subprocess.run(command, input=b"value\n", timeout=60)
+    check_equal(f"exit_status={result.returncode}", "exit_status=0")
+
+
+@mark_slow
+def test_long_round_trips(cluster):
+    """All nodes restart while a round trip between them takes 1.2 s, or 0.1 s in a control run."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.kill_nodes([1, 2, 3])
+    delay_packets([1, 2, 3], 0.05 if cluster.is_control else 0.6)
+    cluster.start_nodes([1, 2, 3])
+    acknowledged = wire.append_values(cluster, 0, [b"value"], 90)
+    check_promise(acknowledged, "an append is acknowledged within 90 s", acknowledged)
 
 
 @mark_slow

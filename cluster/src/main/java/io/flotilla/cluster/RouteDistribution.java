@@ -1,8 +1,10 @@
 package io.flotilla.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,11 +14,15 @@ import java.util.TreeMap;
  * all of them, so the loss of one causes no failover delay and no reload. Relays watch each other.
  */
 final class RouteDistribution {
+  /** Exceeds the timeout of a poll, so that two nodes do not keep answering a poll with a poll. */
+  private static final long FORWARD_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   private final NodeContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final TopologyRecency recency;
   private final Map<Integer, RelayLink> linksByNode = new TreeMap<>();
+  private final Map<Integer, Long> forwardNanosByNode = new TreeMap<>();
 
   RouteDistribution(NodeContext context, RouteTable table, TopologyStore topologies) {
     this.context = context;
@@ -29,9 +35,8 @@ final class RouteDistribution {
   void start() {
     RouteRelay.serve(context, table, topologies);
     RoutePoller poller = new RoutePoller(context, table, topologies, recency);
-    poller.serve();
-    table.addPublicationListener(
-        routes -> linksByNode.values().forEach(link -> link.enqueueRoutes(routes)));
+    poller.serve(nodeId -> forwardRoutes(poller, nodeId));
+    table.addPublicationListener(this::enqueueRoutes);
     topologies.addListener(this::updateLinks);
     updateLinks(topologies.getTopology());
     context
@@ -53,6 +58,26 @@ final class RouteDistribution {
   boolean areRelaysUnreachable() {
     return !linksByNode.isEmpty()
         && linksByNode.values().stream().noneMatch(RelayLink::isReachable);
+  }
+
+  private void enqueueRoutes(List<Route> routes) {
+    linksByNode.values().forEach(link -> link.enqueueRoutes(routes));
+  }
+
+  /** A node that polls reaches no relay, so the other members of its groups deliver its routes. */
+  private void forwardRoutes(RoutePoller poller, int nodeId) {
+    long nowNanos = context.scheduler().getNanoTime();
+    Long forwardNanos = forwardNanosByNode.get(nodeId);
+    if (areRelaysUnreachable()
+        || (forwardNanos != null && nowNanos - forwardNanos < FORWARD_INTERVAL_NANOS)) {
+      return;
+    }
+    forwardNanosByNode.put(nodeId, nowNanos);
+    if (topologies.getTopology().groups().stream()
+        .map(Topologies::listMemberNodeIds)
+        .anyMatch(ids -> ids.contains(nodeId) && ids.contains(context.getNodeId()))) {
+      poller.pollNode(nodeId, () -> enqueueRoutes(table.listRoutesOfLeader(nodeId)));
+    }
   }
 
   private void updateLinks(Topology topology) {

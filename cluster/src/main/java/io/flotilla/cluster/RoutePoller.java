@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ final class RoutePoller {
     this.rotationIndex = context.getNodeId();
   }
 
-  void serve() {
+  /** {@code pollListener} gets the ID of each node that polls the local one. */
+  void serve(IntConsumer pollListener) {
     table.addPublicationListener(
         _ -> {
           publicationCount++;
@@ -53,25 +55,39 @@ final class RoutePoller {
         });
     context
         .messenger()
-        .serve(POLL, (_, revision, responder) -> responder.accept(createResponse(revision)));
+        .serve(
+            POLL,
+            (nodeId, revision, responder) -> {
+              responder.accept(createResponse(revision));
+              pollListener.accept(nodeId);
+            });
   }
 
   void pollNextNodes() {
     List<NodeInfo> nodes = Topologies.listUnretiredNodes(topologies.getTopology());
-    long requestNanos = context.scheduler().getNanoTime();
     for (int i = 0; i < Math.min(nodes.size(), context.tuning().pollFanOut()); i++) {
       rotationIndex = (rotationIndex + 1) % nodes.size();
-      int nodeId = nodes.get(rotationIndex).nodeId();
-      if (nodeId != context.getNodeId() && pendingNodeIds.add(nodeId)) {
-        context
-            .messenger()
-            .call(
-                nodeId,
-                POLL,
-                revisionsByNode.getOrDefault(nodeId, Revision.NONE),
-                context.tuning().callTimeoutNanos(),
-                response -> handleResponse(nodeId, response, requestNanos));
-      }
+      pollNode(nodes.get(rotationIndex).nodeId(), () -> {});
+    }
+  }
+
+  /** {@code onMerged} runs if the node answers, and no earlier poll of it was pending. */
+  void pollNode(int nodeId, Runnable onMerged) {
+    long requestNanos = context.scheduler().getNanoTime();
+    if (nodeId != context.getNodeId() && pendingNodeIds.add(nodeId)) {
+      context
+          .messenger()
+          .call(
+              nodeId,
+              POLL,
+              revisionsByNode.getOrDefault(nodeId, Revision.NONE),
+              context.tuning().callTimeoutNanos(),
+              response -> {
+                handleResponse(nodeId, response, requestNanos);
+                if (response != null) {
+                  onMerged.run();
+                }
+              });
     }
   }
 

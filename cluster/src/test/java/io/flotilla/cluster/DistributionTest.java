@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
@@ -109,6 +110,22 @@ class DistributionTest {
       test.waitForRoutes(routes);
     }
     assertThat(test.getNode(20).getRoutes().findRoute(49).leaderNodeId()).isEqualTo(6);
+  }
+
+  @Test
+  void memberForwardsRoutesOfLeaderThatReachesNoRelay() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(6);
+    var dataGroup = new Topology.Group(1, List.of(4, 5), List.of());
+    test.getNode(1).cluster.publish(test.createTopology(5, RELAYS, 0, dataGroup));
+    test.waitForAllNodes(node -> node.cluster.getTopology().version() == 5);
+    test.network.partition(
+        List.of(TestCluster.getAddress(4)), RELAYS.stream().map(TestCluster::getAddress).toList());
+    for (int leaderEpoch = 1; leaderEpoch <= 2; leaderEpoch++) {
+      List<Route> routes = createRoutes(100, leaderEpoch, 4);
+      test.getNode(4).getRoutes().publishRoutes(routes);
+      test.waitForRoutes(routes);
+    }
+    assertThat(test.getNode(6).getRoutes().findRoute(99).leaderEpoch()).isEqualTo(2);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Nodes without a catalog: a test publishes topologies in its stead. */
 final class TestCluster {
@@ -99,13 +100,16 @@ final class TestCluster {
   }
 
   /** Returns a topology of all nodes, whose topics version is the number of topics. */
-  Topology createTopology(long version, List<Integer> relayNodeIds, int topicCount) {
+  Topology createTopology(
+      long version, List<Integer> relayNodeIds, int topicCount, Topology.Group... dataGroups) {
     return new Topology(
         version,
         nodes.stream().map(node -> node.cluster.getLocalNode()).toList(),
         List.of(),
-        List.of(new Topology.Group(0, relayNodeIds, List.of())),
-        1,
+        Stream.concat(
+                Stream.of(new Topology.Group(0, relayNodeIds, List.of())), Stream.of(dataGroups))
+            .toList(),
+        1 + dataGroups.length,
         0,
         AccessPolicy.EMPTY,
         topicCount,
