@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes a call through one other node to a leader that the caller cannot reach. */
+/** Passes a call through one other node to a leader, or any node, that the caller cannot reach. */
 final class CallForwarder {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallForwarder.class);
   private static final Endpoint<ForwardedCall, GroupResponse> FORWARD =

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Attempts are hedged, not abandoned: while one member is silent the others are asked, and the
  * first answer other than NotLeader wins. So a silent leader costs one hedge delay, and a slow one
  * is still heard. A request can therefore be executed more than once. A member that names a leader
- * from which nothing arrives is asked to forward the call.
+ * from which no response arrives is asked to forward the call.
  */
 public final class GroupClient {
   /** Two members with stale hints can name each other, so the rotation resumes after a few. */
@@ -36,6 +36,7 @@ public final class GroupClient {
   private final CallForwarder forwarder;
   private final Int2IntMap leadersByGroup = new Int2IntOpenHashMap();
   private final Int2ObjectMap<List<Integer>> membersByGroup = new Int2ObjectOpenHashMap<>();
+  private final Int2IntOpenHashMap failedCallCountsByNode = new Int2IntOpenHashMap();
 
   public GroupClient(Messenger messenger, Scheduler scheduler, ClusterTuning tuning) {
     this.messenger = messenger;
@@ -87,6 +88,68 @@ public final class GroupClient {
       long timeoutNanos,
       Messenger.Callback<GroupResponse> callback) {
     new Call<>(groupId, endpoint, request, timeoutNanos, callback).sendAttempt();
+  }
+
+  /**
+   * Calls {@code nodeId} like {@link Messenger#call}. After a call without a response, the next
+   * ones also pass through another member of {@code forwardingGroupId}, in rotation.
+   */
+  public <Q> void callNode(
+      int nodeId,
+      int forwardingGroupId,
+      Endpoint<Q, GroupResponse> endpoint,
+      Q request,
+      long timeoutNanos,
+      Messenger.Callback<GroupResponse> callback) {
+    var result = new FirstResponse(callback);
+    messenger.call(
+        nodeId,
+        endpoint,
+        request,
+        timeoutNanos,
+        response -> {
+          if (response == null) {
+            failedCallCountsByNode.addTo(nodeId, 1);
+          } else {
+            failedCallCountsByNode.remove(nodeId);
+          }
+          result.handleResponse(response);
+        });
+    int failedCallCount = failedCallCountsByNode.get(nodeId);
+    List<Integer> memberNodeIds =
+        membersByGroup.getOrDefault(forwardingGroupId, List.of()).stream()
+            .filter(id -> id != nodeId && id != messenger.getLocalNodeId())
+            .toList();
+    if (failedCallCount > 0 && !memberNodeIds.isEmpty() && messenger.getFormatVersion() >= 3) {
+      forwarder.forwardCall(
+          memberNodeIds.get(failedCallCount % memberNodeIds.size()),
+          nodeId,
+          endpoint,
+          request,
+          timeoutNanos,
+          response -> {
+            if (response != null) {
+              result.handleResponse(response);
+            }
+          });
+    }
+  }
+
+  private static final class FirstResponse implements Messenger.Callback<GroupResponse> {
+    private final Messenger.Callback<GroupResponse> callback;
+    private boolean completed;
+
+    FirstResponse(Messenger.Callback<GroupResponse> callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void handleResponse(@Nullable GroupResponse response) {
+      if (!completed) {
+        completed = true;
+        callback.handleResponse(response);
+      }
+    }
   }
 
   private final class Call<Q> {

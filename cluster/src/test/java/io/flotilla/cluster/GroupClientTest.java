@@ -87,6 +87,22 @@ class GroupClientTest {
   }
 
   @Test
+  void memberForwardsCallToLeaderWhoseOwnFramesArrive() {
+    Arrays.fill(leaderNodeIds, 1);
+    messengers.forEach(messenger -> messenger.raiseFormatVersion(3));
+    simulation
+        .getNetwork()
+        .partitionOneWay(List.of(TestCluster.getAddress(5)), List.of(TestCluster.getAddress(1)));
+    machines
+        .getFirst()
+        .findProcess()
+        .scheduleRepeatedly(
+            MILLISECONDS.toNanos(50),
+            () -> messengers.getFirst().send(5, ENDPOINT, new Endpoint.Empty()));
+    assertThat(callLeader()).isEqualTo(ACCEPTED);
+  }
+
+  @Test
   void slowLeaderIsHeardWithoutRepetition() {
     Arrays.fill(leaderNodeIds, 1);
     responseDelayNanos = MILLISECONDS.toNanos(400);

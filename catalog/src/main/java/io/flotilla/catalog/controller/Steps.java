@@ -9,6 +9,7 @@ import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import java.util.HashSet;
@@ -204,7 +205,13 @@ final class Steps {
       Q request,
       Messenger.Callback<GroupResponse> callback) {
     environment
-        .messenger()
-        .call(nodeId, endpoint, request, environment.tuning().callTimeoutNanos(), callback);
+        .groupClient()
+        .callNode(
+            nodeId,
+            Topology.CATALOG_GROUP_ID,
+            endpoint,
+            request,
+            environment.tuning().callTimeoutNanos(),
+            callback);
   }
 }

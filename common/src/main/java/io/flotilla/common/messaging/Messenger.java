@@ -69,7 +69,7 @@ public final class Messenger implements Transport.Listener {
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<String> addresses = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
-  private final Int2LongMap lastFrameNanos = new Int2LongOpenHashMap();
+  private final Int2LongMap lastResponseNanos = new Int2LongOpenHashMap();
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
   private Predicate<String> addressFilter = _ -> true;
@@ -162,10 +162,12 @@ public final class Messenger implements Transport.Listener {
     return service == null ? null : service.endpoint;
   }
 
-  /** Returns whether no frame of {@code nodeId} has arrived in the last {@code durationNanos}. */
+  /**
+   * Returns whether no response of {@code nodeId} has arrived in the last {@code durationNanos}.
+   */
   public boolean isSilentFor(int nodeId, long durationNanos) {
-    return !lastFrameNanos.containsKey(nodeId)
-        || scheduler.getNanoTime() - lastFrameNanos.get(nodeId) >= durationNanos;
+    return !lastResponseNanos.containsKey(nodeId)
+        || scheduler.getNanoTime() - lastResponseNanos.get(nodeId) >= durationNanos;
   }
 
   /** Sends a one-way message, or drops it if the address of {@code nodeId} is unknown. */
@@ -244,7 +246,9 @@ public final class Messenger implements Transport.Listener {
     }
     if (sameCluster) {
       addresses.putIfAbsent(senderNodeId, senderAddress);
-      lastFrameNanos.put(senderNodeId, scheduler.getNanoTime());
+      if (callId < 0) {
+        lastResponseNanos.put(senderNodeId, scheduler.getNanoTime());
+      }
       raiseFormatVersion(Codec.peekVersion(source));
     }
     if (callId < 0) {

@@ -1,0 +1,31 @@
+package io.flotilla.simulator.scenario;
+
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.OperationSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node without a link to the catalog's leader reports through another member, and stays up. */
+final class CatalogLinkTest {
+  @Test
+  void growthCreatesReplicaOnNodeThatCatalogLeaderCannotReach() {
+    ScenarioCluster cluster = ScenarioCluster.createWithTopic(1, 3, 1);
+    cluster.addNodes(3);
+    cluster.runFor(ofSeconds(3));
+    cluster.setAdminNode(cluster.getNode(5));
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(cluster.waitForLeader(CATALOG_GROUP_ID).getMachine().getAddress()),
+            List.of(cluster.getNode(4).getMachine().getAddress()));
+    cluster.runFor(ofSeconds(6));
+
+    cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
+
+    cluster.waitUntil(() -> cluster.getNode(4).getReplicaStatuses().containsKey(2));
+    assertThat(cluster.listVoterNodeIds(2)).containsExactlyInAnyOrder(4, 5, 6);
+  }
+}
