@@ -3,7 +3,7 @@
 Found by a model-made reading of the code, and reproduced on real processes.
 
 **Symptom.** A group elected a leader whose links to all members of the catalog were down. Nodes outside the group kept naming the former
-leader, so their clients could not append.
+leader, so a client found the new one only by asking a member of the group.
 
 **Cause.** A leader published its routes only to the relays, and only a node without a relay polls the others.
 

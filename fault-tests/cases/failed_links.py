@@ -1,9 +1,9 @@
 """Operations and new clients succeed while one link is down. A control run cuts no link."""
 
-import subprocess
+import json
 import time
 
-from harness import wire
+from harness import network, wire
 from harness.drivers import start_java
 from harness.packet_delay import delay_packets
 from harness.promise import check_equal, check_promise, mark_slow
@@ -89,15 +89,20 @@ def test_leader_without_link_to_catalog(cluster):
     """Both followers of group 2 lose their links to nodes 1 to 3, and its leader is restarted."""
     partition = cluster.create_separate_partition()
     former_id = cluster.get_leader(2).node_id
+    follower_ids = sorted({4, 5, 6} - {former_id})
     if not cluster.is_control:
-        cluster.cut_links(sorted({4, 5, 6} - {former_id}), [1, 2, 3])
+        cluster.cut_links(follower_ids, [1, 2, 3])
     cluster.kill_nodes([former_id])
     time.sleep(2)
     cluster.start_nodes([former_id])
-    command = ["kcat", "-P", "-b", cluster.get_bootstrap([1, 2, 3]), "-t", "auth"]
-    command += ["-p", str(partition), "-X", "message.timeout.ms=15000"]
-    result = subprocess.run(command, input=b"value\n", timeout=60)
-    check_equal(f"exit_status={result.returncode}", "exit_status=0")
+
+    def has_new_route():
+        command = ["kcat", "-L", "-J", "-b", cluster.get_bootstrap([1]), "-t", "auth"]
+        entries = json.loads(network.run_command(*command))["topics"][0]["partitions"]
+        leader_id = next(entry["leader"] for entry in entries if entry["partition"] == partition)
+        return leader_id in follower_ids
+
+    check_equal(f"has_new_route={poll_until(has_new_route, 15)}", "has_new_route=True")
 
 
 @mark_slow
