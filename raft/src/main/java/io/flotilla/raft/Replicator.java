@@ -74,7 +74,7 @@ final class Replicator {
       streams.forEach(ReplicationStream::sendHeartbeat);
     }
     Configuration configuration = context.getConfiguration();
-    suspender.updateSuspensions();
+    suspender.updateSuspensions(extraLagNanos);
     for (ReplicationStream stream : streams) {
       Member member = stream.getMember();
       stream.sendEntries(

@@ -34,14 +34,15 @@ final class StreamSuspender {
     replacement = new Replacement(voter, learner, context.getNowNanos() + validityNanos);
   }
 
-  void updateSuspensions() {
+  /** {@code extraLagNanos} is the lag that slow fsyncs explain, which no suspension reduces. */
+  void updateSuspensions(long extraLagNanos) {
     Configuration configuration = context.getConfiguration();
     if (configuration.learners().isEmpty()) {
       return;
     }
     long nowNanos = context.getNowNanos();
     RaftOptions options = context.options();
-    if (isQuorumLagAbove(options.maxPromotionLagNanos())) {
+    if (isQuorumLagAbove(options.maxPromotionLagNanos() + extraLagNanos)) {
       learnerSuspensionEndNanos = nowNanos + options.promotionIntervalNanos();
       long durationNanos = VOTER_SUSPENSION_INTERVAL_COUNT * options.promotionIntervalNanos();
       if (nowNanos - durationNanos >= voterSuspensionEndNanos
