@@ -45,6 +45,8 @@ class MaintenanceApprovalTest extends ScenarioBase {
     cluster.runFor(ofSeconds(15));
     assertThat(findPendingReason(affected, false)).isNull();
     setMaintenance(leader, true, AdminResponse.Maintenance.class);
+    // The final read has no retry, so it must not overlap the handover.
+    cluster.waitUntil(() -> !leader.equals(client.findLeader()));
   }
 
   @Test
