@@ -9,6 +9,7 @@ import subprocess
 import time
 
 from harness import network
+from harness.bench import NO_READERS, Bench
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
 from harness.promise import check_equal, check_promise, mark_slow
@@ -156,6 +157,22 @@ def test_replacement_with_slow_syncs(cluster):
 @mark_slow
 def test_promotion_with_slow_syncs(cluster):
     check_replacement_under_load(cluster, 200)
+
+
+@mark_slow
+def test_saturated_links(cluster):
+    """For 45 s, clients offer 20 MB/s to three nodes whose links carry 5 MB/s each."""
+    cluster.initialize(3, 3)
+    flags = "--clients 50 --record-size 20000 --rate 1000 --partitions 30 --warmup 1s"
+    bench = Bench(cluster, "load", f"{flags} {NO_READERS}").wait_for_steady_phase()
+    for node_id in cluster.nodes:
+        network.cap_link(node_id, 10_000 if cluster.is_control else 40)
+    time.sleep(45)
+    bench.process.kill()
+    for node_id in cluster.nodes:
+        network.cap_link(node_id, 10_000)
+    time.sleep(10)
+    check_equal(f"stalled_count={cluster.count_problems('node_stalled')}", "stalled_count=0")
 
 
 @mark_slow
