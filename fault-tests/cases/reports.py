@@ -119,8 +119,10 @@ def test_hung_state_disk(cluster):
         producer.append_records(500)
         time.sleep(1)
     wal_mib = sum(map(os.path.getsize, node.data_directory.glob("wal/*.wal"))) >> 20
-    problems = cluster.require_admin("/v1/problems")["problems"]
-    check_promise(wal_mib < 300 or problems, "wal_mib<300, or a problem", f"{wal_mib=} {problems=}")
+    check_promise(wal_mib < 300, "wal_mib<300", f"{wal_mib=}")
+    if not cluster.is_control:
+        problem_count = poll_until(lambda: cluster.count_problems("node_stalled"), 30)
+        check_equal(f"{problem_count=}", "problem_count=1")
 
 
 def test_comment_after_setting(cluster):

@@ -211,6 +211,7 @@ final class FakeNode implements Cluster.Listener {
               /* producerLimitReached= */ false,
               TopologySummary.create(membership.getTopology()),
               maxHeapBytes,
+              /* stateDiskHung= */ false,
               /* stallCause= */ null);
       membership
           .getGroupClient()

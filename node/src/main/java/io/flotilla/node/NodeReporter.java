@@ -2,6 +2,7 @@ package io.flotilla.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class NodeReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeReporter.class);
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long STATE_DISK_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long UNKNOWN_LAG_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final NodeContext context;
@@ -146,6 +148,8 @@ final class NodeReporter {
             context.getMessenger().getFormatVersion() >= 3
                 ? context.getTuning().catalog().maxHeapBytes()
                 : 0,
+            context.getMessenger().getFormatVersion() >= 3
+                && wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
             context.getMessenger().getFormatVersion() >= 3 ? stallCause : null);
     context
         .getGroupClient()

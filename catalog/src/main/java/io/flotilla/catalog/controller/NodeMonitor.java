@@ -209,6 +209,10 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().nearlyFullOffsetsPartitions() : Map.of();
   }
 
+  boolean hasHungStateDisk(int nodeId) {
+    return isUp(nodeId) && contacts.get(nodeId).report().stateDiskHung();
+  }
+
   boolean hasReachedProducerLimit(int nodeId) {
     return isUp(nodeId) && contacts.get(nodeId).report().producerLimitReached();
   }

@@ -51,6 +51,7 @@ final class ProblemReporter {
     addRecoveryProblems(problems);
     addFullDisks(problems);
     context.getFleet().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
+    context.getFleet().listNodes().forEach(node -> addHungStateDisk(problems, node.getNodeId()));
     context.getFleet().listNodes().forEach(node -> addOutdatedRelease(problems, node));
     addConsumerGroupLimits(problems);
     context.getFleet().listNodes().forEach(node -> addProducerLimit(problems, node.getNodeId()));
@@ -168,6 +169,17 @@ final class ProblemReporter {
             .formatted(nodeId, description),
         problems.selectPartitionsOfNode(nodeId),
         "flotilla node retire " + nodeId);
+  }
+
+  private void addHungStateDisk(ProblemCollector problems, int nodeId) {
+    if (context.nodes().hasHungStateDisk(nodeId)) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.NODE_STALLED,
+          "A sync in the state directory of node %d does not finish. The node serves, but cannot restart. Check that disk, and retire the node if that lasts"
+              .formatted(nodeId),
+          problems.selectPartitionsOfNode(nodeId),
+          "flotilla node retire " + nodeId);
+    }
   }
 
   private void addOutdatedRelease(ProblemCollector problems, CatalogNode node) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param nearlyFullOffsetsPartitions by partition ID, the percentage of their memory limit that the
  *     consumer groups use
  * @param producerLimitReached the groups of the node refuse new producers for lack of its memory
+ * @param stateDiskHung a sync in the state directory has not returned for 10 s
  * @param stallCause why a replica of the node should not lead, or null
  */
 public record NodeReport(
@@ -41,6 +42,7 @@ public record NodeReport(
     @Since(2) boolean producerLimitReached,
     @Since(2) @Nullable TopologySummary topology,
     @Since(3) long maxHeapBytes,
+    @Since(3) boolean stateDiskHung,
     @Since(3) @Nullable StallCause stallCause) {
 
   /**

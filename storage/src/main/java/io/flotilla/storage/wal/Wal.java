@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write-ahead log of a node, with opaque records and group commit. Owned by the node thread.
@@ -64,6 +65,7 @@ public final class Wal {
   private long averageLatencyNanos;
 
   private long maxLatencyNanos;
+  private @Nullable Long markerSyncStartNanos;
 
   private Wal(NodeRuntime runtime, WalOptions options, WalOpener.OpenLog log) {
     this.options = options;
@@ -235,6 +237,11 @@ public final class Wal {
         : recentNanos;
   }
 
+  /** Returns the age of the running sync of the marker on the state disk, or 0. */
+  public long getMarkerSyncAgeNanos() {
+    return markerSyncStartNanos == null ? 0 : scheduler.getNanoTime() - markerSyncStartNanos;
+  }
+
   /** Returns the times to write and sync each batch since the log was opened. */
   public DurationHistogram copySyncLatencies() {
     return syncLatencies.createCopy();
@@ -305,12 +312,14 @@ public final class Wal {
       scheduleMarkerSync();
       return;
     }
+    markerSyncStartNanos = scheduler.getNanoTime();
     markerExecutor.submit(
         () -> {
           marker.writeSynced(value);
           return value;
         },
         syncedValue -> {
+          markerSyncStartNanos = null;
           syncedMarkerValue = syncedValue;
           scheduleMarkerSync();
         });
