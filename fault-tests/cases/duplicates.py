@@ -2,11 +2,13 @@
 
 import time
 
+from confluent_kafka import KafkaException
+
 from harness import network, wire
 from harness.drivers import start_java
 from harness.librdkafka import create_producer
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import check_condition, log_event
+from harness.support import check_condition, log_event, wait_until
 
 # With this condition the node still receives requests, because bare TCP acknowledgments arrive.
 HAS_PAYLOAD = "tcp flags & psh == psh"
@@ -154,6 +156,17 @@ def add_producers(node, producer_count):
             check_condition(error_codes == {0}, f"Produce has failed: error_codes={error_codes}")
 
 
+def evict_producers(cluster, node):
+    """Expires the earlier producers of partitions 0 and 1. A control run is too short for that."""
+    deadline = time.monotonic() + (10 if cluster.is_control else 930)
+    with network.enter_namespace(node.node_id):
+        add_producers(node, 9214)
+        while time.monotonic() < deadline:
+            wire.append_values(cluster, 3, [b"advances the group's clock"])
+            time.sleep(2)
+        add_producers(node, 1)
+
+
 @mark_slow
 def test_retry_after_eviction(cluster):
     """Two producers get no response to their first batch for 15.5 minutes, while 9,216 appear."""
@@ -173,16 +186,56 @@ def test_retry_after_eviction(cluster):
         producer.produce("auth", b"librdkafka", partition=partition)
     producer.poll(3)
     drop_responses(node)
-    deadline = time.monotonic() + (10 if cluster.is_control else 930)
     check_condition(cluster.count_records("auth") == 8, "The first attempts are not stored")
-    with network.enter_namespace(node.node_id):
-        add_producers(node, 9214)
-        while time.monotonic() < deadline:
-            wire.append_values(cluster, 3, [b"advances the group's clock"])
-            time.sleep(2)
-        add_producers(node, 1)
+    evict_producers(cluster, node)
     network.set_rules([])
     producer.flush(120)
     java.read_remaining_lines(120)
     logs = [list(wire.read_values(cluster, partition).values()) for partition in range(3)]
     check_equal([(log.count(b"java"), log.count(b"librdkafka")) for log in logs], [(1, 1)] * 3)
+
+
+@mark_slow
+def test_librdkafka_continues_after_eviction(cluster):
+    """The response to the first batch after the expiry is lost in a restart of the node."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth", 4)
+    node, producer = cluster.nodes[1], create_producer(cluster)
+    producer.produce("auth", b"first", partition=0)
+    check_condition(not producer.flush(30), "The first record is not acknowledged")
+    add_producers(node, 1)
+    evict_producers(cluster, node)
+    drop_responses(node, HAS_PAYLOAD)
+    producer.produce("auth", b"second", partition=0)
+    producer.poll(3)
+    cluster.kill_nodes([1])
+    network.set_rules([])
+    cluster.add_nodes([1])
+    results = []
+    try:
+        producer.flush(120)
+        producer.produce("auth", b"third", partition=0, on_delivery=lambda e, _: results.append(e))
+        producer.flush(60)
+    except (KafkaException, SystemError) as error:
+        results.append(repr(error.__cause__ or error))
+    check_equal(f"errors={results}", "errors=[None]")
+
+
+def test_retry_of_batch_that_retention_deleted(cluster):
+    """The first attempt is stored and its response is lost. The control has no retention."""
+    cluster.initialize(1, 1)
+    cluster.run_command("topic create auth" + ("" if cluster.is_control else " --retention 5s"))
+    node, producer = cluster.nodes[1], create_producer(cluster)
+    producer.produce("auth", b"first")
+    check_condition(not producer.flush(30), "The first record is not acknowledged")
+    drop_responses(node, HAS_PAYLOAD)
+    producer.produce("auth", b"second")
+    producer.poll(3)
+    drop_responses(node)
+    if not cluster.is_control:
+        wait_until("retention has deleted both", lambda: not cluster.count_records("auth"), 120)
+    cluster.kill_nodes([1])
+    network.set_rules([])
+    cluster.add_nodes([1])
+    producer.produce("auth", b"third")
+    check_equal(f"pending_count={producer.flush(45)}", "pending_count=0")

@@ -140,3 +140,22 @@ def test_kafkajs_send_to_cut_off_leader(cluster):
 def test_kafkajs_send_in_long_cut(cluster):
     """The cut outlasts the 5 s for which a node holds an append."""
     check_sends_to_cut_off_leaders(cluster, 15, ["explicit", "keyless", "awaited", "single"])
+
+
+def test_kafkajs_record_per_node_in_long_cut(cluster):
+    """Each call has one record for each of the three nodes."""
+    check_sends_to_cut_off_leaders(cluster, 15, ["triple"])
+
+
+def test_kafkajs_leaves_cut_off_node(cluster):
+    """The cut does not end. The control sends one record per call."""
+
+    def cut_off_leader(paths):
+        cluster.cut_links([cluster.list_partitions("auth")[0]["leader"]])
+        time.sleep(20)
+        check_progress(paths)
+
+    initialize_three_leaders(cluster)
+    check_kafkajs_sends(
+        cluster, ["single" if cluster.is_control else "awaited"], cut_off_leader
+    )

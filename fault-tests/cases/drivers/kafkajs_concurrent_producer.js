@@ -1,6 +1,6 @@
 // Arguments: BOOTSTRAP MODE INTERVAL_MILLIS. Starts a send() of 7 records to `auth` in each interval until standard input ends, and
 // prints the values of successful calls. All settings are defaults. MODE can contain `keyless` (the client selects the partitions),
-// `awaited` (one call at a time), `gzip`, `idempotent`, `queued` (maxInFlightRequests=1), and `single` (one record per call).
+// `awaited` (one call at a time), `gzip`, `idempotent`, `queued` (maxInFlightRequests=1), `single` (one record per call) and `triple`.
 const { setTimeout: sleep } = require('node:timers/promises')
 const { CompressionTypes, Kafka, logLevel } = require('kafkajs')
 
@@ -17,7 +17,7 @@ let isInputOpen = true
 process.stdin.on('end', () => (isInputOpen = false)).resume()
 
 async function sendMessages(callIndex) {
-  const messages = Array.from({ length: mode.includes('single') ? 1 : 7 }, (_, index) => ({
+  const messages = Array.from({ length: mode.includes('single') ? 1 : mode.includes('triple') ? 3 : 7 }, (_, index) => ({
     partition: mode.includes('keyless') ? undefined : index,
     value: `${mode}-${index}-${callIndex}-${Date.now()}`,
   }))
