@@ -23,3 +23,5 @@ a request does not show whether other nodes have got parts of the call. In the t
 single records, which can be parts of larger calls; and for an idempotent kafkajs, which would reuse the sequences of a failed call.
 
 **Tests.** `KafkajsErrorsTest`, and the case `forwarded_appends.kafkajs_send_in_long_cut`. Both fail without the fix.
+`kafkajs_record_per_node_in_long_cut` and `kafkajs_leaves_cut_off_node` are expected to fail. The first sends the same requests as three calls of one
+record, so its fix would give those calls the outage of the second.
