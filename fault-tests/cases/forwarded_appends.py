@@ -156,6 +156,4 @@ def test_kafkajs_leaves_cut_off_node(cluster):
         check_progress(paths)
 
     initialize_three_leaders(cluster)
-    check_kafkajs_sends(
-        cluster, ["single" if cluster.is_control else "awaited"], cut_off_leader
-    )
+    check_kafkajs_sends(cluster, ["single" if cluster.is_control else "awaited"], cut_off_leader)
