@@ -197,7 +197,7 @@ def test_retry_after_eviction(cluster):
 
 @mark_slow
 def test_librdkafka_continues_after_eviction(cluster):
-    """The response to the first batch after the expiry is lost in a restart of the node."""
+    """The first batch after the expiry is unanswered when the node dies."""
     cluster.initialize(1, 1)
     cluster.create_topic("auth", 4)
     node, producer = cluster.nodes[1], create_producer(cluster)
@@ -205,11 +205,10 @@ def test_librdkafka_continues_after_eviction(cluster):
     check_condition(not producer.flush(30), "The first record is not acknowledged")
     add_producers(node, 1)
     evict_producers(cluster, node)
-    drop_responses(node, HAS_PAYLOAD)
+    node.pause_process()
     producer.produce("auth", b"second", partition=0)
     producer.poll(3)
     cluster.kill_nodes([1])
-    network.set_rules([])
     cluster.add_nodes([1])
     results = []
     try:
@@ -221,6 +220,7 @@ def test_librdkafka_continues_after_eviction(cluster):
     check_equal(f"errors={results}", "errors=[None]")
 
 
+@mark_slow
 def test_retry_of_batch_that_retention_deleted(cluster):
     """The first attempt is stored and its response is lost. The control has no retention."""
     cluster.initialize(1, 1)
@@ -230,12 +230,9 @@ def test_retry_of_batch_that_retention_deleted(cluster):
     check_condition(not producer.flush(30), "The first record is not acknowledged")
     drop_responses(node, HAS_PAYLOAD)
     producer.produce("auth", b"second")
-    producer.poll(3)
-    drop_responses(node)
+    producer.flush(65)  # The client's request times out, and it closes the connection.
     if not cluster.is_control:
         wait_until("retention has deleted both", lambda: not cluster.count_records("auth"), 120)
-    cluster.kill_nodes([1])
     network.set_rules([])
-    cluster.add_nodes([1])
     producer.produce("auth", b"third")
     check_equal(f"pending_count={producer.flush(45)}", "pending_count=0")
