@@ -198,8 +198,9 @@ public final class Coordinator implements ConsumerGroupService {
   }
 
   @Override
-  public void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback) {
-    listing.listGroups(callback);
+  public void listGroups(
+      boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback) {
+    listing.listGroups(duplicatesAllowed, callback);
   }
 
   /** Lets this node and its peers list the groups of the partitions that they have handed over. */

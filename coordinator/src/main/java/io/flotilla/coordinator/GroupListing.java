@@ -25,6 +25,9 @@ final class GroupListing {
 
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /** Longer than a client takes to reach a node that has started again. */
+  private static final long STARTUP_NANOS = SECONDS.toNanos(30);
+
   private record Request(int partitionId) {}
 
   /** {@code groups} is null if the node could not list them. */
@@ -35,11 +38,13 @@ final class GroupListing {
 
   private final CoordinatorContext context;
   private final Supplier<List<PartitionCoordinator>> partitions;
+  private final long startNanos;
   private @Nullable Messenger messenger;
 
   GroupListing(CoordinatorContext context, Supplier<List<PartitionCoordinator>> partitions) {
     this.context = context;
     this.partitions = partitions;
+    startNanos = context.scheduler().getNanoTime();
   }
 
   void connectPeers(Messenger newMessenger) {
@@ -53,12 +58,23 @@ final class GroupListing {
                 .ifPresent(partition -> listLocalGroups(partition, responder)));
   }
 
-  void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback) {
+  void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback) {
+    if (context.clusterViews().get().getClusterId() == 0) {
+      callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
+      return;
+    }
+    // A listing can have waited for this node, which has forgotten what it led before its start.
+    boolean listsAll =
+        duplicatesAllowed
+            && messenger != null
+            && context.getFormatVersion() >= MIN_FORMAT_VERSION
+            && context.scheduler().getNanoTime() - startNanos < STARTUP_NANOS;
     List<PartitionCoordinator> listedPartitions =
         partitions.get().stream()
             .filter(
                 partition ->
-                    partition.isInHandover()
+                    listsAll
+                        || partition.isInHandover()
                         || partition.isRoutedHere()
                         || partition.findRoute() == null)
             .toList();

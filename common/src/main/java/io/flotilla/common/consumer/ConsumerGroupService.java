@@ -128,6 +128,8 @@ public interface ConsumerGroupService {
    * Returns the groups that this node coordinates, or has until just now. After
    * COORDINATOR_LOAD_IN_PROGRESS a client asks this node again, and after NOT_COORDINATOR it must
    * ask all nodes again.
+   *
+   * @param duplicatesAllowed whether the client removes the groups that several nodes list
    */
-  void listGroups(Consumer<GroupResult<List<GroupSummary>>> callback);
+  void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback);
 }

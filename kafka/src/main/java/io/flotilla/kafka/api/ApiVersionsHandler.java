@@ -10,6 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** ApiVersions. */
 final class ApiVersionsHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
 
   @Override
@@ -27,6 +28,7 @@ final class ApiVersionsHandler implements ApiHandler {
     }
     if (Api.API_VERSIONS.isServed(request.version())) {
       String softwareName = request.parseBody(ApiVersionsRequestData::new).clientSoftwareName();
+      request.client().javaClient = softwareName.equals(JAVA_CLIENT_NAME);
       if (LIBRDKAFKA_NAME.matcher(softwareName).find()) {
         request.client().gapErrors = new LibrdkafkaGapErrors();
       }

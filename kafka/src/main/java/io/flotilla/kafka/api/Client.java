@@ -37,6 +37,9 @@ final class Client implements RequestProcessor {
   /** Whether it has sent ApiVersions 3 or later, as the Java client and librdkafka do. */
   boolean softwareNamed;
 
+  /** Whether the software has the name of the Java client. */
+  boolean javaClient;
+
   /** Null unless the software has the name of librdkafka or of one of its bindings. */
   @Nullable LibrdkafkaGapErrors gapErrors;
 

@@ -46,8 +46,11 @@ record GroupAdminHandlers(GroupDispatcher dispatcher) {
   }
 
   private void sendListing(Request request, Set<String> states, Set<String> types) {
+    ConsumerGroupService service = dispatcher.backend().requireConsumerGroups();
+    // librdkafka and kafkajs concatenate the responses of the nodes.
+    boolean duplicatesAllowed = request.client().javaClient;
     request.<GroupResult<List<GroupSummary>>>callNode(
-        dispatcher.backend().requireConsumerGroups()::listGroups,
+        callback -> service.listGroups(duplicatesAllowed, callback),
         result -> {
           var response = new ListGroupsResponseData();
           List<GroupSummary> groups = result.value();

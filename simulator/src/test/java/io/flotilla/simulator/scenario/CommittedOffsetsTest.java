@@ -12,7 +12,6 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.cluster.protocol.Topology;
-import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
 import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
@@ -329,8 +328,7 @@ final class CommittedOffsetsTest {
   void formerCoordinatorStillListsItsGroupsForTwoSeconds() {
     consumers.commitOffset(17);
     Target former = consumers.findCoordinator();
-    ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> listing =
-        ConsumerGroupService::listGroups;
+    var listing = createListing(/* duplicatesAllowed= */ false);
     assertThat(consumers.callTarget(former, listing).value()).hasSize(1);
 
     submitMove();
@@ -341,6 +339,26 @@ final class CommittedOffsetsTest {
     cluster.runFor(ofSeconds(2));
     assertThat(consumers.callTarget(former, listing).value()).isEmpty();
     assertThat(consumers.callTarget(consumers.findCoordinator(), listing).value()).hasSize(1);
+  }
+
+  @Test
+  void restartedCoordinatorStillListsItsGroupsForThirtySeconds() {
+    consumers.commitOffset(17);
+    SimulatedNode node = consumers.findCoordinator().node();
+    cluster.waitForSuccess(submitMove());
+    cluster.restartAfterPowerLoss(List.of(node));
+    cluster.runFor(ofSeconds(10));
+    var restarted = new Target(node);
+
+    assertThat(consumers.callTarget(restarted, createListing(false)).value()).isEmpty();
+    assertThat(consumers.callTarget(restarted, createListing(true)).value()).hasSize(1);
+    cluster.runFor(ofSeconds(25));
+    assertThat(consumers.callTarget(restarted, createListing(true)).value()).isEmpty();
+  }
+
+  private static ScenarioConsumers.Call<GroupResult<List<GroupSummary>>> createListing(
+      boolean duplicatesAllowed) {
+    return (service, callback) -> service.listGroups(duplicatesAllowed, callback);
   }
 
   @Test

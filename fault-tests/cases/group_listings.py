@@ -1,0 +1,58 @@
+"""A listing of the consumer groups is complete, or fails."""
+
+import collections
+import time
+
+import kafka
+
+from harness import wire
+from harness.drivers import start_java
+from harness.promise import check_equal
+from harness.support import log_event, start_thread, wait_until
+
+
+def create_groups(cluster):
+    cluster.initialize(3, 3)
+    cluster.create_topic("auth")
+    for name in "abcdefghijklmnop":
+        wire.create_consumer_group(cluster, f"group-{name}", "auth")
+    cluster.wait_for_distinct_leaders()
+
+
+def test_listing_during_restart(cluster):
+    """Java clients list 16 groups while each node is killed, or in the control paused for 2 s."""
+    create_groups(cluster)
+    results = []
+    for _ in range(2):
+        lister = start_java("GroupLister.java", cluster.get_bootstrap())
+        start_thread(lambda lines=lister.stdout: [results.append(line.strip()) for line in lines])
+    wait_until("listings succeed", lambda: len(results) > 300, 90)
+    for node_id, node in cluster.nodes.items():
+        if cluster.is_control:
+            node.pause_process()
+            time.sleep(2)
+            node.resume_process()
+        else:
+            cluster.kill_nodes([node_id])
+            cluster.add_nodes([node_id])
+        cluster.wait_for_distinct_leaders()
+        time.sleep(3)
+    log_event(f"results={collections.Counter(results)}")
+    check_equal([result for result in results if result not in ("16", "error")], [])
+
+
+def test_listing_after_node_returns(cluster):
+    """kafka-python connects while a node is down, or in the control before, and lists later."""
+
+    def create_client():
+        return kafka.KafkaAdminClient(bootstrap_servers=cluster.get_bootstrap([1, 2]))
+
+    create_groups(cluster)
+    client = cluster.is_control and create_client()
+    cluster.stop_nodes([3])
+    time.sleep(10)
+    client = client or create_client()
+    cluster.add_nodes([3])
+    cluster.wait_for_distinct_leaders()
+    time.sleep(10)
+    check_equal(f"group_count={len(client.list_consumer_groups())}", "group_count=16")
