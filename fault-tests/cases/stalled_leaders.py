@@ -13,7 +13,7 @@ from harness.bench import NO_READERS, Bench
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import poll_until
+from harness.support import poll_until, wait_until
 
 WRITE_CALLS = "pwrite64,fsync,fdatasync,syncfs"
 
@@ -163,8 +163,14 @@ def test_promotion_with_slow_syncs(cluster):
 def test_saturated_links(cluster):
     """For 45 s, clients offer 20 MB/s to three nodes whose links carry 5 MB/s each."""
     cluster.initialize(3, 3)
+    wait_until(
+        "each node leads one group",
+        lambda: len({group["leader"] for group in cluster.get_status()["groups"]} - {None}) == 3,
+        60,
+    )
     flags = "--clients 50 --record-size 20000 --rate 1000 --partitions 30 --warmup 1s"
     bench = Bench(cluster, "load", f"{flags} {NO_READERS}").wait_for_steady_phase()
+    time.sleep(3)
     for node_id in cluster.nodes:
         network.cap_link(node_id, 10_000 if cluster.is_control else 40)
     time.sleep(45)
