@@ -24,4 +24,6 @@ A group that never had a leader needs `group recover` after a recovery of the ca
 The recovered group gains its second voter after 14 s. The third learner then copies for 109 s in 20 rounds, while the workload keeps
 moving partitions to the group: the missing bytes rise to 3 MB again, and five rounds stall. The workload then retires the learner's node, and
 116 s later replaces that of the next learner. Each time the copy begins again, with 24 MB and then 36 MB, and the run times out.
-So the log shows a catch-up that does not converge under moves, and no stalled step of the recovery. It has no directed test.
+So the log shows a catch-up that does not converge under moves, and no stalled step of the recovery.
+`RecoveredGroupGrowthTest` repeats that: moves that add history faster than the copy rate keep the group at two voters, and without them it has three.
+Once they end, it regains the third, also after the retirement of its learner.

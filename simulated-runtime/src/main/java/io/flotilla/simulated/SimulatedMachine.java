@@ -77,7 +77,7 @@ public final class SimulatedMachine {
     return volatileFiles;
   }
 
-  String getBootId() {
+  public String getBootId() {
     return address + "/" + powerLossCount;
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,10 +60,13 @@ class FormatFixtureIT {
     cluster.assertNoReplicaWasRebuilt();
   }
 
+  /** With {@code flotilla.fixture.launcher}, only saves that release's state as its fixture. */
   @Test
-  @EnabledIfSystemProperty(named = "flotilla.fixture.launcher", matches = ".+")
-  void writeFixture() throws Exception {
-    cluster.setLauncher(System.getProperty("flotilla.fixture.launcher"));
+  void opensOwnState() throws Exception {
+    String launcher = System.getProperty("flotilla.fixture.launcher");
+    if (launcher != null) {
+      cluster.setLauncher(launcher);
+    }
     cluster.runLocal(
         "start --nodes %d --groups 2 --node-heap-mb 128 --base-port %d"
             .formatted(NODE_IDS.size(), BASE_PORT));
@@ -82,7 +84,13 @@ class FormatFixtureIT {
     checkpointed.assertState();
     logged.assertState();
     cluster.killNodes(NODE_IDS);
-    runTar("--create", version);
+    if (launcher != null) {
+      runTar("--create", version);
+      return;
+    }
+    cluster.startCluster(NODE_IDS.size(), 2);
+    assertState(version);
+    cluster.assertNoReplicaWasRebuilt();
   }
 
   private void assertState(int expectedVersion) throws Exception {

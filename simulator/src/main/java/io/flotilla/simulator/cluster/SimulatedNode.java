@@ -26,6 +26,7 @@ public final class SimulatedNode {
   private @Nullable Node node;
   private @Nullable SimulatedProcess lastProcess;
   private long startNanos;
+  private int startCount;
   private long lastSyncNanos;
   private boolean decommissioned;
   private boolean destroyed;
@@ -61,6 +62,11 @@ public final class SimulatedNode {
   /** Returns when the latest process started. */
   public long getStartNanos() {
     return startNanos;
+  }
+
+  /** Also counts the starts that did not finish. */
+  public int getStartCount() {
+    return startCount;
   }
 
   /** Returns the time of the latest fsync in the data directory. */
@@ -189,6 +195,7 @@ public final class SimulatedNode {
     }
     cluster.getLog().recordEvent("Node start: nodeId={}", nodeId);
     node = null;
+    startCount++;
     startNanos = cluster.getSimulation().getNanoTime();
     SimulatedProcess process = machine.startProcess();
     lastProcess = process;

@@ -24,7 +24,7 @@ final class LossGate {
 
   /**
    * The groups at the end of the repair, while a restored node has not reached the catalog. Its
-   * replica of any later group is of unknown age, so that group has a loss to repair.
+   * replica of any later group is of unknown age, so such a group has a loss to repair.
    */
   private @Nullable Set<Integer> repairedGroupIds;
 
@@ -67,8 +67,12 @@ final class LossGate {
   }
 
   private boolean hasUnrepairedGroup() {
-    return repairedGroupIds != null
-        && !repairedGroupIds.containsAll(cluster.getGroupStatuses().keySet());
+    Set<Integer> groupIds = repairedGroupIds;
+    return groupIds != null
+        && cluster.getGroupStatuses().entrySet().stream()
+            .filter(group -> !groupIds.contains(group.getKey()))
+            .flatMap(group -> group.getValue().configuration().listVoters().stream())
+            .anyMatch(voter -> cluster.getNode(voter.nodeId()).hasDamagedDisk());
   }
 
   private void pollRepair() {

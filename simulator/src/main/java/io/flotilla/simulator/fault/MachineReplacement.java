@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * Follows the manual for a group whose running majority waits for a destroyed machine, because
  * nothing can vouch for a rebooted disk: starts that node ID with empty directories. No group may
- * depend on a retired machine.
+ * depend on a retired machine, and no node may wait although it has the evidence to continue.
  */
 final class MachineReplacement {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -21,10 +21,12 @@ final class MachineReplacement {
   private static final int MAX_WAIT_SECONDS = 20;
 
   private final SimulatedCluster cluster;
+  private final WitnessedFailures failures;
   private final Map<Integer, Integer> waitSecondsByNode = new HashMap<>();
 
   private MachineReplacement(SimulatedCluster cluster) {
     this.cluster = cluster;
+    failures = WitnessedFailures.install(cluster);
   }
 
   static void install(SimulatedCluster cluster) {
@@ -48,8 +50,9 @@ final class MachineReplacement {
     return cluster.listNodes().stream()
         .anyMatch(
             node ->
-                node.listReplicas().stream()
-                    .anyMatch(replica -> isAwaitedBy(node, replica, nodeId)));
+                !failures.hasEvidence(node, nodeId)
+                    && node.listReplicas().stream()
+                        .anyMatch(replica -> isAwaitedBy(node, replica, nodeId)));
   }
 
   private boolean isAwaitedBy(SimulatedNode node, Replica replica, int nodeId) {

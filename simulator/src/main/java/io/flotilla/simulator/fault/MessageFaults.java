@@ -23,6 +23,7 @@ final class MessageFaults {
   // Positions in the frame header of Messenger.
   private static final int ENDPOINT_POSITION = 16;
   private static final int CALL_ID_POSITION = 20;
+  private static final int PAYLOAD_POSITION = 28;
 
   private static final int MAX_SAMPLES_PER_KIND = 8;
 
@@ -93,9 +94,21 @@ final class MessageFaults {
     return getKind(frame).equals(new Kind(endpointName.hashCode(), true));
   }
 
+  static boolean isRequestOf(String endpointName, byte[] frame) {
+    return getKind(frame).equals(new Kind(endpointName.hashCode(), false));
+  }
+
+  /** A response has the negated ID of its request. */
+  static long getCallId(byte[] frame) {
+    return ByteBuffer.wrap(frame).getLong(CALL_ID_POSITION);
+  }
+
+  static ByteBuffer getPayload(byte[] frame) {
+    return ByteBuffer.wrap(frame).position(PAYLOAD_POSITION);
+  }
+
   private static Kind getKind(byte[] frame) {
-    ByteBuffer header = ByteBuffer.wrap(frame);
-    return new Kind(header.getInt(ENDPOINT_POSITION), header.getLong(CALL_ID_POSITION) < 0);
+    return new Kind(ByteBuffer.wrap(frame).getInt(ENDPOINT_POSITION), getCallId(frame) < 0);
   }
 
   /**

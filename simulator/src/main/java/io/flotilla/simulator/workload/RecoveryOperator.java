@@ -64,11 +64,6 @@ public final class RecoveryOperator {
       }
     }
     AdminResponse response = attemptRequest(new AdminRequest.GetRecovery());
-    if (pendingWork == null
-        && response instanceof AdminResponse.RecoveryStatus status
-        && !status.awaitedGroups().isEmpty()) {
-      retireLostNodes();
-    }
     return response instanceof AdminResponse.RecoveryStatus status && !status.running()
         ? pendingWork
         : "Recovery: response=" + response;

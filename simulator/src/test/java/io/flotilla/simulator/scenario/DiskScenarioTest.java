@@ -40,8 +40,16 @@ final class DiskScenarioTest extends ScenarioBase {
     assertThat(cluster.waitForResult(result).error()).isEqualTo(LogError.NONE);
     cluster.listNodes().forEach(node -> node.getMachine().losePower());
     // The only copy among the returning voters is on one follower.
+    cluster.listNodes().stream()
+        .filter(node -> !node.equals(voters.getFirst()))
+        .forEach(SimulatedNode::start);
+    cluster.runFor(ofSeconds(20));
+    assertThat(cluster.findLeader(SOURCE)).as("leader without a witness of the disks").isNull();
+
     voters.getFirst().getMachine().getDataDisk().erase();
-    cluster.listNodes().forEach(SimulatedNode::start);
+    voters.getFirst().getMachine().getStateDisk().erase();
+    cluster.startNode(voters.getFirst());
+    assertThat(cluster.measureDuration(() -> cluster.waitForLeader(SOURCE))).isLessThan(MAX_PAUSE);
     assertThat(client.getOffsets(cluster.waitForLeader(SOURCE)).endOffset())
         .isEqualTo(client.getEndOffset());
   }

@@ -160,8 +160,9 @@ final class MembershipScenarioTest extends ScenarioBase {
     assertThat(ScenarioCluster.findReplica(learner, SOURCE)).isNull();
   }
 
-  @Test
-  void voterBehindTruncatedLogCatchesUpFromSnapshotAndKeepsItsIdentity() {
+  @ParameterizedTest(name = "failureWitnessed={0}")
+  @ValueSource(booleans = {true, false})
+  void voterBehindTruncatedLogCatchesUpFromSnapshotAndKeepsItsIdentity(boolean failureWitnessed) {
     SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
     Configuration configuration = cluster.getConfiguration(SOURCE);
     cluster.isolateNode(follower);
@@ -170,11 +171,21 @@ final class MembershipScenarioTest extends ScenarioBase {
         frames.recordFrames(frame -> frame.hasEndpoint("capture-snapshot"));
     cluster.getNetwork().heal();
     // From here on, nothing commits without the lagging voter.
-    cluster.listVoters(SOURCE).get(1).getMachine().losePower();
+    SimulatedNode thirdVoter = cluster.listVoters(SOURCE).get(1);
+    thirdVoter.getMachine().losePower();
     client.appendBatches(5);
-    // After a power loss that it shares with the third voter, the follower would wait for that one.
-    cluster.runFor(ofSeconds(3));
+    if (failureWitnessed) {
+      cluster.runFor(ofSeconds(3));
+    } else {
+      frames.dropFrames(frame -> frame.hasEndpoint("get-run-observations"));
+    }
     cluster.restartAfterPowerLoss(List.of(follower));
+    if (!failureWitnessed) {
+      cluster.runFor(ofSeconds(10));
+      assertThat(follower.findNode().getDiskVerifier().listAwaitedNodes(SOURCE))
+          .containsExactly(thirdVoter.getNodeId());
+      cluster.startNode(thirdVoter);
+    }
     client.appendBatches(5);
 
     assertThat(captures).isNotEmpty();

@@ -184,7 +184,18 @@ final class RestoredDiskTest {
     leader.getMachine().getStateDisk().erase();
     cluster.startNode(leader);
     assertThat(cluster.measureDuration(() -> cluster.waitForLeader(GROUP_ID)))
-        .isLessThan(ofSeconds(3));
+        .isLessThan(ofSeconds(2));
+    client.assertCompleteLog(client::findLeader);
+  }
+
+  @Test
+  void rebootedMajorityServesWithoutVoterThatFailedEarlier() {
+    leader.getMachine().losePower();
+    cluster.runFor(ofSeconds(4));
+    cluster.restartAfterPowerLoss(List.of(restored, laggingFollower));
+
+    assertThat(cluster.measureDuration(() -> cluster.waitForLeader(GROUP_ID)))
+        .isLessThan(ofSeconds(4));
     client.assertCompleteLog(client::findLeader);
   }
 

@@ -1,0 +1,15 @@
+# Tests that excused too much
+
+Found by model-made reviews of the changed tests. None of the stricter checks has exposed a fault of the product.
+
+| Test | What it excused | Now |
+| --- | --- | --- |
+| `RecoveryOperator` | It retired the lost nodes as soon as a recovery waited for any, which hid a wait for a node whose loss was accepted | It retires them only after the recovery |
+| `MachineReplacement` | It ended every wait of 20 s for a destroyed machine, so a node could ignore its evidence | `WitnessedFailures` reads the reports on the network. A node that has not rebooted, or whose witness still runs, gets no help |
+| `LossGate` | No disk was lost after any group had been created while a restored node had not reached the catalog | Only a new group with a voter on a restored node defers the loss |
+| `DiskScenarioTest`, `MembershipScenarioTest` | They had avoided the wait for a silent voter, by starting it or by a pause | They also run their former steps, and require that wait and its end |
+| `RestoredDiskTest` | No test had a whole majority that reboots without the third voter and serves | One has, and the limit after the voter's return is 2 s again |
+| `FormatFixtureIT` | The writer of fixtures was a skipped test | It writes the state of the present release, and opens it after `kill -9` |
+
+A rebooted majority that lost power together with the third voter still waits for it. That is the [cost of the fix](rolled-back-voters.md#cost)
+for rolled-back voters, and the tests assert it.

@@ -1,0 +1,79 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.raft.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moves and retirements delay the last voter of a recovered group only by their copies. */
+class RecoveredGroupGrowthTest extends RecoveryScenarioBase {
+  private static final int MOVE_COUNT = 12;
+  private static final long COPY_BYTES_PER_SECOND = 20_000;
+
+  /** Each move adds the history of 2 s of copying. */
+  private static final Duration MOVE_INTERVAL = ofMillis(1_500);
+
+  @ParameterizedTest(name = "interfering={0}")
+  @ValueSource(booleans = {false, true})
+  void regainsLastVoter(boolean interfering) {
+    List<String> partitions = createHistories();
+    recoverWithLimitedCopyRate();
+    cluster.waitUntil(() -> countVoters() == 2 && listLearnerNodeIds().size() == 1);
+
+    for (String partition : partitions) {
+      if (interfering) {
+        cluster.submitOperation(new OperationSpec.Move(List.of(partition), SOURCE));
+      }
+      cluster.runFor(MOVE_INTERVAL);
+    }
+    assertThat(countVoters()).isEqualTo(interfering ? 2 : 3);
+    if (interfering) {
+      cluster.submitOperation(new OperationSpec.RetireNodes(listLearnerNodeIds()));
+    }
+
+    waitForVoters(SOURCE);
+  }
+
+  /** Returns the partitions of the destination, each of which has a history. */
+  private List<String> createHistories() {
+    client.appendBytes(8 * COPY_BYTES_PER_SECOND);
+    List<ScenarioClient> clients = cluster.createTopic("moved", 3 * MOVE_COUNT);
+    List<String> partitions = new ArrayList<>();
+    for (ScenarioClient moved : selectClients(clients, DESTINATION)) {
+      moved.appendBytes(2 * COPY_BYTES_PER_SECOND);
+      partitions.add("moved:" + clients.indexOf(moved));
+    }
+    return partitions;
+  }
+
+  private void recoverWithLimitedCopyRate() {
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, COPY_BYTES_PER_SECOND),
+        AdminResponse.SettingList.class);
+    // The measured append rate, which adds to the cap, decays.
+    cluster.runFor(ofSeconds(40));
+    cluster.addNodes(3);
+    crashNodes(cluster.listVoters(SOURCE).subList(1, 3));
+    cluster.runFor(ofSeconds(3));
+    recoverGroups(SOURCE);
+    resumePartitions();
+  }
+
+  private int countVoters() {
+    return cluster.getConfiguration(SOURCE).voters().size();
+  }
+
+  private List<Integer> listLearnerNodeIds() {
+    return cluster.getConfiguration(SOURCE).learners().stream().map(Member::nodeId).toList();
+  }
+}
