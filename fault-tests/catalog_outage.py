@@ -16,6 +16,8 @@ from harness.workload import TOPIC, Workload, add_workload_arguments, summarize_
 
 MOVED_TOPIC = "moved"
 MOVED_PARTITION_COUNT = 20
+# One seal has this many partitions. The separation of the groups holds back the next seal.
+SEALED_PARTITION_COUNT = 16
 MAX_ACTIVATION_SECONDS = 2
 MAX_FAILOVER_LATENCY = "5s"
 
@@ -111,15 +113,23 @@ def run_catalog_outage(arguments):
     operation_id = seal_partitions(cluster, source, destination, moved_indexes, unmoved_index)
 
     with faults.kill_nodes(cluster, catalog_ids):
-        check_no_owner(cluster, source["voters"] + destination["voters"], moved_indexes[0])
-        activation_seconds = measure_activation(cluster, source, destination, moved_indexes)
+        voter_ids = source["voters"] + destination["voters"]
+        sealed_indexes = moved_indexes[:SEALED_PARTITION_COUNT]
+        for index in (sealed_indexes[0], sealed_indexes[-1]):
+            check_no_owner(cluster, voter_ids, index)
+        activation_seconds = measure_activation(cluster, source, destination, sealed_indexes)
+        voter_ids.remove(source["leader"])
+        for index in moved_indexes[SEALED_PARTITION_COUNT:]:
+            cluster.wait_for_append(voter_ids, MOVED_TOPIC, index, "after the move")
         probe_indexes_by_voters = {
             tuple(source["voters"]): unmoved_index,
             tuple(destination["voters"]): moved_indexes[0],
         }
         report = check_failovers(cluster, arguments, probe_indexes_by_voters)
-        values = cluster.read_records(MOVED_TOPIC, moved_indexes[-1])
-        check_condition(values == ["before the move", "after the move"], f"Wrong records: {values}")
+        for index in (sealed_indexes[-1], moved_indexes[-1]):
+            values = cluster.read_records(MOVED_TOPIC, index)
+            expected_values = ["before the move", "after the move"]
+            check_condition(values == expected_values, f"Wrong records: {index=} {values=}")
 
     operation = cluster.admin.wait_for_operation(operation_id, 60)
     check_condition(operation["state"] == "succeeded", f"Expected success: {operation}")

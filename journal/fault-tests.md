@@ -87,7 +87,9 @@ Three earlier versions of these tests were wrong, and failed on a correct produc
 A second, model-made review read the last two changes and found the tests as strict: an acknowledgment still fails
 them, and the list of accepted errors became shorter.
 
-The directed tests are not in CI: one asserts times, and both assume that no leader changes by itself.
+CI runs both directed tests beside no other check: one asserts times, and both assume that no leader changes by itself.
+While they were not in CI, a seal was limited to 16 partitions, and `catalog_outage.py` failed on a correct product. It still moves 20:
+16 must activate within the same 2 s, and the other four must take an append at the next offset.
 
 ## Defects found
 
