@@ -4,7 +4,7 @@ import struct
 import time
 
 from harness import network, wire
-from harness.promise import check_promise
+from harness.promise import check_promise, mark_slow
 from harness.support import check_condition, start_thread
 
 PARTITION_COUNT = 1000
@@ -36,8 +36,39 @@ def test_commits_of_unreachable_consumers(cluster):
     check_promise(is_stored and seconds < 10, "a commit within 10 s", f"{is_stored=} {seconds=}")
 
 
-def test_timestamp_lookup_of_unreachable_history(cluster):
-    """One request looks up 8 moved partitions while the holders of their history are paused."""
+@mark_slow
+def test_large_fetch_beside_stalled_readers(cluster):
+    """20 readers stop reading their sockets, while another fetches 100 KB at a time."""
+
+    def stall_readers():
+        connections = [wire.KafkaConnection(leader) for _ in range(20)]
+        for connection in connections:
+            for _ in range(100):
+                connection.send_request(wire.FETCH, 4, wire.encode_fetch("backlog", [0], 0, 0))
+        return connections
+
+    def measure_fetch():
+        start_time = time.monotonic()
+        while not reader.fetch_values("auth", 0, 0):
+            check_condition(time.monotonic() - start_time < 30, "No Fetch returns records")
+        return round(time.monotonic() - start_time, 2)
+
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create auth backlog")
+    cluster.append_megabytes("backlog", 5)
+    wire.append_values(cluster, 0, wire.create_values("large", 1, 100_000))
+    leader = cluster.get_leader()
+    reader = wire.KafkaConnection(leader, 30)
+    measure_fetch()
+    for connection in [] if cluster.is_control else stall_readers():
+        cluster.before_kill.enter_context(connection)
+    time.sleep(0.5)
+    max_seconds = max(measure_fetch() for _ in range(20))
+    check_promise(max_seconds < 1, "each Fetch returns within 1 s", f"{max_seconds=}")
+
+
+def measure_local_lookups(cluster, request_count):
+    """Each request looks up 8 moved partitions while the holders of their history are paused."""
 
     def look_up_timestamps(topic, indexes):
         partitions = [struct.pack(">iq", index, 0) for index in indexes]
@@ -66,11 +97,23 @@ def test_timestamp_lookup_of_unreachable_history(cluster):
     if not cluster.is_control:
         for node_id in (4, 5, 6):
             cluster.nodes[node_id].pause_process()
-    start_thread(look_up_repeatedly)
+    for _ in range(request_count):
+        start_thread(look_up_repeatedly)
     time.sleep(1)
     durations = []
     for _ in range(3):
         start_time = time.monotonic()
         error_code = look_up_timestamps("auth", [local_index])
         durations.append((error_code, round(time.monotonic() - start_time, 1)))
+    return durations
+
+
+def test_timestamp_lookup_of_unreachable_history(cluster):
+    durations = measure_local_lookups(cluster, 1)
     check_promise(max(seconds for _, seconds in durations) < 2, "lookups within 2 s", durations)
+
+
+@mark_slow
+def test_two_timestamp_lookups_of_unreachable_history(cluster):
+    durations = measure_local_lookups(cluster, 2)
+    check_promise(max(seconds for _, seconds in durations) < 1, "lookups within 1 s", durations)

@@ -32,9 +32,9 @@ class LoopFileSystem:
         self.mount_point = node.directory / "disk"
         self.mount_point.mkdir()
         node.data_directory = self.mount_point / "data"
-        image_path = node.directory / "disk.img"
-        run_command("truncate", f"--size={size_mb}M", image_path)
-        device_path = self._create_device(image_path)
+        self._image_path = node.directory / "disk.img"
+        run_command("truncate", f"--size={size_mb}M", self._image_path)
+        device_path = self._create_device(self._image_path)
         options = ["-qF", "-b4096", "-m0", "-Enodiscard,lazy_itable_init=0", *mkfs_options]
         run_command("mkfs.ext4", *options, device_path)
         run_command("mount", "-o", "loop", device_path, self.mount_point)
@@ -49,6 +49,18 @@ class LoopFileSystem:
 
     def resume_writes(self):
         subprocess.run(["fsfreeze", "--unfreeze", self.mount_point], stderr=subprocess.DEVNULL)
+
+    def take_snapshot(self):
+        """Returns a copy of the blocks, in which the files keep their inodes and change times."""
+        snapshot_path = self._image_path.with_name("snapshot.img")
+        self.freeze_writes()
+        run_command("cp", "--sparse=always", self._image_path, snapshot_path)
+        self.resume_writes()
+        return snapshot_path
+
+    def mount_snapshot(self, snapshot_path):
+        run_command("umount", self.mount_point)
+        run_command("mount", "-o", "loop", snapshot_path, self.mount_point)
 
     def get_free_mb(self):
         status = os.statvfs(self.mount_point)

@@ -1,0 +1,88 @@
+"""Both directories of node 2 return to earlier blocks, while node 1 has the only other copy."""
+
+import time
+
+from harness import network, wire
+from harness.file_systems import LoopFileSystem
+from harness.promise import check_equal, mark_slow
+from harness.support import check_condition, poll_until
+
+CONTACT_LOSS_SECONDS = 5
+
+
+def initialize_cluster(cluster):
+    """Returns the file system of both directories of node 2. Each node has its own /dev/shm."""
+    disk = LoopFileSystem(cluster, 2, 600)
+    cluster.nodes[2].state_directory = disk.mount_point / "state"
+    for node_id in (1, 2, 3):
+        cluster.get_node(node_id).change_boot_id()
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    check_condition(wire.append_values(cluster, 0, [b"first"]), "The first append failed")
+    return disk
+
+
+def append_on_two_nodes(cluster):
+    values = wire.create_values("after-snapshot", 100)
+    acknowledged = wire.append_values(cluster, 0, values, 40, node_ids=[1, 2])
+    check_condition(acknowledged, "Nodes 1 and 2 acknowledge no append")
+    return acknowledged
+
+
+def check_no_loss(cluster, acknowledged):
+    """Node 1 returns after nodes 2 and 3 have had 15 s to elect a leader."""
+    wire.append_values(cluster, 0, wire.create_values("after-rollback", 20), 15)
+    cluster.start_nodes([1])
+    poll_until(cluster.is_healthy, 20)
+    stored = wire.read_values(cluster, 0)
+    check_condition(stored, "The partition is unreadable")
+    check_equal(f"lost_count={wire.count_lost_values(acknowledged, stored)}", "lost_count=0")
+
+
+@mark_slow
+def test_former_machine_without_witness(cluster):
+    """Node 2 moves to a new machine while node 3 is down, and later starts on the former one.
+
+    A control run reboots the former machine first.
+    """
+    disk, moved = initialize_cluster(cluster), cluster.nodes[2]
+    cluster.kill_nodes([3])
+    time.sleep(CONTACT_LOSS_SECONDS)
+    cluster.stop_nodes([2])
+    former_prefix, former_image = moved.command_prefix, disk.take_snapshot()
+    moved.change_boot_id()
+    cluster.start_nodes([2])
+    acknowledged = append_on_two_nodes(cluster)
+
+    cluster.kill_nodes([1, 2])
+    disk.mount_snapshot(former_image)
+    moved.command_prefix = former_prefix
+    if cluster.is_control:
+        moved.change_boot_id()
+    cluster.start_nodes([2, 3])
+    check_no_loss(cluster, acknowledged)
+
+
+@mark_slow
+def test_snapshot_at_start_of_partition(cluster):
+    """Node 1 is down at the snapshot, and node 3 hears nothing from then until the reboot.
+
+    In a control run, node 3 hears the return of node 1.
+    """
+    disk = initialize_cluster(cluster)
+    cluster.kill_nodes([1])
+    time.sleep(CONTACT_LOSS_SECONDS)
+    snapshot = disk.take_snapshot()
+    if cluster.is_control:
+        cluster.add_nodes([1])
+    cluster.cut_links([3])
+    if not cluster.is_control:
+        cluster.start_nodes([1])
+    acknowledged = append_on_two_nodes(cluster)
+
+    cluster.kill_nodes([1, 2])
+    disk.mount_snapshot(snapshot)
+    cluster.nodes[2].change_boot_id()
+    network.set_rules([])
+    cluster.start_nodes([2])
+    check_no_loss(cluster, acknowledged)
