@@ -1,4 +1,4 @@
-"""Neither a node nor the client library takes another cluster for its own."""
+"""Neither a node nor a client takes another cluster for its own."""
 
 import time
 
@@ -6,7 +6,8 @@ from harness import network, wire
 from harness.bench import NO_READERS, Bench
 from harness.file_systems import copy_directory
 from harness.host_names import NameService
-from harness.promise import check_equal, check_promise
+from harness.librdkafka import RecordingProducer
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, wait_until
 
 FOREIGN_ID = 9
@@ -98,3 +99,48 @@ def test_restore_test_on_same_machines(cluster):
     cluster.start_nodes([2])
     is_appended = bool(wire.append_values(cluster, 0, [b"third"], 40, [1, 2]))
     check_equal(f"{is_appended=}", "is_appended=True")
+
+
+@mark_slow
+def test_stock_client_at_reused_address(cluster):
+    """The only node's address goes to another cluster, which has a topic of the same name."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    settings = {"enable.idempotence": False}
+    producer = RecordingProducer(cluster, "auth", settings=settings).append_records(1)
+    start_foreign_node(cluster, cluster.nodes[1])
+    cluster.run_command(INIT_COMMAND, node_ids=[FOREIGN_ID])
+    cluster.run_command("topic create auth", node_ids=[FOREIGN_ID])
+    producer.try_appends(10, 30)
+    check_equal(f"foreign_count={cluster.count_records('auth', [FOREIGN_ID])}", "foreign_count=0")
+
+
+@mark_slow
+def test_copy_with_original_seeds(cluster):
+    """A copy of the stopped node 3 keeps its --join, and in a control run joins only itself."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.stop_nodes([3])
+    copy = cluster.get_node(FOREIGN_ID)
+    copy_directory(cluster.nodes[3].data_directory, copy.data_directory)
+    copy.flags["node-id"] = 3
+    if cluster.is_control:
+        copy.flags["join"] = copy.get_address("peer")
+    cluster.start_nodes([FOREIGN_ID])
+    time.sleep(5)
+    cluster.try_command("append auth", "test\n", timeout_seconds=15, node_ids=[FOREIGN_ID])
+    check_equal(f"original_count={cluster.count_records('auth', [1, 2])}", "original_count=0")
+
+
+@mark_slow
+def test_init_on_disjoint_seeds(cluster):
+    """Each of two nodes is its only seed, except in a control run, and each gets an init."""
+    cluster.seed_ids = [1, 2]
+    for node in [] if cluster.is_control else map(cluster.get_node, cluster.seed_ids):
+        node.flags["join"] = node.get_address("peer")
+    cluster.start_nodes(cluster.seed_ids)
+    for node_id in cluster.seed_ids:
+        cluster.run_command(INIT_COMMAND, node_ids=[node_id])
+    cluster.run_command("topic create auth", node_ids=[1])
+    topics = cluster.run_command("topic list", node_ids=[2])
+    check_promise("auth" in topics, "both nodes are in one cluster", repr(topics))

@@ -4,11 +4,11 @@ import signal
 import statistics
 import time
 
-from harness import wire
+from harness import network, wire
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_promise, mark_slow
 from harness.scenario import RECEIVED_BYTES_SERIES
-from harness.support import RepeatingTask, check_condition, wait_until
+from harness.support import RepeatingTask, check_condition, poll_until, start_thread, wait_until
 
 MEBIBYTE = 1 << 20
 
@@ -97,3 +97,35 @@ def test_copy_rate_of_starved_node(cluster):
     time.sleep(5)
     rate = measure_copy_rate(learner, 15)
     check_promise(rate > 2_400_000, "the append rate plus 512 KiB/s", f"bytes_per_second={rate}")
+
+
+@mark_slow
+def test_replacement_during_moves(cluster):
+    """A learner copies 10 MB at 1 MB/s. Except in a control run, moves add 2 MB/s."""
+
+    def is_replaced():
+        return 6 not in cluster.get_group(2)["voters"]
+
+    def move_partitions():
+        for index in indexes:
+            move_id = cluster.submit_operation(
+                type="move", partitions=[f"auth:{index}"], to_group=2
+            )
+            cluster.wait_for_operation(move_id, 60)
+
+    cluster.initialize(6, 2)
+    cluster.add_nodes([7])
+    cluster.create_topic("auth", 50)
+    RecordingProducer(cluster, "auth", range(50), record_bytes=40_000).append_records(500)
+    indexes = [entry["index"] for entry in cluster.list_partitions("auth") if entry["group"] == 1]
+    RecordingProducer(cluster, "auth", indexes, record_bytes=100_000).append_records(700)
+    cluster.run_command("config set max_transfer_rate 2M")
+    network.cap_link(7, 8)
+    time.sleep(20)  # The measured append rate, which adds to the limit, decays.
+    cluster.submit_operation(type="replace_node", node=6, with_node=7)
+    wait_until("group 2 has a learner", lambda: cluster.get_group(2)["learners"], 60)
+    if not cluster.is_control:
+        start_thread(move_partitions)
+    check_promise(
+        poll_until(is_replaced, 50), "node 6 is replaced within 50 s", cluster.get_group(2)
+    )
