@@ -4,7 +4,7 @@ import time
 
 from harness import network, wire
 from harness.file_systems import LoopFileSystem
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal
 from harness.support import check_condition, poll_until
 
 CONTACT_LOSS_SECONDS = 5
@@ -39,7 +39,6 @@ def check_no_loss(cluster, acknowledged):
     check_equal(f"lost_count={wire.count_lost_values(acknowledged, stored)}", "lost_count=0")
 
 
-@mark_slow
 def test_former_machine_without_witness(cluster):
     """Node 2 moves to a new machine while node 3 is down, and later starts on the former one.
 
@@ -63,7 +62,6 @@ def test_former_machine_without_witness(cluster):
     check_no_loss(cluster, acknowledged)
 
 
-@mark_slow
 def test_snapshot_at_start_of_partition(cluster):
     """Node 1 is down at the snapshot, and node 3 hears nothing from then until the reboot.
 

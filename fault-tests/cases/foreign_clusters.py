@@ -7,7 +7,7 @@ from harness.bench import NO_READERS, Bench
 from harness.file_systems import copy_directory
 from harness.host_names import NameService
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_equal, check_promise, mark_slow
+from harness.promise import check_equal, check_promise
 from harness.support import check_condition, wait_until
 
 FOREIGN_ID = 9
@@ -101,7 +101,6 @@ def test_restore_test_on_same_machines(cluster):
     check_equal(f"{is_appended=}", "is_appended=True")
 
 
-@mark_slow
 def test_stock_client_at_reused_address(cluster):
     """The only node's address goes to another cluster, which has a topic of the same name."""
     cluster.initialize(1, 1)
@@ -115,7 +114,6 @@ def test_stock_client_at_reused_address(cluster):
     check_equal(f"foreign_count={cluster.count_records('auth', [FOREIGN_ID])}", "foreign_count=0")
 
 
-@mark_slow
 def test_copy_with_original_seeds(cluster):
     """A copy of the stopped node 3 keeps its --join, and in a control run joins only itself."""
     cluster.initialize(3, 1)
@@ -132,7 +130,6 @@ def test_copy_with_original_seeds(cluster):
     check_equal(f"original_count={cluster.count_records('auth', [1, 2])}", "original_count=0")
 
 
-@mark_slow
 def test_init_on_disjoint_seeds(cluster):
     """Each of two nodes is its only seed, except in a control run, and each gets an init."""
     cluster.seed_ids = [1, 2]

@@ -15,12 +15,10 @@ def append_to_partitions(cluster, topic, indexes):
     """Appends one record to each of those partitions of group 1. A retry can store it twice."""
 
     def send_request(connection):
-        body = struct.pack(">hhi", -1, -1, 5000) + wire.encode_topic(topic, partitions)
         results = connection.call_api(wire.PRODUCE, 3, body)[10 + len(topic) : -4]
         return not any(error_code for _, error_code, _, _ in struct.iter_unpack(">ihqq", results))
 
-    batch = wire.encode_batch([b"value"], -1)
-    partitions = [struct.pack(">ii", index, len(batch)) + batch for index in indexes]
+    body = wire.encode_produce(topic, indexes, wire.encode_batch([b"value"], -1))
     is_stored = wire.try_nodes(cluster, [cluster.get_leader().node_id], 60, send_request)
     check_condition(is_stored, f"An append has failed: first_index={indexes[0]}")
 
