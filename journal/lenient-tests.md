@@ -1,6 +1,7 @@
 # Tests that excused too much
 
-Found by model-made reviews of the changed tests. None of the stricter checks has exposed a fault of the product.
+Found by model-made reviews of the changed tests. The stricter checks failed none of 3,700 seeds.
+With the evidence of witnesses disabled, 2 of 600 seeds now fail, and both passed before.
 
 | Test | What it excused | Now |
 | --- | --- | --- |

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last report of each recent run of the other nodes, and returns them to such a node
- * after its restart. Only the latest start of each node outlives the process. A witness that was
- * down has missed reports, so that start can expose a rollback but confirms nothing.
+ * after its restart. Only their starts outlive the process. A witness that was down has missed
+ * reports, so those starts can expose a rollback but confirm nothing.
  */
 final class Witness {
   private static final int MAX_RUN_COUNT = 16;
@@ -72,12 +72,14 @@ final class Witness {
     starts
         .getStarts()
         .forEach(
-            (nodeId, start) -> {
-              var report =
-                  new RunReport(start.directoryId(), start.startId(), 0, 0, List.of(), false);
-              runsByNode.put(
-                  nodeId, new ArrayList<>(List.of(new ObservedRun(report, context.getNanoTime()))));
-            });
+            (nodeId, stored) ->
+                runsByNode.put(
+                    nodeId, new ArrayList<>(stored.stream().map(this::createStoredRun).toList())));
+  }
+
+  private ObservedRun createStoredRun(WitnessedStarts.Start start) {
+    var report = new RunReport(start.directoryId(), start.startId(), 0, 0, List.of(), false);
+    return new ObservedRun(report, context.getNanoTime());
   }
 
   void start() {
@@ -106,11 +108,17 @@ final class Witness {
         return;
       }
     }
-    starts.recordStart(nodeId, new WitnessedStarts.Start(report.directoryId, report.startId));
     runs.addFirst(new ObservedRun(report, context.getNanoTime()));
     if (runs.size() > MAX_RUN_COUNT) {
       runs.removeLast();
     }
+    starts.recordStarts(
+        nodeId,
+        runs.stream()
+            .map(
+                run ->
+                    new WitnessedStarts.Start(run.lastReport.directoryId, run.lastReport.startId))
+            .toList());
   }
 
   private void recordExit(int nodeId) {

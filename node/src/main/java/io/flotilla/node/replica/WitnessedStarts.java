@@ -6,21 +6,25 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Stores the latest start that the {@link Witness} has heard of from each node. */
+/**
+ * Stores the recent starts that the {@link Witness} has heard of from each node, the latest first.
+ * A backup of this file can name any of them, so a node that repairs a rollback must learn of all.
+ */
 final class WitnessedStarts {
   private static final Codec<Starts> CODEC = Codec.create(Starts.class);
 
   record Start(long directoryId, long startId) {}
 
-  private record Starts(Map<Integer, Start> startsByNode) {}
+  private record Starts(Map<Integer, List<Start>> startsByNode) {}
 
   private final NodeContext context;
   private final IoExecutor executor;
   private final AtomicFile file;
-  private final Map<Integer, Start> startsByNode = new TreeMap<>();
+  private final Map<Integer, List<Start>> startsByNode = new TreeMap<>();
   private boolean writePending;
 
   /** Reads the file. Blocks. */
@@ -38,12 +42,12 @@ final class WitnessedStarts {
     }
   }
 
-  Map<Integer, Start> getStarts() {
+  Map<Integer, List<Start>> getStarts() {
     return new TreeMap<>(startsByNode);
   }
 
-  void recordStart(int nodeId, Start start) {
-    startsByNode.put(nodeId, start);
+  void recordStarts(int nodeId, List<Start> starts) {
+    startsByNode.put(nodeId, starts);
     writeStarts();
   }
 

@@ -199,6 +199,27 @@ final class RestoredDiskTest {
     client.assertCompleteLog(client::findLeader);
   }
 
+  /** The second backup has a start of the other node that the first restore has undone. */
+  @Test
+  void backupOfWitnessDoesNotSuspendRepairedDisk() {
+    SimulatedDisk firstBackup = dataDisk.copy();
+    restartProcess(restored);
+    cluster.runFor(ofSeconds(2));
+    SimulatedDisk secondBackup = leader.getMachine().getDataDisk().copy();
+    secondBackup.loseFile("replicas/group-%d.manifest".formatted(GROUP_ID));
+    restartProcess(restored);
+    cluster.runFor(ofSeconds(2));
+    restoreAfterPowerLossOfAllNodes(restored, firstBackup);
+    cluster.runFor(ofSeconds(3));
+    cluster.waitUntil(restored::isRunningOnConfirmedDisk);
+    cluster.waitForFullReplication();
+
+    restoreAfterPowerLossOfAllNodes(leader, secondBackup);
+
+    assertThat(cluster.measureDuration(() -> client.appendBatches(1))).isLessThan(ofSeconds(4));
+    client.assertCompleteLog(client::findLeader);
+  }
+
   @Test
   void interruptedStartsAreNotTakenForRestore() {
     restored.getMachine().losePower();
@@ -277,6 +298,14 @@ final class RestoredDiskTest {
     cluster.startNode(restored);
     cluster.waitForFullReplication();
     cluster.runFor(ofSeconds(1));
+  }
+
+  private void restoreAfterPowerLossOfAllNodes(SimulatedNode node, SimulatedDisk backup) {
+    cluster.listNodes().forEach(other -> other.getMachine().losePower());
+    node.getMachine().getDataDisk().restoreFrom(backup);
+    node.getMachine().getStateDisk().erase();
+    cluster.runFor(ofMillis(100));
+    cluster.listNodes().forEach(cluster::startNode);
   }
 
   private void restartProcess(SimulatedNode node) {
