@@ -302,24 +302,35 @@ def test_offsets_after_restore_on_new_machines(cluster):
     check_equal(f"reused_offsets={sorted(lost.keys() & later.keys())}", "reused_offsets=[]")
 
 
-def test_restore_beside_later_node(cluster):
-    """A restore undoes a deletion. Node 4 has no backup, and only a control run empties it."""
-    cluster.initialize(3, 1)
-    cluster.create_topic("auth")
-    acknowledged = wire.append_values(cluster, 0, wire.create_values("payment", 500, 1000))
+def check_restore_beside_later_node(cluster, later_command):
+    """A restore undoes the command. Node 4 has no backup, and only a control run empties it."""
+    cluster.initialize(3, 2)
+    cluster.create_topic("auth", 2)
+    partition = cluster.find_partition("auth", 2)
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("payment", 500, 1000))
     check_condition(acknowledged, "The append was not acknowledged")
     time.sleep(2)
     back_up_idle_nodes(cluster, NODE_IDS)
     cluster.add_nodes([4])
-    cluster.run_command("topic delete auth --yes")
+    cluster.run_command(later_command)
     time.sleep(2)
     cluster.stop_nodes([4])
     if cluster.is_control:
         cluster.nodes[4].erase_directories("data", "state")
     restore_nodes(cluster, NODE_IDS)
     cluster.start_nodes([4])
-    for group in ("catalog", 1):
-        time.sleep(5)
-        cluster.recover_group(group)
-    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, 0, 10))
+    time.sleep(5)
+    cluster.recover_group("catalog")
+    time.sleep(5)
+    for group in cluster.get_status()["groups"]:
+        cluster.recover_group(group["id"])
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition, 10))
     check_equal(f"{lost_count=}", "lost_count=0")
+
+
+def test_restore_beside_later_node(cluster):
+    check_restore_beside_later_node(cluster, "topic delete auth --yes")
+
+
+def test_shrink_known_to_later_node(cluster):
+    check_restore_beside_later_node(cluster, "resize --groups 1 --wait --yes")

@@ -161,8 +161,8 @@ public sealed interface CatalogCommand {
   /**
    * The first command of a recovered catalog. {@code topology} can be newer than its state.
    *
-   * @param keepsTopics the state can be a backup, so the topology deletes no topic and lowers no
-   *     retention limit
+   * @param keepsTopics the state can be a backup, so the topology deletes no topic or group and
+   *     lowers no retention limit
    */
   @Tag(0xdb107e35)
   record RecoverCatalog(

@@ -35,13 +35,7 @@ final class CatalogRecovery {
     // The index of a generation exceeds all replica IDs of the earlier ones, and is the survivor's.
     fleet.skipIds(command.topology().nextGroupId(), command.configuration().index() + 1);
     if (command.topology().version() > state.getTopologyVersion()) {
-      Topology topology = command.topology();
-      adoptTopology(
-          state,
-          topology,
-          command.keepsTopics()
-              ? state.getTopics().addOwnTopics(topology.topics())
-              : topology.topics());
+      adoptTopology(state, command.topology(), command.keepsTopics());
     }
     state.getRecovery().beginGeneration(fleet.getGroup(CATALOG_GROUP_ID), command.configuration());
     beginReconciliation(state);
@@ -115,7 +109,7 @@ final class CatalogRecovery {
         .forEach(group -> state.getFleet().putGroup(group.withoutReplacements(_ -> true)));
   }
 
-  private static void adoptTopology(CatalogState state, Topology topology, List<Topic> topics) {
+  private static void adoptTopology(CatalogState state, Topology topology, boolean keepsTopics) {
     Fleet fleet = state.getFleet();
     topology
         .nodes()
@@ -127,7 +121,7 @@ final class CatalogRecovery {
     List<Integer> groupIds = topology.groups().stream().map(Topology.Group::groupId).toList();
     fleet.listGroups().stream()
         .map(CatalogGroup::groupId)
-        .filter(id -> !groupIds.contains(id))
+        .filter(id -> !keepsTopics && !groupIds.contains(id))
         .forEach(fleet::removeGroup);
     for (Topology.Group group : topology.groups()) {
       CatalogGroup known = fleet.findGroup(group.groupId());
@@ -141,6 +135,8 @@ final class CatalogRecovery {
     state
         .getPartitions()
         .reassignPartitions(groupId -> fleet.findGroup(groupId) == null, firstGroupId);
+    List<Topic> topics =
+        keepsTopics ? state.getTopics().addOwnTopics(topology.topics()) : topology.topics();
     state.getTopics().replaceTopics(topics, firstGroupId);
     state.getPartitions().skipIds(topology.nextPartitionId());
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.Retention;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -45,6 +46,21 @@ final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
                     AdminResponse.TopicDescription.class)
                 .retentionBytes())
         .isEqualTo(Retention.UNLIMITED);
+  }
+
+  @Test
+  void keepsGroupThatWasDeletedAfterBackups() {
+    movePartition(DESTINATION);
+
+    restoreAfter(
+        () -> {
+          movePartition(SOURCE);
+          cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(1, List.of())));
+          cluster.runFor(ofSeconds(3));
+          assertThat(cluster.findLeader(DESTINATION)).isNull();
+        });
+
+    assertThat(findPartition(DESTINATION)).isNotNull();
   }
 
   private void restoreAfter(Runnable laterSteps) {
