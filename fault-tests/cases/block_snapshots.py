@@ -80,6 +80,12 @@ def test_snapshot_at_start_of_partition(cluster):
     cluster.kill_nodes([1, 2])
     disk.mount_snapshot(snapshot)
     cluster.nodes[2].change_boot_id()
-    network.set_rules([])
+    # The kernel would deliver the unsent entries of the killed processes, unlike after a reboot.
+    rules = [
+        network.create_drop_rule([node_id], [3], f"tcp sport {port}")
+        for node_id in (1, 2)
+        for port in network.count_sent_segments(node_id, 3, cluster.nodes[3].ports["peer"])
+    ]
+    network.set_rules(rules)
     cluster.start_nodes([2])
     check_no_loss(cluster, acknowledged)
