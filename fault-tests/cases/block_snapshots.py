@@ -4,7 +4,7 @@ import time
 
 from harness import network, wire
 from harness.file_systems import LoopFileSystem
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, poll_until
 
 CONTACT_LOSS_SECONDS = 5
@@ -61,6 +61,21 @@ def test_former_machine_without_witness(cluster):
     check_no_loss(cluster, acknowledged)
 
 
+def reboot_from_snapshot(cluster, disk, snapshot):
+    """Kills nodes 1 and 2, which are cut off from node 3, and ends that partition."""
+    cluster.kill_nodes([1, 2])
+    # The kernel would deliver the unsent data of the killed processes, unlike after a reboot.
+    rules = [
+        network.create_drop_rule([node_id], [3], f"tcp sport {port}")
+        for node_id in (1, 2)
+        for port in network.count_sent_segments(node_id, 3, cluster.nodes[3].ports["peer"])
+    ]
+    network.set_rules(rules)
+    disk.mount_snapshot(snapshot)
+    cluster.nodes[2].change_boot_id()
+    cluster.start_nodes([2])
+
+
 def test_snapshot_at_start_of_partition(cluster):
     """Node 1 is down at the snapshot, and node 3 hears nothing from then until the reboot.
 
@@ -76,16 +91,20 @@ def test_snapshot_at_start_of_partition(cluster):
     if not cluster.is_control:
         cluster.start_nodes([1])
     acknowledged = append_on_two_nodes(cluster)
+    time.sleep(CONTACT_LOSS_SECONDS)
+    reboot_from_snapshot(cluster, disk, snapshot)
+    check_no_loss(cluster, acknowledged)
 
-    cluster.kill_nodes([1, 2])
-    disk.mount_snapshot(snapshot)
-    cluster.nodes[2].change_boot_id()
-    # The kernel would deliver the unsent entries of the killed processes, unlike after a reboot.
-    rules = [
-        network.create_drop_rule([node_id], [3], f"tcp sport {port}")
-        for node_id in (1, 2)
-        for port in network.count_sent_segments(node_id, 3, cluster.nodes[3].ports["peer"])
-    ]
-    network.set_rules(rules)
-    cluster.start_nodes([2])
+
+@mark_slow
+def test_exits_in_short_partition(cluster):
+    """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
+    disk = initialize_cluster(cluster)
+    cluster.run_command("node maintenance start 3 --wait")
+    time.sleep(CONTACT_LOSS_SECONDS)
+    snapshot = disk.take_snapshot()
+    cluster.cut_links([3])
+    acknowledged = append_on_two_nodes(cluster)
+    time.sleep(CONTACT_LOSS_SECONDS if cluster.is_control else 0)
+    reboot_from_snapshot(cluster, disk, snapshot)
     check_no_loss(cluster, acknowledged)
