@@ -9,8 +9,11 @@ groups stayed down with two intact voters.
 
 **Fix.** The name includes the peer address. A directory at a new address also reads the marker of its former one, and counts as restored if either is ahead of it.
 
+**Regression.** A model-made test of that fix lost 100 acknowledged appends: a node got another port, and was later restored with its former one, whose marker
+still matched the backup. A node that rejoins its own cluster at a new address now supersedes the former marker first.
+
 **Rejected.** The copy ID as the name: a node learns that it is a copy only after it has written the marker.
 
-**Cost.** A node that returns to an earlier address of the same machine is treated like one that returns from another machine.
+**Cost.** One more file of 4 KiB per address.
 
-**Test.** `foreign_clusters.restore_test_on_same_machines`.
+**Tests.** `foreign_clusters.restore_test_on_same_machines`, and `restore_after_change_of_port` and `return_to_former_port` in `old_disks`.

@@ -94,15 +94,16 @@ def test_full_node_is_not_replaced(cluster):
     check_equal(cluster.get_group()["voters"], [1, 2, 3])
 
 
-def test_beside_full_voter(cluster):
+def check_maintenance_beside_full_voter(cluster, voter_count, dead_ids):
     """Node 3 is full, except in a control run. Node 2 is stopped if its maintenance is approved."""
     disk = LoopFileSystem(cluster, 3, 400)
-    cluster.initialize(3, 1)
+    cluster.initialize(voter_count, 1, replication_factor=voter_count)
     cluster.create_topic("auth")
     producer = RecordingProducer(cluster, "auth", settings=FAILOVER_SETTINGS).start_load(200)
     if not cluster.is_control:
         disk.make_node_full()
-    time.sleep(3)
+    cluster.kill_nodes(dead_ids)
+    time.sleep(5)
     is_approved = not cluster.try_command("node maintenance start 2 --wait").returncode
     if is_approved:
         cluster.stop_nodes([2])
@@ -111,3 +112,11 @@ def test_beside_full_voter(cluster):
     time.sleep(5)
     count = producer.count_acknowledgments(start_time)
     check_promise(count > 0, "appends continue", f"{is_approved=} acknowledged_in_5_s={count}")
+
+
+def test_beside_full_voter(cluster):
+    check_maintenance_beside_full_voter(cluster, 3, [])
+
+
+def test_beside_full_and_dead_voter(cluster):
+    check_maintenance_beside_full_voter(cluster, 5, [4])

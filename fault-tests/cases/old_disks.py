@@ -89,3 +89,52 @@ def test_lost_state_and_lost_data_directory(cluster):
         cluster.start_nodes([5, 6])
 
     check_service_after_restart(cluster, erase_directories)
+
+
+def test_restore_after_change_of_port(cluster):
+    """Node 3 is backed up, gets another peer port, and is restored with its former configuration.
+
+    The machine does not reboot. A control run keeps the port.
+    """
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    partition = 0
+    restored = cluster.nodes[3]
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("before-backup", 10))
+    backup_directory = restored.directory.with_name("backup")
+    cluster.stop_nodes([3])
+    cluster.kill_nodes([2])
+    copy_directory(restored.directory, backup_directory)
+    peer_port = restored.ports["peer"]
+    if not cluster.is_control:
+        restored.ports["peer"] = 28001
+    cluster.start_nodes([3])
+    acknowledged |= wire.append_values(cluster, partition, wire.create_values("after-backup", 100))
+    check_condition(len(acknowledged) == 110, f"acknowledged_count={len(acknowledged)}")
+    time.sleep(2)
+
+    cluster.kill_nodes([1, 3])
+    for name in ("data", "state"):
+        copy_directory(backup_directory / name, restored.directory / name)
+    restored.ports["peer"] = peer_port
+    cluster.start_nodes([2, 3])
+    wire.append_values(cluster, partition, wire.create_values("after-restore", 20))
+    cluster.start_nodes([1])
+    time.sleep(5)
+    poll_until(cluster.is_healthy, 30)
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
+    check_equal(f"{lost_count=}", "lost_count=0")
+
+
+def test_return_to_former_port(cluster):
+    """Node 3 changes its peer port and back while node 2 is dead, and completes the quorum."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.kill_nodes([2])
+    node = cluster.nodes[3]
+    for port in (28001, node.ports["peer"]):
+        cluster.stop_nodes([3])
+        node.ports["peer"] = port
+        cluster.start_nodes([3])
+        is_appended = bool(wire.append_values(cluster, 0, [b"%d" % port], 40))
+        check_promise(is_appended, f"an append succeeds at {port=}", "none within 40 s")

@@ -46,6 +46,7 @@ final class AddressStore {
   private long copyId;
   private @Nullable String previousAddress;
   private Runnable changeListener = () -> {};
+  private Runnable moveListener = () -> {};
 
   private AddressStore(String localAddress, Disk disk, IoExecutor executor) {
     this.localAddress = localAddress;
@@ -68,6 +69,10 @@ final class AddressStore {
 
   void setChangeListener(Runnable listener) {
     changeListener = listener;
+  }
+
+  void setMoveListener(Runnable listener) {
+    moveListener = listener;
   }
 
   /** Returns the former address of the data directory, until it has joined at the present one. */
@@ -116,6 +121,10 @@ final class AddressStore {
    * @param clusterAddresses the allowed addresses of the cluster, or empty if it is not isolated
    */
   void recordJoin(List<String> clusterAddresses, long clusterCopyId) {
+    if (previousAddress != null
+        && (clusterAddresses.isEmpty() || clusterAddresses.contains(previousAddress))) {
+      moveListener.run();
+    }
     if (previousAddress != null || isIsolated() || !clusterAddresses.isEmpty()) {
       previousAddress = null;
       copyId = clusterCopyId;

@@ -161,6 +161,13 @@ public final class Cluster {
     return addresses.findPreviousAddress();
   }
 
+  /**
+   * {@code listener} runs before the node rejoins its own cluster at a new address, not as a copy.
+   */
+  public void setMoveListener(Runnable listener) {
+    addresses.setMoveListener(listener);
+  }
+
   /** Returns a random number that identifies this start of the node. */
   public long getProcessId() {
     return context.processId();

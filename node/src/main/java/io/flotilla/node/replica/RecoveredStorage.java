@@ -61,6 +61,7 @@ public final class RecoveredStorage {
     VerificationFiles verificationFiles =
         new VerificationFiles(
             runtime, cluster.getLocalNode().peerAddress(), cluster.findPreviousAddress());
+    cluster.setMoveListener(verificationFiles::supersedePreviousMarker);
     ManifestFiles.Contents contents = files.readContents(cluster.getClusterId());
     String damage = findDamage(contents, cluster.getLocalNode().directoryId());
     var segments = new RestoredSegments(store, contents.manifests());

@@ -53,6 +53,7 @@ final class VerificationFiles {
 
   private boolean comparableWithWitnesses;
   private @Nullable VolatileMarker volatileMarker;
+  private @Nullable VolatileMarker previousMarker;
 
   VerificationFiles(NodeRuntime runtime, String peerAddress, @Nullable String previousAddress)
       throws IOException {
@@ -79,10 +80,14 @@ final class VerificationFiles {
     }
     history = historyFiles.readHistory();
     volatileMarker = new VolatileMarker(runtime, directoryId, peerAddress);
-    List<VolatileMarker> markers =
-        previousAddress == null
-            ? List.of(volatileMarker)
-            : List.of(volatileMarker, new VolatileMarker(runtime, directoryId, previousAddress));
+    List<VolatileMarker> markers = List.of(volatileMarker);
+    if (previousAddress != null) {
+      previousMarker = new VolatileMarker(runtime, directoryId, previousAddress);
+      markers =
+          volatileMarker.isSuperseded()
+              ? List.of(previousMarker)
+              : List.of(volatileMarker, previousMarker);
+    }
     long lastSequence = opened.wal().getDurableSequence();
     boolean markerAhead = false;
     for (VolatileMarker marker : markers) {
@@ -152,6 +157,13 @@ final class VerificationFiles {
         identity.clusterId(),
         LAST_START_CODEC.encode(new LastStart(identity.directoryId(), startId, bootId)));
     volatileMarker.recordStart(startId, NO_START_ID, lastSequence);
+  }
+
+  /** Makes a directory that starts at the previous address count as restored. Does not block. */
+  void supersedePreviousMarker() {
+    if (previousMarker != null) {
+      previousMarker.supersede(startId);
+    }
   }
 
   /** Returns the history at {@link #recordStart}. */

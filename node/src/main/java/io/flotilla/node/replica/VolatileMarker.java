@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
  */
 final class VolatileMarker {
   private static final int FILE_BYTES = 3 * Long.BYTES;
+  private static final long SUPERSEDED_SEQUENCE = Long.MAX_VALUE;
 
   private final DiskFile file;
   private final ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES);
@@ -57,6 +58,15 @@ final class VolatileMarker {
     this.startId = startId;
     this.previousStartId = previousStartId;
     recordSequence(durableSequence);
+  }
+
+  /** Records that the start {@code laterStartId} continues the directory at another address. */
+  void supersede(long laterStartId) {
+    recordStart(laterStartId, RunHistory.NO_START_ID, SUPERSEDED_SEQUENCE);
+  }
+
+  boolean isSuperseded() {
+    return durableSequence == SUPERSEDED_SEQUENCE;
   }
 
   /** Does not block. Must precede every message that relies on {@code durableSequence}. */
