@@ -12,6 +12,8 @@ records. A call with one record cannot be split, and keeps its retries.
 **Cost.** The application has to repeat such calls. kafkajs refreshes its metadata only after a retriable error or a failed connection, so it also keeps
 sending to a node that is cut off, for up to 5 minutes. That includes producers that send several records to one partition, which were not at risk:
 a request does not show whether other nodes have got parts of the call. In the test, these producers stored nothing during the cuts.
+The same holds if a former leader cannot reach the new one (`forwarding_links.kafkajs_across_failed_link`, expected to fail). The redirect that it used to send
+is the error that loses records. Forwarding through a third node would fix that case, and was not built.
 
 | Way to make it leave (read in the client's source, not built) | Why not |
 | --- | --- |

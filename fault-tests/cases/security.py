@@ -166,8 +166,8 @@ def test_deleted_user_on_cut_off_node(cluster):
     if not cluster.is_control:
         cluster.cut_links([4])
     cluster.require_admin("/v1/users", {"change": {"type": "delete_user", "user": "former"}})
-    poll_until(lambda: get_http_status() == 401, 60, 1)
-    check_equal(f"http_status={get_http_status()}", "http_status=401")
+    poll_until(lambda: get_http_status() == 503, 60, 1)
+    check_equal(f"http_status={get_http_status()}", "http_status=503")
 
 
 @mark_slow
@@ -192,7 +192,7 @@ def check_recovery_after_expiry(cluster, uses_password):
     cluster.require_admin("/v1/users", users.encode_creation("carol", "operator", password))
     cluster.kill_nodes([2, 3])
     if not cluster.is_control:
-        wait_until("the users have expired", lambda: get_http_status() == 401, 90, 1)
+        wait_until("the users have expired", lambda: get_http_status() == 503, 90, 1)
     if uses_password:
         (cluster.directory / "password").write_text(password)
         flags += f" --user carol --password-file {cluster.directory / 'password'}"

@@ -1,14 +1,16 @@
-// Arguments: BOOTSTRAP MODE INTERVAL_MILLIS. Starts a send() of 7 records to `auth` in each interval until standard input ends, and
+// Arguments: BOOTSTRAP MODE INTERVAL_MILLIS [CA_FILE PASSWORD]. Starts a send() of 7 records to `auth` in each interval until standard input ends, and
 // prints the values of successful calls. All settings are defaults. MODE can contain `keyless` (the client selects the partitions),
 // `awaited` (one call at a time), `gzip`, `idempotent`, `queued` (maxInFlightRequests=1), `single` (one record per call) and `triple`.
 const { setTimeout: sleep } = require('node:timers/promises')
 const { CompressionTypes, Kafka, logLevel } = require('kafkajs')
 
-const [bootstrap, mode, intervalMillis] = process.argv.slice(2)
+const [bootstrap, mode, intervalMillis, authorityFile, password] = process.argv.slice(2)
 const maxOpenCallCount = mode.includes('awaited') ? 1 : 200
 const compression = mode.includes('gzip') ? CompressionTypes.GZIP : CompressionTypes.None
 const logCreator = () => ({ log }) => console.error(`${Date.now() / 1000} ${mode} ${log.message} ${log.broker} ${log.error}`)
-const producer = new Kafka({ brokers: bootstrap.split(','), logLevel: logLevel.ERROR, logCreator }).producer({
+const ssl = authorityFile && { ca: [require('node:fs').readFileSync(authorityFile)] }
+const sasl = password && { mechanism: 'scram-sha-256', username: 'load', password }
+const producer = new Kafka({ ssl, sasl, brokers: bootstrap.split(','), logLevel: logLevel.ERROR, logCreator }).producer({
   idempotent: mode.includes('idempotent'),
   maxInFlightRequests: mode.includes('queued') ? 1 : undefined,
 })

@@ -53,6 +53,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -223,6 +224,23 @@ class AuthorizationTest {
           AuthorizationCases.createBody(Api.METADATA), AuthorizationCases.getVersion(Api.METADATA));
 
       assertThat(client.readUntilClosed()).isZero();
+    } finally {
+      servers.cluster.setConnectivity(Connectivity.COMPLETE);
+    }
+  }
+
+  /** After a disconnection, the retry of kafkajs can skip the records of its open requests. */
+  @ParameterizedTest
+  @CsvSource({"PRODUCE, 7", "METADATA, 6"})
+  void nodeWithExpiredPolicyAnswersProducerOfKafkajs(Api api, int version) throws IOException {
+    setGrants(AuthorizationCases.listRequiredGrants(api));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      servers.cluster.setConnectivity(
+          new Connectivity(true, Set.of(), /* accessPolicyExpired= */ true));
+
+      client.sendRequest(AuthorizationCases.createBody(api), version);
+
+      assertThat(client.receiveResponse(ApiMessage.class).toString()).doesNotMatch(DENIAL_PATTERN);
     } finally {
       servers.cluster.setConnectivity(Connectivity.COMPLETE);
     }

@@ -96,7 +96,9 @@ final class Authenticator {
     if (policy == null) {
       // Clients treat a refusal as fatal, but try another node after a disconnection.
       connection.closeWithReason("This node has not received the users from the catalog yet");
-    } else if (backend.getView().getConnectivity().accessPolicyExpired()) {
+    } else if (backend.getView().getConnectivity().accessPolicyExpired()
+        // A disconnection can make kafkajs lose records, and this node can store none.
+        && !KafkajsErrors.canBeFromProducer(request)) {
       connection.closeWithReason("This node reaches no other node, so its users have expired");
     } else if (exchange == null && request.api() == Api.SASL_HANDSHAKE) {
       startExchange(request);

@@ -12,11 +12,26 @@ import org.apache.kafka.common.protocol.Errors;
  * #forwardingEnabled}.
  */
 final class KafkajsErrors {
+  private static final int MIN_PRODUCE_VERSION = 5;
+  private static final int MAX_PRODUCE_VERSION = 7;
+  private static final int METADATA_VERSION = 6;
+
   /** Without forwarding, the client needs its redirects in every move and election. */
   volatile boolean forwardingEnabled;
 
   /** The retry of a call with one record is safe, and makes the client leave a failed node. */
   private boolean multipleRecordsSeen;
+
+  /** Returns whether {@code request} is a Produce or Metadata request that kafkajs can send. */
+  static boolean canBeFromProducer(Request request) {
+    short version = request.version();
+    return !request.client().softwareNamed
+        && switch (request.api()) {
+          case PRODUCE -> version >= MIN_PRODUCE_VERSION && version <= MAX_PRODUCE_VERSION;
+          case METADATA -> version == METADATA_VERSION;
+          default -> false;
+        };
+  }
 
   /** Takes the appends of a request before their validation. */
   void recordRequest(List<PartitionAppend> appends) {

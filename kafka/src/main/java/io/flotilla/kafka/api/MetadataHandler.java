@@ -28,8 +28,6 @@ final class MetadataHandler implements ApiHandler {
   /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
   private static final int FIRST_FLEXIBLE_VERSION = 9;
 
-  private static final int KAFKAJS_VERSION = 6;
-
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
@@ -122,8 +120,7 @@ final class MetadataHandler implements ApiHandler {
 
   private static void checkIsolation(Request request, ClusterView view) {
     // A disconnection can make kafkajs lose the records of a call.
-    boolean kafkajs = request.version() == KAFKAJS_VERSION && !request.client().softwareNamed;
-    if (view.getConnectivity().isolated() && !kafkajs) {
+    if (view.getConnectivity().isolated() && !KafkajsErrors.canBeFromProducer(request)) {
       request.client().recordFailedDiscovery();
     }
   }

@@ -16,8 +16,6 @@ import org.apache.kafka.common.protocol.Errors;
  * thread and back, and only one thread uses it at a time.
  */
 final class ProduceOperation extends PipelinedResponse {
-  private static final int MIN_KAFKAJS_VERSION = 5;
-  private static final int MAX_KAFKAJS_VERSION = 7;
   private static final int MAX_LIBRDKAFKA_VERSION = 10;
 
   final Client client;
@@ -40,13 +38,20 @@ final class ProduceOperation extends PipelinedResponse {
   private int pendingAppendCount;
 
   ProduceOperation(Request request, Backend backend, ProduceValidator validator) {
-    this(request.client(), request.version(), request.correlationId(), backend, validator);
+    this(
+        request.client(),
+        request.version(),
+        request.correlationId(),
+        KafkajsErrors.canBeFromProducer(request),
+        backend,
+        validator);
   }
 
   private ProduceOperation(
       Client client,
       short version,
       int correlationId,
+      boolean forwarding,
       Backend backend,
       ProduceValidator validator) {
     this.client = client;
@@ -54,8 +59,7 @@ final class ProduceOperation extends PipelinedResponse {
     this.correlationId = correlationId;
     this.backend = backend;
     this.validator = validator;
-    forwarding =
-        version >= MIN_KAFKAJS_VERSION && version <= MAX_KAFKAJS_VERSION && !client.softwareNamed;
+    this.forwarding = forwarding;
     if (forwarding) {
       // The same holds for a disconnection, so a stopping node must store what has been sent.
       ConnectionGroup.requireDrain(client.connection);
@@ -167,7 +171,8 @@ final class ProduceOperation extends PipelinedResponse {
   /** Reads only final fields of the appends, whose outcomes the node thread can be writing. */
   @Override
   protected void writeTimeoutFrame(ByteBuf output) {
-    var timedOut = new ProduceOperation(client, version, correlationId, backend, validator);
+    var timedOut =
+        new ProduceOperation(client, version, correlationId, forwarding, backend, validator);
     for (PartitionAppend append : appends) {
       var copy =
           new PartitionAppend(timedOut, append.topicName, append.partitionIndex, new byte[0]);

@@ -102,7 +102,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     }
     boolean expired = isPolicyExpired.getAsBoolean();
     // Read before the policy, which is then at least that recent.
-    boolean outdated = !expired && !isPolicyRecent.getAsBoolean();
+    boolean outdated = expired || !isPolicyRecent.getAsBoolean();
     AccessPolicy policy = expired ? AccessPolicy.EMPTY : policies.get();
     User user;
     try {

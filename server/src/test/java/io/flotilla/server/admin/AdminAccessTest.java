@@ -62,9 +62,9 @@ class AdminAccessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 401", "false, 503"})
-  void unknownUserIsRefusedFinallyOnlyByRecentPolicy(boolean recent, int expectedStatus)
-      throws GeneralSecurityException {
+  @CsvSource({"true, false, 401", "false, false, 503", "false, true, 503"})
+  void unknownUserIsRefusedFinallyOnlyByRecentPolicy(
+      boolean recent, boolean expired, int expectedStatus) throws GeneralSecurityException {
     List<HttpResponse> responses = new ArrayList<>();
     var recorder =
         new ChannelOutboundHandlerAdapter() {
@@ -79,7 +79,7 @@ class AdminAccessTest {
         new EmbeddedChannel(
             new SslHandler(engine),
             recorder,
-            new AdminAccessHandler(() -> AccessPolicy.EMPTY, () -> false, () -> recent),
+            new AdminAccessHandler(() -> AccessPolicy.EMPTY, () -> expired, () -> recent),
             new ChannelInboundHandlerAdapter());
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/status");
     String credentials = Base64.getEncoder().encodeToString("alice:password".getBytes(UTF_8));
