@@ -297,3 +297,30 @@ def test_lagging_full_voter(cluster):
     cluster.try_command(f"node replace {dead_id} --with 4")
     results["replacement"] = poll_until(lambda: 4 in cluster.get_group()["voters"], 30)
     check_equal(f"failed={[name for name, held in results.items() if not held]}", "failed=[]")
+
+
+@mark_slow
+def test_late_deletion_on_rebuilt_node(cluster):
+    """Node 3 starts full and without its WAL. A large topic is deleted 30 s later.
+
+    A control run deletes it before the start.
+    """
+    disk = LoopFileSystem(cluster, 3, 640)
+    cluster.initialize(3, 1)
+    cluster.run_command("topic create former auth")
+    RecordingProducer(cluster, "former", record_bytes=100_000).append_records(2700)
+    cluster.wait_until_healthy(120)
+    cluster.stop_nodes([3])
+    for path in cluster.nodes[3].data_directory.glob("wal/*.wal"):
+        path.unlink()
+    RecordingProducer(cluster, "auth", record_bytes=100_000).append_records(300)
+    run_command("sync", "--file-system", disk.mount_point)
+    disk.fill_space(6)
+    if cluster.is_control:
+        cluster.run_command("topic delete former --yes")
+    cluster.start_nodes([3])
+    time.sleep(30)
+    if not cluster.is_control:
+        cluster.run_command("topic delete former --yes")
+    is_healthy = poll_until(cluster.is_healthy, 60)
+    check_promise(is_healthy, "node 3 catches up within 60 s", cluster.list_problems())
