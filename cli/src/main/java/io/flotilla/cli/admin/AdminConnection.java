@@ -162,7 +162,9 @@ public final class AdminConnection {
       if (bestFailure == null || failure.kind() == FailureKind.UNAVAILABLE) {
         bestFailure = failure;
       }
-    } while (!candidates.isEmpty() && !deadline.isExpired());
+      // A node that is cut off can hold a request for the whole timeout, so a second one is tried.
+    } while (!candidates.isEmpty()
+        && (!deadline.isExpired() || candidates.size() == addresses.size() - 1));
     return bestFailure;
   }
 
