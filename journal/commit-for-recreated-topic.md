@@ -29,8 +29,10 @@ fix. [Two gaps](members-of-recreated-topic.md) were closed later. The audit's re
 
 **Case on real processes:** `false_results.commit_for_recreated_topic`. `commit_without_membership_for_recreated_topic` is expected to fail.
 
-A position with a leader epoch, as Java commits it, is stored too, but makes no Java or librdkafka successor skip records: it finds that the epoch ends at
-offset 0 (`false_results.position_without_membership_for_recreated_topic`).
+A position with a leader epoch, as Java commits it, is stored too, but makes no Java successor skip records: it finds that the epoch ends at
+offset 0 (`false_results.java_successor_of_position_without_membership`). We first claimed that for librdkafka too, and its case held by chance. Its debug log shows
+that it does not validate a committed epoch if it knows the leader already: 60 consumers in a row began at offset 100. The coordinator could
+refuse such a commit if it knew the topic's first leader epoch. That has not been tried.
 
 **Why the commit without a membership cannot be decided.** Take two consumers with `assign()`. The first reads 100 records before the recreation, and the
 second reads 100 after it. Each then commits offset 100 without a leader epoch, over a connection that is older than the recreation or over a new one. Fetch

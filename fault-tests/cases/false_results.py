@@ -170,33 +170,34 @@ def test_commit_without_membership_for_recreated_topic(cluster):
     check_equal(max(consumer.committed([TopicPartition("auth", 0)], 60)[0].offset, 0), 0)
 
 
-def test_position_without_membership_for_recreated_topic(cluster):
-    """Java consumers with assign() commit their positions, which have leader epochs."""
-
-    def start_consumer(group, last_value):
-        return start_java("CommittingConsumer.java", cluster.get_bootstrap(), group, last_value)
-
-    def commit_positions():
-        for consumer in consumers:
-            consumer.communicate("\n", 90)
-
+def commit_position_of_deleted_topic(cluster):
+    """A Java consumer with assign() commits its position, which has a leader epoch."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth")
     wire.append_values(cluster, 0, wire.create_values("old", 100))
-    consumers = [start_consumer(f"assigned-{name}", "old-99") for name in ("java", "librdkafka")]
-    check_condition([c.read_line() for c in consumers] == ["100"] * 2, "Records were not consumed")
+    consumer = start_java("CommittingConsumer.java", cluster.get_bootstrap(), "assigned", "old-99")
+    check_condition(consumer.read_line() == "100", "Records were not consumed")
     if cluster.is_control:
-        commit_positions()
+        consumer.communicate("\n", 90)
     cluster.run_command("topic delete auth --yes")
     cluster.create_topic("auth")
     wire.append_values(cluster, 0, wire.create_values("new", 150))
     if not cluster.is_control:
-        commit_positions()
-    successor = create_consumer(cluster, "assigned-librdkafka", {"enable.auto.commit": False})
+        consumer.communicate("\n", 90)
+
+
+def test_java_successor_of_position_without_membership(cluster):
+    commit_position_of_deleted_topic(cluster)
+    java = start_java("CommittingConsumer.java", cluster.get_bootstrap(), "assigned", "new-149")
+    check_equal(int(java.read_line()), 150)
+
+
+def test_librdkafka_successor_of_position_without_membership(cluster):
+    """librdkafka validates the epoch only if it learns the leader after the committed offset."""
+    commit_position_of_deleted_topic(cluster)
+    successor = create_consumer(cluster, "assigned", {"enable.auto.commit": False})
     successor.assign([TopicPartition("auth", 0)])
-    java_count = int(start_consumer("assigned-java", "new-149").read_line())
-    record_counts = {"java": java_count, "librdkafka": len(successor.consume(150, 20))}
-    check_equal(record_counts, dict.fromkeys(record_counts, 150))
+    check_equal(len(successor.consume(150, 10)), 150)
 
 
 def check_kafkajs_sends(cluster, disrupt, interval_millis):
