@@ -14,6 +14,6 @@ partitions, so a single one does not wait. A paused operation starts its waves a
 
 **Result.** The longest append took 200, 605 and 532 ms, and 1,309 ms at five times the rate (one run).
 
-**Cost.** The handoff of a move, a rebalance or a shrink under load takes about 6 s instead of under 2 s.
+**Cost.** The handoff of a move, a rebalance or a shrink under load takes about 6 s instead of under 2 s ([figures](../docs/performance.md#the-season)).
 
 **Tests.** `OperationTest.partitionsLeaveOnlyBusyGroupInWaves` and `resumedOperationContinuesInWaves`, and the case `overload.move_with_tls_clients`.

@@ -103,7 +103,7 @@ def check_maintenance_beside_full_voter(cluster, voter_count, dead_ids):
     if not cluster.is_control:
         disk.make_node_full()
     cluster.kill_nodes(dead_ids)
-    time.sleep(5)
+    time.sleep(5 if dead_ids else 3)
     is_approved = not cluster.try_command("node maintenance start 2 --wait").returncode
     if is_approved:
         cluster.stop_nodes([2])
