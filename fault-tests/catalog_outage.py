@@ -120,7 +120,8 @@ def run_catalog_outage(arguments):
         activation_seconds = measure_activation(cluster, source, destination, sealed_indexes)
         voter_ids.remove(source["leader"])
         for index in moved_indexes[SEALED_PARTITION_COUNT:]:
-            cluster.wait_for_append(voter_ids, MOVED_TOPIC, index, "after the move")
+            _, offset = cluster.wait_for_append(voter_ids, MOVED_TOPIC, index, "after the move")
+            check_condition(offset == 1, f"Expected offset 1: {index=} {offset=}")
         probe_indexes_by_voters = {
             tuple(source["voters"]): unmoved_index,
             tuple(destination["voters"]): moved_indexes[0],

@@ -35,6 +35,7 @@ def check_no_loss(cluster, acknowledged):
         cluster.start_nodes([1])
         poll_until(cluster.is_healthy, 20)
     stored = wire.read_values(cluster, 0)
+    check_condition(stored, "The partition is unreadable")
     check_equal(f"lost_count={wire.count_lost_values(acknowledged, stored)}", "lost_count=0")
 
 
