@@ -11,9 +11,7 @@ groups stayed down with two intact voters.
 
 **Regression.** A model-made test of that fix lost 100 acknowledged appends: a node got another port, and was later restored with its former one, whose marker
 still matched the backup. A node that rejoins its own cluster at a new address now supersedes the former marker first.
-
-**Still open,** by a model-made review. A node that first isolates itself at the new address, and rejoins after the file `isolation` is deleted, has forgotten its former
-address, and never supersedes that marker. It would have to keep that address until it rejoins.
+That missed [a node that was isolated in between](restore-after-isolation.md).
 
 **Rejected.** The copy ID as the name: a node learns that it is a copy only after it has written the marker.
 

@@ -5,7 +5,7 @@ import time
 from harness import wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise
-from harness.support import check_condition, poll_until
+from harness.support import check_condition, poll_until, wait_until
 
 
 def check_rollback(cluster, has_later_term):
@@ -91,10 +91,10 @@ def test_lost_state_and_lost_data_directory(cluster):
     check_service_after_restart(cluster, erase_directories)
 
 
-def test_restore_after_change_of_port(cluster):
-    """Node 3 is backed up, gets another peer port, and is restored with its former configuration.
+def check_restore_after_move(cluster, move_node, restore_port=None):
+    """Node 3 is backed up, restarted by `move_node`, and restored without a reboot.
 
-    The machine does not reboot. A control run keeps the port.
+    `restore_port` defaults to its peer port at the backup. A control run keeps all ports.
     """
     cluster.initialize(3, 1)
     cluster.create_topic("auth")
@@ -106,9 +106,11 @@ def test_restore_after_change_of_port(cluster):
     cluster.kill_nodes([2])
     copy_directory(restored.directory, backup_directory)
     peer_port = restored.ports["peer"]
-    if not cluster.is_control:
-        restored.ports["peer"] = 28001
-    cluster.start_nodes([3])
+    if cluster.is_control:
+        cluster.start_nodes([3])
+    else:
+        move_node(restored)
+        peer_port = restore_port or peer_port
     acknowledged |= wire.append_values(cluster, partition, wire.create_values("after-backup", 100))
     check_condition(len(acknowledged) == 110, f"acknowledged_count={len(acknowledged)}")
     time.sleep(2)
@@ -124,6 +126,61 @@ def test_restore_after_change_of_port(cluster):
     poll_until(cluster.is_healthy, 30)
     lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
     check_equal(f"{lost_count=}", "lost_count=0")
+
+
+def start_isolated_node(cluster, node, peer_port):
+    """Starts `node` at `peer_port` as its own only seed."""
+    node.ports["peer"] = peer_port
+    node.flags["join"] = node.get_address("peer")
+    cluster.start_nodes([node.node_id])
+    address_file = node.data_directory / "address"
+    wait_until("the node is isolated", lambda: b":%d" % peer_port in address_file.read_bytes(), 60)
+    del node.flags["join"]
+
+
+def rejoin_after_isolation(cluster, node, peer_port):
+    """Isolates `node` at port 28001, and applies the documented repair at `peer_port`."""
+    start_isolated_node(cluster, node, 28001)
+    cluster.stop_nodes([node.node_id])
+    (node.data_directory / "isolation").unlink()
+    node.ports["peer"] = peer_port
+    cluster.start_nodes([node.node_id])
+
+
+def test_restore_after_change_of_port(cluster):
+    def change_port(node):
+        node.ports["peer"] = 28001
+        cluster.start_nodes([node.node_id])
+
+    check_restore_after_move(cluster, change_port)
+
+
+def test_restore_after_mistaken_isolation(cluster):
+    check_restore_after_move(cluster, lambda node: rejoin_after_isolation(cluster, node, 28001))
+
+
+def test_restore_after_isolation_and_second_move(cluster):
+    check_restore_after_move(cluster, lambda node: rejoin_after_isolation(cluster, node, 28002))
+
+
+def test_restore_after_move_of_all_nodes(cluster):
+    """The backup predates the isolated cluster, and joins it at a third port."""
+
+    def move_all_nodes(node):
+        cluster.stop_nodes([1])
+        start_isolated_node(cluster, node, 28001)
+        for node_id in (1, 2):
+            cluster.nodes[node_id].ports["peer"] = 28010 + node_id
+        cluster.start_nodes([1])
+        check_condition(wire.append_values(cluster, 0, [b"moved"], 40, [1, 3]), "no quorum")
+        # Node 2 joins while node 3 is down, so it is no witness of a start after the backup.
+        cluster.kill_nodes([3])
+        cluster.start_nodes([2])
+        check_condition(wire.append_values(cluster, 0, [b"moved"], 40, [1, 2]), "no quorum")
+        cluster.kill_nodes([2])
+        cluster.start_nodes([3])
+
+    check_restore_after_move(cluster, move_all_nodes, restore_port=28002)
 
 
 def test_return_to_former_port(cluster):

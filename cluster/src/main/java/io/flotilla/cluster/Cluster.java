@@ -168,6 +168,11 @@ public final class Cluster {
     addresses.setMoveListener(listener);
   }
 
+  /** Returns the ID of the isolated cluster that the node has joined, or null in any other. */
+  public @Nullable Long findCopyId() {
+    return addresses.isIsolated() ? addresses.getCopyId() : null;
+  }
+
   /** Returns a random number that identifies this start of the node. */
   public long getProcessId() {
     return context.processId();

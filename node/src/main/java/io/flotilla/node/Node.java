@@ -202,6 +202,7 @@ public final class Node {
         new Cluster.Listener() {
           @Override
           public void handleJoined(Founding founding, @Nullable Member catalogMember) {
+            host.getDiskVerifier().handleJoin(cluster);
             if (catalogMember != null) {
               host.createReplica(
                   new ControlEndpoints.CreateReplica(

@@ -83,6 +83,25 @@ public final class DiskVerifier {
     context.getScheduler().execute(this::requestAttestation);
   }
 
+  /** Must precede the first message of any replica to a member of {@code cluster}. */
+  public void handleJoin(Cluster cluster) {
+    var marker =
+        new JoinMarker(
+            context.getRuntime(), context.getNodeInfo().directoryId(), cluster.findCopyId());
+    long startId = history.getLastStartId();
+    if (!marker.exposesRollback(history) || state.equals(VerificationState.UNKNOWN_AGE)) {
+      marker.recordStart(startId);
+      return;
+    }
+    LOGGER.warn(
+        "The data directory lacks a start of this node at another peer address, so its replicas"
+            + " vote only after they have caught up with the other voters: nodeId={}",
+        context.getNodeId());
+    handleRollback();
+    // The marker keeps its evidence until the state is durable.
+    executor.submit(() -> startId, marker::recordStart);
+  }
+
   /** Returns whether a restart of the process would find the present status of each replica. */
   public boolean isStateDurable() {
     return pendingWriteCount == 0;

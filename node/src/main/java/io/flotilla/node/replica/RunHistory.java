@@ -53,6 +53,11 @@ record RunHistory(List<Run> runs, List<Long> attestableReplicaIds, List<Long> ob
     return runs.stream().map(Run::startId).toList().indexOf(startId);
   }
 
+  /** Returns whether {@code startId} is that of a run or is obsolete. */
+  boolean containsStart(long startId) {
+    return findRunIndex(startId) >= 0 || obsoleteStartIds.contains(startId);
+  }
+
   List<Run> listUnconfirmedRuns() {
     return runs.stream().filter(Run::unconfirmed).toList();
   }
