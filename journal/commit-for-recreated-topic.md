@@ -31,8 +31,18 @@ fix. [Two gaps](members-of-recreated-topic.md) were closed later. The audit's re
 
 A position with a leader epoch, as Java commits it, is stored too, but makes no Java successor skip records: it finds that the epoch ends at
 offset 0 (`false_results.java_successor_of_position_without_membership`). We first claimed that for librdkafka too, and its case held by chance. Its debug log shows
-that it does not validate a committed epoch if it knows the leader already: 60 consumers in a row began at offset 100. The coordinator could
-refuse such a commit if it knew the topic's first leader epoch. That has not been tried.
+that it does not validate a committed epoch if it knows the leader already: 60 consumers in a row began at offset 100.
+
+**Failed attempt: refuse an epoch that precedes the topic.** A prototype refused a commit without a membership if its leader epoch ends at offset 0.
+`librdkafka_successor_of_position_without_membership` then held. But a low epoch does not prove a deleted topic:
+
+- A tool that copies a group's offsets from another cluster sends that cluster's epochs. In `recreated_topics.copied_offset_with_foreign_epoch`, the prototype
+  refused such a commit, and the group had no offset. It had the same generation, member ID, offset and epoch (-1, empty, 100, 0) as the wrong commit.
+- By its source, Sarama commits epoch 0 from `OffsetCommitRequest.AddBlock`. Its offset manager commits every new offset with the epoch that it fetched at its start.
+- The [first epoch](leader-epoch-ends.md) is above those of all other topics, so this would also affect names that were never deleted.
+
+Storing offset 0 instead, or hiding the offset in OffsetFetch, would change the same valid commits after acknowledging them. MirrorMaker 2 sends no epoch, and
+would not be affected.
 
 **Why the commit without a membership cannot be decided.** Take two consumers with `assign()`. The first reads 100 records before the recreation, and the
 second reads 100 after it. Each then commits offset 100 without a leader epoch, over a connection that is older than the recreation or over a new one. Fetch

@@ -13,8 +13,14 @@ not joined its cluster yet answers `COORDINATOR_LOAD_IN_PROGRESS`.
 **Limit.** librdkafka and kafkajs concatenate the responses, so they would show every group twice after each restart. They get the former answer.
 
 **Still open: kafka-python.** Its admin client asks the nodes of its cached metadata, of any age (`list_consumer_groups`). If a node was
-[omitted as down](group-listing-with-node-down.md) or has been added since, its groups are missing. Only a complete list from every node would help.
-That was not built: kafkajs sends the same request, and would show each group once per node.
+[omitted as down](group-listing-with-node-down.md) or has been added since, its groups are missing.
+
+**Failed attempt: a complete list from every node.** kafka-python 2.0.2 and 2.3 send ListGroups 1 and remove duplicates, while kafkajs sends version 2. A
+prototype listed all groups for version 1, and `listing_after_node_returns` held. But `list_consumer_groups(broker_ids=...)` is documented to return the groups that
+those nodes coordinate, and Datadog's check built on kafka-python sends its OffsetFetch to the node that listed a group. In a healthy cluster,
+`listing_by_coordinator` then counted 48 groups for 16.
+
+No narrower rule is exact: an outdated client that knows nodes 1 and 2 sends the same requests as one with `broker_ids=[1, 2]`, and they need different answers.
 
 **Tests.** `CommittedOffsetsTest.restartedCoordinatorStillListsItsGroupsForThirtySeconds` and the case `group_listings.listing_during_restart`
 fail without the fix. `listing_after_node_returns` is expected to fail.

@@ -11,8 +11,9 @@ the batch, which makes `UNKNOWN_PRODUCER_ID` fatal. An earlier directed test mis
 
 **Cost.** In the other cases one batch fails after 5 s, and the producer continues. A connection tracks at most 1,024 partitions.
 
-**Limit.** By the client's source, it still stops if it has learned of a leader that the topic had between two recreations, or before a move of the new
-topic, and has not raised its epoch since. That was not seen in a run.
+**Limit.** It still stops if it has learned of a leader that the topic had between two recreations, or before a move of the new
+topic, and has not raised its epoch since. `stock_clients.return_of_recreated_topic_to_former_leader` shows the latter, and is expected to fail.
+A node does not know a partition's earlier leaders, and without `UNKNOWN_PRODUCER_ID` every recreation would fail a batch of each producer.
 
 **Tests.** `ProduceTest.librdkafkaGetsNoUnknownProducerIdAfterChangeOfLeaderOrEpoch`, and the cases `stock_clients.recreation_at_former_leader` and
 `recreation_at_former_leader_of_idle_partition`. All fail without the fix.

@@ -26,6 +26,18 @@ No client's default delivery timeout reaches this case.
 
 **Case on real processes:** `duplicates.retry_after_eviction`.
 
-**Why the limit remains.** Only the log shows whether a forgotten producer has stored its first batch. Refusing until a search has covered the whole
-partition would be correct, but a new producer with old timestamps, such as a mirror, would then need a full scan within its delivery timeout, and start
-again in its next epoch. That would stop clients at their defaults to protect a setting that no client has by default. It was not built.
+**Failed attempt: a retriable error until the search is complete.** Only the log shows whether a forgotten producer has stored its first batch. A prototype
+answered an unfinished search with `REQUEST_TIMED_OUT`, and continued it at the next attempt. These are single runs of librdkafka at its defaults, with one record
+that is an hour old, on a partition of 500 MB. In both builds, producers expired after 10 s instead of 15 minutes.
+
+| Producer | Search of 10 s | Prototype |
+| --- | --- | --- |
+| New to the partition | Stored after 2.8 s | Stored after 2.0 s |
+| The same, with 10 ms per disk read | Stored after 10 s | Stored after 128 s |
+| Expired, with a new batch and 10 ms per disk read | Stored after 20 s | Stopped with a fatal error after 128 s |
+
+A producer that has never used the partition needs a scan of all of it. Even at the first rate, that exceeds Java's default delivery timeout from 30 GB. And
+librdkafka [stops](blocked-idempotent-producers.md) if `UNKNOWN_PRODUCER_ID` follows a retriable error. The prototype thus stopped clients at their defaults,
+without any fault, to protect a retry after 15 minutes without a response. Starting at the batch's timestamp would not bound the scan for old events.
+
+`duplicates.retry_after_eviction_with_slow_search` is expected to fail.

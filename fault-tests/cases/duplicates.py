@@ -1,5 +1,6 @@
 """An idempotent stock producer stores every record once and in order."""
 
+import contextlib
 import time
 
 from confluent_kafka import KafkaException
@@ -167,8 +168,7 @@ def evict_producers(cluster, node):
         add_producers(node, 1)
 
 
-@mark_slow
-def test_retry_after_eviction(cluster):
+def check_retry_after_eviction(cluster, has_slow_search):
     """Two producers get no response to their first batch for 15.5 minutes, while 9,216 appear."""
     cluster.initialize(1, 1)
     cluster.create_topic("auth", 4)
@@ -187,12 +187,31 @@ def test_retry_after_eviction(cluster):
     producer.poll(3)
     drop_responses(node)
     check_condition(cluster.count_records("auth") == 8, "The first attempts are not stored")
+    if has_slow_search:
+        with network.enter_namespace(node.node_id):
+            for _ in range(1000):
+                wire.append_values(cluster, 0, [bytes(100_000)])
     evict_producers(cluster, node)
-    network.set_rules([])
-    producer.flush(120)
-    java.read_remaining_lines(120)
+    with contextlib.ExitStack() as stack:
+        if has_slow_search:
+            stack.callback(node.inject_delay("segment", "pread64", "delay_enter=100ms").terminate)
+            time.sleep(1)
+        network.set_rules([])
+        producer.flush(120)
+        java.read_remaining_lines(120)
     logs = [list(wire.read_values(cluster, partition).values()) for partition in range(3)]
     check_equal([(log.count(b"java"), log.count(b"librdkafka")) for log in logs], [(1, 1)] * 3)
+
+
+@mark_slow
+def test_retry_after_eviction(cluster):
+    check_retry_after_eviction(cluster, has_slow_search=False)
+
+
+@mark_slow
+def test_retry_after_eviction_with_slow_search(cluster):
+    """Reads take 100 ms, so a search of 10 s does not cover the 100 MB of partition 0."""
+    check_retry_after_eviction(cluster, has_slow_search=True)
 
 
 @mark_slow

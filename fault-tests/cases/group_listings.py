@@ -56,3 +56,12 @@ def test_listing_after_node_returns(cluster):
     cluster.wait_for_distinct_leaders()
     time.sleep(10)
     check_equal(f"group_count={len(client.list_consumer_groups())}", "group_count=16")
+
+
+def test_listing_by_coordinator(cluster):
+    """kafka-python lists the groups of each node, as monitoring tools do to find coordinators."""
+    create_groups(cluster)
+    time.sleep(3)
+    client = kafka.KafkaAdminClient(bootstrap_servers=cluster.get_bootstrap())
+    counts = [len(client.list_consumer_groups(broker_ids=[node_id])) for node_id in cluster.nodes]
+    check_equal(f"group_count={sum(counts)}", "group_count=16")

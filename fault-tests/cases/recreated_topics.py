@@ -2,7 +2,7 @@
 
 import time
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from harness import wire
@@ -94,3 +94,16 @@ def test_resumed_position_without_epoch(cluster):
     poll_until(lambda: all(count_values(v, "new") == 150 for v in values.values()), 25)
     log_event({name: list_committed_offsets(cluster, name, 1) for name in values})
     check_equal({n: count_values(v, "new") for n, v in values.items()}, dict.fromkeys(values, 150))
+
+
+def test_copied_offset_with_foreign_epoch(cluster):
+    """An admin client copies a group's offset from another cluster, with that cluster's leader
+    epoch 0, which the deleted topic had too. In the control, the offset has no epoch."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    recreate_topic(cluster, 1)
+    position = TopicPartition("auth", 0, 100, leader_epoch=-1 if cluster.is_control else 0)
+    admin = AdminClient({"bootstrap.servers": cluster.get_bootstrap(), "log_level": 0})
+    change = ConsumerGroupTopicPartitions("settlement", [position])
+    log_event(f"error={admin.alter_consumer_group_offsets([change])['settlement'].exception()}")
+    check_equal(list_committed_offsets(cluster, "settlement", 1), [100])

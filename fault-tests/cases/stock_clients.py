@@ -69,40 +69,52 @@ def test_producer_during_recreation(cluster):
     check_equal(f"acknowledged={result}", "acknowledged=1")
 
 
-def check_recreation_at_former_leader(cluster, appends_after_move):
-    """The partition moves to group 2, and is created again in group 1. A control has no move."""
+def move_partition(cluster, group_id):
+    if cluster.list_partitions("auth")[0]["group"] != group_id:
+        cluster.run_command(f"move auth:0 --to-group {group_id} --wait")
+    time.sleep(1)
 
-    def move_partition(group_id):
-        if cluster.list_partitions("auth")[0]["group"] != group_id:
-            cluster.run_command(f"move auth:0 --to-group {group_id} --wait")
-        time.sleep(1)
 
-    def append_record():
-        results = []
-        producer.produce("auth", "value", on_delivery=lambda error, _: results.append(error))
-        producer.flush(30)
-        return f"errors={results}"
+def append_record(producer):
+    results = []
+    producer.produce("auth", "value", on_delivery=lambda error, _: results.append(error))
+    producer.flush(30)
+    return f"errors={results}"
 
+
+def create_producer_of_first_group(cluster):
+    """Returns a producer that has appended to auth:0 in group 1."""
     cluster.initialize(3, 2)
     cluster.create_topic("auth")
     cluster.wait_for_distinct_leaders()
-    move_partition(1)
+    move_partition(cluster, 1)
     producer = create_producer(cluster)
-    append_record()
-    move_partition(1 if cluster.is_control else 2)
-    # As after the periodic refresh, the former leader does not have to refuse a batch.
-    producer.list_topics("auth", 30)
-    if appends_after_move:
-        append_record()
-    cluster.run_command("topic delete auth --yes")
-    cluster.create_topic("auth")
-    move_partition(1)
+    append_record(producer)
+    return producer
+
+
+def check_producer_continues(producer):
+    """The first record may fail, but not the second."""
     try:
-        append_record()
-        result = append_record()
+        append_record(producer)
+        result = append_record(producer)
     except (KafkaException, SystemError) as error:
         result = repr(error.__cause__ or error)
     check_equal(result, "errors=[None]")
+
+
+def check_recreation_at_former_leader(cluster, appends_after_move):
+    """The partition moves to group 2, and is created again in group 1. A control has no move."""
+    producer = create_producer_of_first_group(cluster)
+    move_partition(cluster, 1 if cluster.is_control else 2)
+    # As after the periodic refresh, the former leader does not have to refuse a batch.
+    producer.list_topics("auth", 30)
+    if appends_after_move:
+        append_record(producer)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    move_partition(cluster, 1)
+    check_producer_continues(producer)
 
 
 def test_recreation_at_former_leader(cluster):
@@ -111,6 +123,18 @@ def test_recreation_at_former_leader(cluster):
 
 def test_recreation_at_former_leader_of_idle_partition(cluster):
     check_recreation_at_former_leader(cluster, appends_after_move=False)
+
+
+def test_return_of_recreated_topic_to_former_leader(cluster):
+    """The producer learns of the new topic in group 2, which then moves to group 1. In a control,
+    it is in group 1 from the start."""
+    producer = create_producer_of_first_group(cluster)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    move_partition(cluster, 1 if cluster.is_control else 2)
+    producer.list_topics("auth", 30)
+    move_partition(cluster, 1)
+    check_producer_continues(producer)
 
 
 def test_documented_sarama_settings(cluster):
