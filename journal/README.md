@@ -125,6 +125,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A node reported the partition count from before an extension](outdated-partition-count.md)
 - [Nodes kept outdated addresses of their peers](outdated-peer-addresses.md)
 - [DescribeConfigs returned the former retention](outdated-retention-in-describe-configs.md)
+- [Nodes that were cut off together reported an old partition count](partition-count-of-cut-off-pair.md)
 - [Two permanent errors of idempotent producers that remain](permanent-errors-of-idempotent-producers.md)
 - [New producers hung on a node that reached no leader](producer-ids-across-a-failed-link.md)
 - [New replicas brought more producer state than their node could hold](producers-of-new-replicas.md)

@@ -28,7 +28,7 @@ for an admin tool, so that exception now also needs an ApiVersions request.
 **Cost.** An extension takes 2 s. No format or message changes. A node that reaches no other node gives producers and consumers no routes, so a client
 whose only bootstrap address is that node waits.
 
-**Limits.** Several nodes that are cut off together cannot tell that from an outage of the catalog, and serve their count. A client
+**Limits.** Nodes that are [cut off together](partition-count-of-cut-off-pair.md) keep each other's views recent. A client
 also keeps a count that was correct when it asked: kafkajs for `metadataMaxAge`, 5 minutes by default.
 
 **Tests.** `ControlApiTest.nodeWithoutRecentContactAsksTheCatalogForThePartitionCount` (200 partitions for 201 before the fix),
@@ -38,7 +38,3 @@ also keeps a count that was correct when it asked: kafkajs for `metadataMaxAge`,
 
 **A list of all topics** had the old count too, and Sarama and kafka-python route by it. Clients that have not sent ApiVersions 3 now get
 `LEADER_NOT_AVAILABLE` for each topic (`nodeThatIsCutOffListsTopicsWithoutPartitionCounts`), [except kafka-python](empty-topic-list.md).
-
-**Why nodes that are cut off together remain.** They receive the same messages whether the other nodes are down or have extended a topic. In the first
-case they must give routes to new clients, and Metadata has no routes without a count. So the extension would have to fail while any two nodes are
-silent, which it cannot tell from their being down.

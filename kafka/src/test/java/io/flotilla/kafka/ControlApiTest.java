@@ -189,6 +189,47 @@ class ControlApiTest {
         .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
   }
 
+  /** The view stays recent, as it does while the node reaches another one that is cut off. */
+  @ParameterizedTest
+  @CsvSource({"false, false, LEADER_NOT_AVAILABLE", "false, true, NONE", "true, false, NONE"})
+  void isolatedNodeGivesPartitionCountOnlyIfCatalogOrOwnerAnswers(
+      boolean catalogAvailable, boolean ownersAvailable, Errors expectedError) throws IOException {
+    cluster.setConnectivity(new Connectivity(true, Set.of()));
+    cluster.catalogAvailable = catalogAvailable;
+    cluster.ownersAvailable = ownersAvailable;
+    var listing = new MetadataRequestData().setTopics(null);
+
+    assertThat(getTopicError("auth")).isEqualTo(expectedError);
+    assertThat(
+            servers
+                .connectClient()
+                .call(listing, 5, MetadataResponseData.class)
+                .topics()
+                .find("auth")
+                .errorCode())
+        .as("a listing of Sarama")
+        .isEqualTo(expectedError.code());
+    assertThat(
+            servers
+                .connectClient()
+                .call(listing, 1, MetadataResponseData.class)
+                .topics()
+                .find("auth")
+                .partitions())
+        .as("a listing of kafka-python")
+        .hasSize(200);
+    RawClient admin = servers.connectClient();
+    admin.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
+    var description = createMetadata("auth").setAllowAutoTopicCreation(false);
+    assertThat(
+            admin
+                .call(description, 12, MetadataResponseData.class)
+                .topics()
+                .find("auth")
+                .partitions())
+        .hasSize(200);
+  }
+
   /** The versions of kafka-python 2.0.2, 2.2 and 2.3. */
   @ParameterizedTest
   @CsvSource({"1, true", "7, true", "8, true", "8, false"})

@@ -106,6 +106,7 @@ final class InMemoryCluster implements TopicService {
   final AtomicInteger forwardableAppendCount = new AtomicInteger();
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
+  volatile boolean ownersAvailable = true;
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
   volatile boolean forwardingEnabled = true;
@@ -358,7 +359,8 @@ final class InMemoryCluster implements TopicService {
       publishView();
     }
     // The owners of a topic confirm it until it is deleted.
-    Map<String, Topic> confirmed = new TreeMap<>(view.topics());
+    Map<String, Topic> confirmed =
+        new TreeMap<>(ownersAvailable || catalogAvailable ? view.topics() : Map.of());
     confirmed
         .values()
         .removeIf(

@@ -1,6 +1,7 @@
 package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
 import java.util.ArrayList;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Metadata. Known topics are answered on the event loop, and no topic is created.
  *
  * <p>A partition count also claims that no higher partition exists, and producers fail or drop the
- * records for one. So a node that has had no contact with the cluster first asks the catalog.
+ * records for one. So a node that has had no contact with the cluster first asks the catalog. An
+ * isolated node that has such contact can be cut off together with its peers, and also needs an
+ * answer from the catalog or from the owner of a topic.
  */
 final class MetadataHandler implements ApiHandler {
   /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
@@ -41,8 +44,50 @@ final class MetadataHandler implements ApiHandler {
   @Override
   public void handleRequest(Request request) {
     MetadataRequestData body = request.parseBody(MetadataRequestData::new);
+    Map<String, Integer> maxIndexesByName = new HashMap<>();
+    findTopicsToConfirm(request, body).forEach(topic -> maxIndexesByName.put(topic.name(), 0));
+    if (maxIndexesByName.isEmpty()) {
+      answerRequest(request, body, /* cutOff= */ false);
+    } else {
+      request.<ResolvedTopics>callNode(
+          callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
+          resolved ->
+              answerRequest(request, body, !resolved.complete() && resolved.topics().isEmpty()));
+    }
+  }
+
+  private Stream<Topic> findTopicsToConfirm(Request request, MetadataRequestData body) {
+    ClusterView view = backend.getView();
+    if (!view.getConnectivity().isolated() || !view.isRecent() || !canRefuseTopics(request, body)) {
+      return Stream.empty();
+    }
+    var lookup = new TopicLookup(view, /* confirmed= */ false);
+    return isListing(request, body)
+        ? view.getTopics().values().stream()
+        : body.topics().stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic)));
+  }
+
+  private static boolean isListing(Request request, MetadataRequestData body) {
+    return body.topics() == null || (request.version() == 0 && body.topics().isEmpty());
+  }
+
+  /** Returns whether the client gets an error instead of a partition count that can be outdated. */
+  private static boolean canRefuseTopics(Request request, MetadataRequestData body) {
+    if (isListing(request, body)) {
+      // Sarama routes by a listing. Java and librdkafka producers name their topics.
+      return !request.client().softwareNamed && !canBeKafkaPython(request.version(), body);
+    }
+    // Admin tools still get the stored topics, which show an outage. Our own client also
+    // disallows topic creation, but sends no ApiVersions.
+    return request.version() < FIRST_FLEXIBLE_VERSION
+        || body.allowAutoTopicCreation()
+        || !request.client().softwareNamed;
+  }
+
+  /** With {@code cutOff}, the view does not count as recent. */
+  private void answerRequest(Request request, MetadataRequestData body, boolean cutOff) {
     List<MetadataRequestTopic> topics = body.topics();
-    if (topics == null || (request.version() == 0 && topics.isEmpty())) {
+    if (isListing(request, body)) {
       // Omitting a topic also claims that it does not exist, so a listing tries a refresh first.
       topicResolver.resolveTopics(
           request,
@@ -53,9 +98,9 @@ final class MetadataHandler implements ApiHandler {
                   lookup,
                   lookup.view().getTopics().values().stream()
                       .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
-                  current -> sendAllTopics(request, body, current)));
+                  current -> sendAllTopics(request, body, current, cutOff)));
     } else {
-      boolean recent = topics.isEmpty() || backend.getView().isRecent();
+      boolean recent = topics.isEmpty() || (!cutOff && backend.getView().isRecent());
       topicResolver.resolveTopics(
           request,
           lookup ->
@@ -83,13 +128,10 @@ final class MetadataHandler implements ApiHandler {
             () -> step.accept(new TopicLookup(backend.getView(), confirmed)));
   }
 
-  private void sendAllTopics(Request request, MetadataRequestData body, TopicLookup lookup) {
-    // Sarama routes by a listing. Java and librdkafka producers name their topics.
-    boolean refusing =
-        !lookup.view().isRecent()
-            && !lookup.confirmed()
-            && !request.client().softwareNamed
-            && !canBeKafkaPython(request.version(), body);
+  private void sendAllTopics(
+      Request request, MetadataRequestData body, TopicLookup lookup, boolean cutOff) {
+    boolean recent = !cutOff && lookup.view().isRecent();
+    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
     encoding.sendResponse(
         request,
@@ -128,11 +170,7 @@ final class MetadataHandler implements ApiHandler {
   private void sendRequestedTopics(
       Request request, MetadataRequestData body, TopicLookup lookup, boolean recent) {
     boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
-    // Admin tools still get the stored topics, which show an outage. Our own client also
-    // disallows topic creation, but sends no ApiVersions.
-    boolean adminTool =
-        flexible && !body.allowAutoTopicCreation() && request.client().softwareNamed;
-    boolean refusing = !recent && !lookup.confirmed() && !adminTool;
+    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
     MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
