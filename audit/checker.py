@@ -333,13 +333,13 @@ class Verdict(NamedTuple):
         return "PASS" if self.check_count else "UNCHECKED"
 
 
-def check_history(history):
+def check_history(history, promises=PROMISES):
     observations = group_by(history.observations, attrgetter("promise"))
-    unknown_names = observations.keys() - {name for name, _, _ in PROMISES}
+    unknown_names = observations.keys() - {name for name, _, _ in promises}
     if unknown_names:
         raise ValueError(f"Observations name unknown promises: {sorted(unknown_names)}")
     verdicts = []
-    for name, statement, check in PROMISES:
+    for name, statement, check in promises:
         results = [observation.violation for observation in observations[name]]
         results += check(history) if check else []
         violations = [result for result in results if result is not None]

@@ -184,6 +184,10 @@ class Cluster:
     def get_data_directory(self, node_id):
         return Path(self.nodes[node_id]["data_directory"])
 
+    def recover_group(self, group):
+        addresses = ",".join(self.nodes[node_id]["admin_address"] for node_id in self._pids)
+        self._run_command("group", "recover", group, "--accept-data-loss", "--admin", addresses)
+
     def call_admin(self, path, body=None):
         """Repeats the request at random nodes until one answers it."""
         return wait_until(lambda: self.try_admin_call(path, body), f"an answer to {path} {body}")
@@ -228,10 +232,13 @@ class Cluster:
         self._pids.update({node["id"]: node["pid"] for node in nodes if node["running"]})
 
     def _run_local_command(self, *arguments):
-        command = [self._launcher, "local", *map(str, arguments), "--directory", self.directory]
+        return self._run_command("local", *arguments, "--directory", self.directory)
+
+    def _run_command(self, *arguments):
+        command = [self._launcher, *map(str, arguments)]
         result = subprocess.run(
             command, capture_output=True, text=True, env=self.create_environment(), timeout=300
         )
         if result.returncode != 0:
-            raise ChildProcessError(f"flotilla local {arguments}: {result.stderr.strip()}")
+            raise ChildProcessError(f"flotilla {command[1:]}: {result.stderr.strip()}")
         return result.stdout

@@ -210,12 +210,27 @@ class PlannedFault(NamedTuple):
     fault: str
 
 
+class Recovery(NamedTuple):
+    """A lost majority. Its survivor has every append from before `fault_time`.
+
+    The scan of `scan_index` precedes `resume_time`, and the next one follows the last append.
+    """
+
+    scan_index: int
+    read_only_partitions: list[int]
+    start_time: float
+    fault_time: float
+    recovered_time: float
+    resume_time: float
+    end_time: float
+
+
 EVENT_TYPES = {
     event_type.__name__: event_type
     for event_type in (
         *(Append, EndOffset, Seek, Read, StoredLog, Outage, Interval, Observation),
         *(OffsetCommit, OffsetFetch, Generation, GroupEnd, AgedAppend, AgedRecord, StartOffset),
-        *(Incarnation, IncarnationRead, ClockJump, SegmentRepair, PlannedFault),
+        *(Incarnation, IncarnationRead, ClockJump, SegmentRepair, PlannedFault, Recovery),
     )
 }
 

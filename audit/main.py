@@ -10,10 +10,12 @@ import tempfile
 from operator import attrgetter
 from pathlib import Path
 
-from checker import History, check_history, list_latencies
+from checker import PROMISES, History, check_history, list_latencies
 from cluster import Cluster
 from history import Recorder, group_by, load_events
-from scenario import FAULTS, Scenario
+from recovery_checks import RECOVERY_PROMISES
+from recovery_phase import RecoveryPhase
+from scenario import CLUSTER_FAILURES, FAULTS, Scenario
 
 NODE_COUNT = 7
 GROUP_COUNT = 3
@@ -60,6 +62,11 @@ def parse_arguments():
         help="inject only these, of: %(choices)s",
     )
     parser.add_argument(
+        "--recoveries",
+        action="store_true",
+        help="instead of the faults and operations, destroy each group's majority and recover it",
+    )
+    parser.add_argument(
         "--checkout",
         type=Path,
         default=Path(__file__).resolve().parent.parent,
@@ -76,8 +83,11 @@ def record_history(arguments, directory):
     try:
         cluster.start_cluster(NODE_COUNT, GROUP_COUNT, arguments.base_port)
         with Recorder(history_directory, "driver") as recorder:
-            scenario = Scenario(cluster, recorder, history_directory, arguments)
-            scenario.run_scenario(arguments.duration)
+            if arguments.recoveries:
+                RecoveryPhase(cluster, recorder, arguments.seed).run_recoveries()
+            else:
+                scenario = Scenario(cluster, recorder, history_directory, arguments)
+                scenario.run_scenario(arguments.duration)
     finally:
         cluster.kill_cluster()
         if not arguments.keep:
@@ -119,11 +129,11 @@ def run_audit():
     logging.info("seed=%d directory=%s", arguments.seed, directory)
     try:
         history = record_history(arguments, directory)
-    except (ChildProcessError, KeyboardInterrupt) as error:
+    except (*CLUSTER_FAILURES, KeyboardInterrupt) as error:
         print(f"error: {error!r}; the logs are in {directory}", file=sys.stderr)
         return 1
     log_longest_latencies(history)
-    verdicts = check_history(history)
+    verdicts = check_history(history, RECOVERY_PROMISES if arguments.recoveries else PROMISES)
     print_verdicts(verdicts)
     has_passed = all(verdict.get_status() == "PASS" for verdict in verdicts)
     if has_passed and not arguments.keep:
