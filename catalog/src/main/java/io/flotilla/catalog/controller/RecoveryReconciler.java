@@ -211,6 +211,10 @@ final class RecoveryReconciler {
       return;
     }
     var planner = new OwnershipPlanner(context.state(), inventories, survey);
+    if (closeOutdatedOwners(planner)) {
+      onComplete.run();
+      return;
+    }
     Map<Integer, Recovery.Step> plannedSteps = planner.planSteps();
     if (survey.hasUnsentQueries()) {
       survey.sendQueries(
@@ -233,6 +237,20 @@ final class RecoveryReconciler {
               context.tuning().reconcileIntervalNanos() / 2,
               () -> runRound(fenceEpoch, plannedSteps, onComplete));
     }
+  }
+
+  /**
+   * A group that has lost a seal assigns the offsets of the partition's later owner again. Returns
+   * whether there is such a group, whose recovery the reconciliation must then wait for.
+   */
+  private boolean closeOutdatedOwners(OwnershipPlanner planner) {
+    List<Integer> groupIds =
+        messenger.getFormatVersion() >= 3 ? planner.listRolledBackGroupIds() : List.of();
+    for (int groupId : groupIds) {
+      Configuration configuration = context.getFleet().getGroup(groupId).configuration();
+      configuration.listVoters().forEach(voter -> closeReplica(groupId, voter));
+    }
+    return !groupIds.isEmpty();
   }
 
   /**

@@ -63,8 +63,7 @@ public final class OwnershipPlanner {
 
   /** Returns the next step by group ID. It is empty when the recovery can finish. */
   public Map<Integer, Recovery.Step> planSteps() {
-    if (inventories.values().stream()
-        .anyMatch(inventory -> inventory.closedEpoch() < state.getRecovery().getFenceEpoch())) {
+    if (!areMovesClosed()) {
       // A delivered seal keeps its producer state, so moves close only when none is left.
       boolean delivering = inventories.values().stream().anyMatch(Recovery.Inventory::delivering);
       return planForEachGroup(
@@ -78,6 +77,33 @@ public final class OwnershipPlanner {
       steps = planForEachGroup(this::planHistoryReplacement);
     }
     return steps.isEmpty() ? planForEachGroup(this::planFinish) : steps;
+  }
+
+  /**
+   * Returns the groups that are not being recovered, and own a partition that another group owns at
+   * a higher epoch. Their majority has lost a committed seal.
+   */
+  public List<Integer> listRolledBackGroupIds() {
+    // Until then, a partition can move between the inventories of two groups.
+    if (!areMovesClosed()) {
+      return List.of();
+    }
+    return inventories.entrySet().stream()
+        .filter(entry -> !entry.getValue().suspended())
+        .filter(entry -> entry.getValue().ownerships().stream().anyMatch(this::hasLaterClaim))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean areMovesClosed() {
+    return inventories.values().stream()
+        .allMatch(inventory -> inventory.closedEpoch() >= state.getRecovery().getFenceEpoch());
+  }
+
+  /** A deposed controller can see both sides of a move that began after the fence. */
+  private boolean hasLaterClaim(Recovery.Ownership ownership) {
+    int latestEpoch = requireNonNull(latestClaims.get(ownership.partitionId())).ownership.epoch();
+    return ownership.epoch() < latestEpoch && latestEpoch <= state.getRecovery().getFenceEpoch();
   }
 
   /** Requires that {@link #planSteps} is empty. */

@@ -15,6 +15,7 @@ import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -219,6 +220,24 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     assertThat(cluster.findLeader(SOURCE)).isNull();
     recoverGroups(SOURCE);
     resumePartitions();
+  }
+
+  @Test
+  void sourceThatHasLostItsSealServesOnlyAfterRecovery() {
+    List<SimulatedNode> nodes =
+        Stream.of(CATALOG, SOURCE).flatMap(id -> cluster.listVoters(id).stream()).toList();
+    List<SimulatedDisk> backups = copyDisks(nodes);
+    movePartition(DESTINATION);
+    client.appendBatches(5);
+
+    restoreDisks(nodes, backups);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.findLeader(SOURCE)).isNull();
+    client.appendBatches(5);
+    recoverGroups(SOURCE);
+    resumePartitions();
+    assertThat(findPartition(SOURCE)).isNull();
   }
 
   private List<SimulatedDisk> copyDisks(List<SimulatedNode> nodes) {
