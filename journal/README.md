@@ -119,6 +119,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Nodes that change machines, or lose their link before a reboot](nodes-that-change-machines.md)
 - [An intact disk that was taken for a rolled-back one](obsolete-starts.md)
 - [A librdkafka consumer never read its partitions](offset-fetch-at-former-coordinator.md)
+- [Open faults of rollbacks, restores and recoveries](open-faults-of-restores.md)
 - [The open-file limit](open-file-limit.md)
 - [A shrink that could not finish, and an overtaken move](operation-admission.md)
 - [One failed link blocks moves, replacements and repairs](operations-across-a-failed-link.md)
@@ -166,6 +167,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A silent survivor made its group restart empty](silent-survivor.md)
 - [A recovery never ended if a search for segments outlasted its timeout](slow-segment-search.md)
 - [A sole voter was never replaced](sole-voter-replacement.md)
+- [A source that had lost its seal stayed a second owner](source-without-its-seal.md)
 - [Plans and repairs ignored disk space](space-in-placement.md)
 - [A leader without progress kept leading](stalled-leaders.md)
 - [Readers that stopped reading delayed all others](stalled-readers.md)

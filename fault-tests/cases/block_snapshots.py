@@ -97,15 +97,21 @@ def test_snapshot_at_start_of_partition(cluster):
     check_no_loss(cluster, acknowledged)
 
 
-@mark_slow
-def test_exits_in_short_partition(cluster):
-    """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
+def roll_back_idle_voter(cluster, exit_delay_seconds):
+    """Returns the appends that node 2 loses. Node 3 is cut off from before them until the exits."""
     disk = initialize_cluster(cluster)
     cluster.run_command("node maintenance start 3 --wait")
     time.sleep(CONTACT_LOSS_SECONDS)
     snapshot = disk.take_snapshot()
     cluster.cut_links([3])
     acknowledged = append_on_two_nodes(cluster)
-    time.sleep(CONTACT_LOSS_SECONDS if cluster.is_control else 0)
+    time.sleep(exit_delay_seconds)
     reboot_from_snapshot(cluster, disk, snapshot)
+    return acknowledged
+
+
+@mark_slow
+def test_exits_in_short_partition(cluster):
+    """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
+    acknowledged = roll_back_idle_voter(cluster, CONTACT_LOSS_SECONDS if cluster.is_control else 0)
     check_no_loss(cluster, acknowledged)

@@ -147,7 +147,7 @@ def test_missing_backup(cluster):
         )
 
 
-def restore_one_group(cluster):
+def restore_one_group(cluster, inject_fault=lambda: None):
     """Group 2 returns to the term of its backups. A control run also restarts the other nodes."""
     member_ids, partition = [4, 5, 6], cluster.create_separate_partition()
     producer = RecordingProducer(cluster, "auth", [partition]).append_records(100)
@@ -161,6 +161,8 @@ def restore_one_group(cluster):
         cluster.add_nodes(leader_ids)
     restarted_ids = NODE_IDS if cluster.is_control else []
     cluster.kill_nodes(member_ids + restarted_ids)
+    if not cluster.is_control:
+        inject_fault()
     restore_nodes(cluster, member_ids, "state")
     cluster.start_nodes(restarted_ids)
     return producer, RecordingProducer(cluster, "auth", [partition])
