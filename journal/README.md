@@ -97,6 +97,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A replacement caused 20 elections per second](leadership-loop-in-replacement.md)
 - [The balancer returned leaderships to a full node](leadership-of-full-nodes.md)
 - [Tests that excused too much](lenient-tests.md)
+- [A voter that is created after a reboot waits for a lost one](new-replica-after-reboot.md)
 - [librdkafka with the documented settings never recovered from a surge](librdkafka-after-surge.md)
 - [What a recovery or a restore cannot know](limits-of-recoveries.md)
 - [Round trips above 1 s (open)](long-round-trips.md)

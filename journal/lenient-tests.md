@@ -1,7 +1,7 @@
 # Tests that excused too much
 
 Found by model-made reviews of the changed tests. The stricter checks failed one of about 5,800 seeds: in `bin/simulate --replay 9350914` on 28dce67, a replica that was
-created around a reboot waits for a destroyed voter. Whether the node or the check in `MachineReplacement` is wrong is not known.
+created around a reboot waits for a destroyed voter. [The check was wrong](new-replica-after-reboot.md).
 With the evidence of witnesses disabled, 2 of 600 seeds now fail, and both passed before.
 
 | Test | What it excused | Now |

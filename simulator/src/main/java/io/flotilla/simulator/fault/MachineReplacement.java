@@ -50,9 +50,8 @@ final class MachineReplacement {
     return cluster.listNodes().stream()
         .anyMatch(
             node ->
-                !failures.hasEvidence(node, nodeId)
-                    && node.listReplicas().stream()
-                        .anyMatch(replica -> isAwaitedBy(node, replica, nodeId)));
+                node.listReplicas().stream()
+                    .anyMatch(replica -> isAwaitedBy(node, replica, nodeId)));
   }
 
   private boolean isAwaitedBy(SimulatedNode node, Replica replica, int nodeId) {
@@ -61,6 +60,7 @@ final class MachineReplacement {
             .getDiskVerifier()
             .listAwaitedNodes(groupId)
             .contains(nodeId)
+        && !failures.hasEvidence(node, groupId, nodeId)
         && replica
             .getStatus()
             .configuration()

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the reports on the network, without the product's rules, whether a restarted node
@@ -48,8 +49,22 @@ final class WitnessedFailures {
     }
   }
 
+  private record Voter(SimulatedNode node, int groupId) {
+    boolean hasReplica() {
+      return node.getReplicaStatuses().containsKey(groupId);
+    }
+  }
+
   private final SimulatedCluster cluster;
   private final Map<SimulatedNode, SentReport> reportsBySender = new HashMap<>();
+
+  /**
+   * The last report before a reboot, if any, for each voter that its node has not created since. A
+   * confirmed disk says nothing about such a voter, which a rollback can have removed.
+   */
+  private final Map<Voter, @Nullable SentReport> reportsByAbsentVoter = new HashMap<>();
+
+  private final Map<SimulatedNode, String> bootIdsBySender = new HashMap<>();
 
   private WitnessedFailures(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -62,11 +77,13 @@ final class WitnessedFailures {
   }
 
   /**
-   * Returns whether {@code node} has intact disks and either has not rebooted, or was last heard
-   * without {@code silentNodeId} by a process that still runs.
+   * Returns whether {@code node} has intact disks and either has not rebooted since its state in
+   * {@code groupId} was confirmed, or was last heard without {@code silentNodeId} by a process that
+   * still runs.
    */
-  boolean hasEvidence(SimulatedNode node, int silentNodeId) {
-    SentReport sent = reportsBySender.get(node);
+  boolean hasEvidence(SimulatedNode node, int groupId, int silentNodeId) {
+    SentReport sent =
+        reportsByAbsentVoter.getOrDefault(new Voter(node, groupId), reportsBySender.get(node));
     if (sent == null || node.hasDamagedDisk()) {
       return false;
     }
@@ -84,6 +101,11 @@ final class WitnessedFailures {
   }
 
   private void inspectFrame(SimulatedNode sender, byte[] frame) {
+    String bootId = sender.getMachine().getBootId();
+    String previousBootId = bootIdsBySender.put(sender, bootId);
+    if (previousBootId != null && !previousBootId.equals(bootId)) {
+      recordAbsentVoters(sender);
+    }
     if (MessageFaults.isResponseOf(REPORT_ENDPOINT, frame)) {
       for (SentReport sent : reportsBySender.values()) {
         if (sent.callIds.contains(-MessageFaults.getCallId(frame))) {
@@ -96,7 +118,25 @@ final class WitnessedFailures {
     }
   }
 
+  private void recordAbsentVoters(SimulatedNode node) {
+    cluster
+        .getGroupStatuses()
+        .forEach(
+            (groupId, status) -> {
+              var voter = new Voter(node, groupId);
+              if (!voter.hasReplica()
+                  && !reportsByAbsentVoter.containsKey(voter)
+                  && status.configuration().listVoters().stream()
+                      .anyMatch(member -> member.nodeId() == node.getNodeId())) {
+                reportsByAbsentVoter.put(voter, reportsBySender.get(node));
+              }
+            });
+  }
+
   private void recordReport(SimulatedNode sender, byte[] frame) {
+    reportsByAbsentVoter
+        .keySet()
+        .removeIf(voter -> voter.node.equals(sender) && voter.hasReplica());
     RunReport report = REPORT_CODEC.decode(MessageFaults.getPayload(frame));
     SentReport sent = reportsBySender.get(sender);
     long nowNanos = cluster.getNanoTime();
