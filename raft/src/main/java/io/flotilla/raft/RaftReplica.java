@@ -266,6 +266,11 @@ public final class RaftReplica {
     return roles.getGuard().isCaughtUp();
   }
 
+  /** Returns whether the replica's catch-up has repaired any rollback from before its start. */
+  public boolean isCaughtUpWithoutExcusedVoters() {
+    return roles.getGuard().isCaughtUpWithoutExcusedVoters();
+  }
+
   /** Returns what has blocked this replica for the progress timeout, or recently deposed it. */
   public @Nullable StallCause findStallCause() {
     return context.stalls().findCause(context.getNowNanos());

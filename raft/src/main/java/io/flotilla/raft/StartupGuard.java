@@ -68,6 +68,11 @@ final class StartupGuard {
     return caughtUp;
   }
 
+  /** Returns whether the replica has caught up as {@link DiskStatus#UNKNOWN_AGE} requires. */
+  boolean isCaughtUpWithoutExcusedVoters() {
+    return caughtUp && diskStatus != DiskStatus.CURRENT && excusedVoters.isEmpty();
+  }
+
   /**
    * Returns whether a log that ends at {@code lastEntry} can get this replica's vote in {@code
    * term}.

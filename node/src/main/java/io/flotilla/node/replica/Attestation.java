@@ -18,6 +18,11 @@ record Attestation(RunHistory history, Map<Integer, Observations> observationsBy
     return observationsByWitness.values().stream().anyMatch(this::contradictsHistory);
   }
 
+  /** Returns whether a witness knows a start that can have followed the present one. */
+  boolean hasUnknownStart() {
+    return !listObservedStartIds().stream().allMatch(history::containsStart);
+  }
+
   /**
    * Returns whether {@code nodeId} cannot rely on any write that the directory may have lost.
    * Requires that no rollback is exposed.

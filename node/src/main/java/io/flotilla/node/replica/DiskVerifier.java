@@ -97,7 +97,7 @@ public final class DiskVerifier {
         "The data directory lacks a start of this node at another peer address, so its replicas"
             + " vote only after they have caught up with the other voters: nodeId={}",
         context.getNodeId());
-    handleRollback();
+    handleRollback(/* beforeStart= */ false);
     // The marker keeps its evidence until the state is durable.
     executor.submit(() -> startId, marker::recordStart);
   }
@@ -138,16 +138,19 @@ public final class DiskVerifier {
         "The data directory was rolled back, so its replicas vote only after they have caught up"
             + " with the other voters: regressedGroupId={}",
         regressed.getGroupId());
-    handleRollback();
+    handleRollback(/* beforeStart= */ false);
   }
 
-  private void handleRollback() {
+  /** {@code beforeStart} is true if all lost writes are known to precede this process. */
+  private void handleRollback(boolean beforeStart) {
     comparableWithWitnesses = false;
     history = history.withAttestableReplicas(List.of());
     writeHistory(() -> {});
     for (Replica replica : host.listReplicas()) {
-      replica.getRaft().handleDiskRollback();
-      replica.requestFlush();
+      if (!beforeStart || !replica.getRaft().isCaughtUpWithoutExcusedVoters()) {
+        replica.getRaft().handleDiskRollback();
+        replica.requestFlush();
+      }
     }
     saveState(VerificationState.UNKNOWN_AGE);
   }
@@ -238,7 +241,7 @@ public final class DiskVerifier {
                     "A witness knows of writes that the data directory lacks, so its replicas vote"
                         + " only after they have caught up with the other voters: nodeId={}",
                     context.getNodeId());
-                handleRollback();
+                handleRollback(/* beforeStart= */ !attestation.hasUnknownStart());
               }
               if (!comparableWithWitnesses) {
                 // The catch-up of this run covers every earlier one. This write follows the
