@@ -28,6 +28,10 @@ public final class RaftStateBuilder {
     this.hardState = hardState;
   }
 
+  public long getLastIndex() {
+    return captured.snapshotIndex() + entries.size();
+  }
+
   /** Appends {@code entry} after removing the entries at and after its index. */
   public void addEntry(Entry entry) {
     long retainedCount = entry.index() - captured.snapshotIndex() - 1;

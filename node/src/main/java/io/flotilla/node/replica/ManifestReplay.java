@@ -3,6 +3,7 @@ package io.flotilla.node.replica;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.RaftStateBuilder;
+import io.flotilla.storage.wal.LostWritesException;
 import io.flotilla.storage.wal.Wal;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,7 +18,21 @@ import java.util.Map;
  */
 final class ManifestReplay implements Wal.RecordConsumer {
   private record Replay(Manifest manifest, RaftStateBuilder builder) {
+    long getCommitIndex(Map<Long, Long> commitIndexes) {
+      return commitIndexes.getOrDefault(manifest.member().replicaId(), manifest.commitIndex());
+    }
+
+    /** In the backup of a running node, the WAL can follow a snapshot that the manifest lacks. */
+    void checkLogReaches(long index) throws LostWritesException {
+      if (index > builder.getLastIndex()) {
+        throw new LostWritesException(
+            "A manifest is older than the WAL: groupId=%d lastIndex=%d walIndex=%d"
+                .formatted(manifest.groupId(), builder.getLastIndex(), index));
+      }
+    }
+
     Manifest buildManifest(Map<Long, Long> commitIndexes) {
+      long commitIndex = getCommitIndex(commitIndexes);
       return new Manifest(
           manifest.groupId(),
           manifest.member(),
@@ -25,7 +40,7 @@ final class ManifestReplay implements Wal.RecordConsumer {
           manifest.walSequence(),
           manifest.openSegmentBytes(),
           manifest.snapshot(),
-          commitIndexes.getOrDefault(manifest.member().replicaId(), manifest.commitIndex()),
+          commitIndex <= builder.getLastIndex() ? commitIndex : manifest.commitIndex(),
           manifest.termEnds());
     }
   }
@@ -45,16 +60,26 @@ final class ManifestReplay implements Wal.RecordConsumer {
   }
 
   @Override
-  public void acceptRecord(long sequence, byte[] bytes) {
+  public void acceptRecord(long sequence, byte[] bytes) throws LostWritesException {
     WalRecord record = WalRecord.CODEC.decode(bytes);
     Replay replay = replaysByReplicaId.get(record.replicaId());
     if (replay != null && sequence >= replay.manifest.walSequence()) {
       switch (record) {
         case WalRecord.Vote vote -> replay.builder.setHardState(vote.hardState());
-        case WalRecord.LogEntry entry -> addEntry(replay.builder, entry.entry());
+        case WalRecord.LogEntry entry -> {
+          replay.checkLogReaches(entry.entry().index() - 1);
+          addEntry(replay.builder, entry.entry());
+        }
         case WalRecord.Commit commit ->
             commitIndexesByReplicaId.put(commit.replicaId(), commit.index());
       }
+    }
+  }
+
+  @Override
+  public void finishReplay() throws LostWritesException {
+    for (Replay replay : replaysByReplicaId.values()) {
+      replay.checkLogReaches(replay.getCommitIndex(commitIndexesByReplicaId));
     }
   }
 

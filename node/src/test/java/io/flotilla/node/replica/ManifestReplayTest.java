@@ -7,6 +7,7 @@ import io.flotilla.raft.Entry;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftState;
+import io.flotilla.storage.wal.LostWritesException;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ class ManifestReplayTest {
   private long nextSequence = 1;
 
   @Test
-  void retainsOnlyItsBudgetInTheHeap() {
+  void retainsOnlyItsBudgetInTheHeap() throws LostWritesException {
     addEntries(1, 2, 100);
     List<Entry> entries = replay.buildManifests().getFirst().raftState().entries();
     var commands = entries.stream().map(entry -> new WeakReference<>(getData(entry))).toList();
@@ -40,7 +41,7 @@ class ManifestReplayTest {
   }
 
   @Test
-  void laterTermReplacesEntriesBeyondTheBudget() {
+  void laterTermReplacesEntriesBeyondTheBudget() throws LostWritesException {
     addEntries(1, 2, 100);
     addEntry(new Entry(2, 50, new Payload.NoOp()));
     addEntries(2, 51, 60);
@@ -53,13 +54,13 @@ class ManifestReplayTest {
         .allSatisfy(ManifestReplayTest::assertCommand);
   }
 
-  private void addEntries(long term, long firstIndex, long lastIndex) {
+  private void addEntries(long term, long firstIndex, long lastIndex) throws LostWritesException {
     for (long index = firstIndex; index <= lastIndex; index++) {
       addEntry(new Entry(term, index, new Payload.Command(createCommand(term, index))));
     }
   }
 
-  private void addEntry(Entry entry) {
+  private void addEntry(Entry entry) throws LostWritesException {
     replay.acceptRecord(
         nextSequence++, WalRecord.CODEC.encode(new WalRecord.LogEntry(MEMBER.replicaId(), entry)));
   }

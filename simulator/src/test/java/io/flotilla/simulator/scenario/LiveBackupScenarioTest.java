@@ -1,6 +1,7 @@
 package io.flotilla.simulator.scenario;
 
 import static io.flotilla.simulator.scenario.ScenarioCluster.CHECKPOINT_DURATION;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters of a group are restored from backups that were taken while they ran. */
@@ -159,6 +161,35 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
         /* erasesState= */ false);
 
     recoverSource();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void startsIfManifestPrecedesSnapshotThatWalFollows(int laterBatchCount, boolean erasesState) {
+    SimulatedNode follower = voters.getLast();
+    SimulatedMachine machine = follower.getMachine();
+    machine.crashProcess();
+    appendBeyondLogTail();
+    SimulatedDisk earlyCopy = machine.getDataDisk().copy();
+    cluster.startNode(follower);
+    cluster.waitUntil(() -> cluster.isCaughtUp(follower, SOURCE));
+    client.appendBatches(laterBatchCount);
+    cluster.runFor(ofMillis(300));
+    machine.crashProcess();
+    SimulatedDisk disk = machine.getDataDisk();
+    disk.restoreFrom(
+        LiveBackup.replaceFiles(disk.copy(), earlyCopy, path -> path.startsWith("replicas/")));
+    if (erasesState) {
+      machine.getStateDisk().erase();
+    }
+
+    cluster.startNode(follower);
+
+    cluster.waitForFullReplication();
+    assertThat(
+            cluster.getEventCount(
+                "The node has lost synced writes, and its replicas will be rebuilt"))
+        .isOne();
   }
 
   /** The last appends are only in the WALs, whose heads name files that have been recycled. */

@@ -1,8 +1,8 @@
 package io.flotilla.storage.wal;
 
 /** Ends a recovery that found evidence of lost synced writes. */
-final class LostWritesException extends Exception {
-  LostWritesException(String reason) {
+public final class LostWritesException extends Exception {
+  public LostWritesException(String reason) {
     super(reason);
   }
 }

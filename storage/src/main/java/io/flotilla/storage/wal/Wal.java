@@ -29,7 +29,10 @@ public final class Wal {
 
   /** Receives the recovered records in order. */
   public interface RecordConsumer {
-    void acceptRecord(long sequence, byte[] record) throws IOException;
+    void acceptRecord(long sequence, byte[] record) throws IOException, LostWritesException;
+
+    /** Called by {@link #open} after the last record, and before it changes any file. */
+    default void finishReplay() throws LostWritesException {}
   }
 
   private record Commit(

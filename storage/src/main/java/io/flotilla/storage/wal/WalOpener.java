@@ -50,6 +50,7 @@ final class WalOpener {
                 .formatted(durableSequence, oldValue.durableSequence()));
       }
       checkRange(replaySequences, 0, durableSequence + 1);
+      consumer.finishReplay();
       syncLastFile(directory, replay.usedFiles());
       var value = new MarkerFile.Value(identity, durableSequence, oldValue.confirmed());
       if (marker.namesOtherDirectory(identity)) {
