@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -154,9 +155,16 @@ public final class DivergedReplicas {
     host.deleteReplica(
         manifest.groupId(),
         manifest.member().replicaId(),
-        () ->
-            exportSegments(
-                export, 0, SegmentReferences.collectNamedIds(host.listReplicas().stream())));
+        () -> exportSegments(export, 0, collectSharedIds()));
+  }
+
+  private Set<SegmentId> collectSharedIds() {
+    Set<SegmentId> ids =
+        new HashSet<>(SegmentReferences.collectNamedIds(host.listReplicas().stream()));
+    for (Replica replica : host.listReplicas()) {
+      ids.addAll(host.getCheckpointer().getReferences(replica).collectCapturedOpenIds());
+    }
+    return ids;
   }
 
   /** Exports the segments from {@code index} on. Those of {@code sharedIds} stay in the store. */

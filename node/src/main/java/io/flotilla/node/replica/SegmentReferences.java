@@ -154,8 +154,7 @@ final class SegmentReferences {
         .filter(
             segment -> segment instanceof SegmentInfo && !groupSegmentIds.contains(segment.id()))
         .forEach(segment -> obsoleteIds.add(segment.id()));
-    // Recovery continues an open segment, so that one stays until a later manifest is durable.
-    captures.forEach(capture -> obsoleteIds.removeAll(capture.openSegmentBytes.keySet()));
+    obsoleteIds.removeAll(collectCapturedOpenIds());
     obsolete = new SegmentSet(obsoleteIds, entry);
     Set<SegmentId> copiedIds = new LinkedHashSet<>(copied.ids);
     copiedIds.retainAll(groupSegmentIds);
@@ -168,7 +167,7 @@ final class SegmentReferences {
    */
   boolean dropCapturedSegments() {
     Set<SegmentId> keptIds = new HashSet<>(listSegmentIds(replica));
-    captures.forEach(capture -> keptIds.addAll(capture.openSegmentBytes.keySet()));
+    keptIds.addAll(collectCapturedOpenIds());
     List<Capture> previousCaptures = List.copyOf(captures);
     captures.clear();
     for (Capture capture : previousCaptures) {
@@ -180,6 +179,13 @@ final class SegmentReferences {
               capture.openSegmentBytes));
     }
     return !previousCaptures.equals(List.copyOf(captures));
+  }
+
+  /** Recovery continues an open segment, so these stay until a later manifest is durable. */
+  Set<SegmentId> collectCapturedOpenIds() {
+    Set<SegmentId> ids = new HashSet<>();
+    captures.forEach(capture -> ids.addAll(capture.openSegmentBytes.keySet()));
+    return ids;
   }
 
   Set<SegmentId> collectReferencedIds() {
