@@ -38,6 +38,12 @@ final class GroupStore {
   private boolean closed;
   private long endOffset;
 
+  /**
+   * The expected offset of an append with an unknown outcome. While the log ends there, that append
+   * can still commit, so only another one confirms the state.
+   */
+  private long unresolvedOffset;
+
   /** The log that was loaded, or appended since the last compaction began. */
   private long logBytes;
 
@@ -47,9 +53,14 @@ final class GroupStore {
   private final ArrayDeque<String> uncompactedGroupIds = new ArrayDeque<>();
 
   GroupStore(
-      CoordinatorContext context, int partitionId, LogLoader.LoadedLog log, Runnable onClose) {
+      CoordinatorContext context,
+      int partitionId,
+      LogLoader.LoadedLog log,
+      long unresolvedOffset,
+      Runnable onClose) {
     this.context = context;
     this.partitionId = partitionId;
+    this.unresolvedOffset = unresolvedOffset;
     this.onClose = onClose;
     table = log.table();
     leaderEpoch = log.leaderEpoch();
@@ -63,6 +74,10 @@ final class GroupStore {
 
   int getLeaderEpoch() {
     return leaderEpoch;
+  }
+
+  long getUnresolvedOffset() {
+    return unresolvedOffset;
   }
 
   /** Returns whether the state may grow by {@code growthBytes}. It may always shrink. */
@@ -139,7 +154,7 @@ final class GroupStore {
     queuedRecords = new ArrayDeque<>();
     queuedWaiters = new ArrayList<>();
     Consumer<Boolean> callback = confirmed -> finishFlush(waiters, confirmed);
-    if (records.isEmpty()) {
+    if (records.isEmpty() && endOffset != unresolvedOffset) {
       confirmEndOffset(callback);
     } else {
       appendRecords(records, callback);
@@ -175,16 +190,18 @@ final class GroupStore {
             (error, baseOffset, _, _) ->
                 context
                     .scheduler()
-                    .execute(
-                        () ->
-                            finishAppend(
-                                error == LogError.NONE && baseOffset == endOffset,
-                                records,
-                                callback)));
+                    .execute(() -> finishAppend(error, baseOffset, records, callback)));
   }
 
   private void finishAppend(
-      boolean committed, ArrayDeque<byte[]> remainingRecords, Consumer<Boolean> callback) {
+      LogError error,
+      long baseOffset,
+      ArrayDeque<byte[]> remainingRecords,
+      Consumer<Boolean> callback) {
+    boolean committed = error == LogError.NONE && baseOffset == endOffset;
+    if (error == LogError.OUTCOME_UNKNOWN) {
+      unresolvedOffset = endOffset;
+    }
     endOffset++;
     if (committed && !remainingRecords.isEmpty()) {
       appendRecords(remainingRecords, callback);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Loads one partition of the offsets topic while this node leads it, and runs its requests. */
 final class PartitionCoordinator {
   private static final long LOAD_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long NO_OFFSET = -1;
 
   /**
    * Longer than the time between the requests with which a client lists the groups of all nodes.
@@ -39,6 +40,10 @@ final class PartitionCoordinator {
   private long lastExpiryNanos;
   private boolean previouslyRoutedHere;
   private long handoverEndNanos;
+
+  // Of the previous store. An election decides the outcome of each earlier append.
+  private long unresolvedOffset = NO_OFFSET;
+  private int unresolvedLeaderEpoch;
 
   /** The topics at the latest search for offsets of deleted ones. */
   private Map<String, Topic> checkedTopics = Map.of();
@@ -162,7 +167,11 @@ final class PartitionCoordinator {
     loading = false;
     lastLoadNanos = context.scheduler().getNanoTime();
     if (log.isPresent()) {
-      var store = new GroupStore(context, partitionId, log.get(), this::unloadPartition);
+      if (log.get().leaderEpoch() != unresolvedLeaderEpoch) {
+        unresolvedOffset = NO_OFFSET;
+      }
+      var store =
+          new GroupStore(context, partitionId, log.get(), unresolvedOffset, this::unloadPartition);
       var members = new MemberRequests(context, store);
       loaded =
           new LoadedPartition(
@@ -182,6 +191,8 @@ final class PartitionCoordinator {
     LoadedPartition partition = loaded;
     loaded = null;
     if (partition != null) {
+      unresolvedOffset = partition.store.getUnresolvedOffset();
+      unresolvedLeaderEpoch = partition.store.getLeaderEpoch();
       partition.members.failWaiters();
     }
   }

@@ -36,7 +36,13 @@ final class IncompleteGroupTest {
     var context =
         new CoordinatorContext(
             1, scheduler, null, null, null, null, null, null, null, CoordinatorLimits.DEFAULT);
-    var store = new GroupStore(context, 0, new LogLoader.LoadedLog(table, 0, 0, 0), () -> {});
+    var store =
+        new GroupStore(
+            context,
+            0,
+            new LogLoader.LoadedLog(table, 0, 0, 0),
+            /* unresolvedOffset= */ -1,
+            () -> {});
 
     var _ = new MemberRequests(context, store);
 

@@ -11,6 +11,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.MemberIdentity;
 import io.flotilla.common.consumer.ConsumerGroupService.SyncResponse;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
+import io.flotilla.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,32 @@ final class ConsumerMembershipTest {
     assertThat(commitOffset(members.getFirst(), 1)).isEqualTo(GroupError.ILLEGAL_GENERATION);
     assertThat(commitOffset(members.getFirst(), 2)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
     assertThat(commitOffset(NO_MEMBER, -1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void noHeartbeatSucceedsWhileRemovalAwaitsCommit() {
+    MemberIdentity member = consumers.formGroup(null).getFirst();
+    ScenarioConsumers.Target coordinator = consumers.findCoordinator();
+    cluster.runFor(ofMillis(ScenarioConsumers.SESSION_TIMEOUT_MILLIS - 100));
+    List<SimulatedProcess> followers =
+        cluster.listVoters(1).stream()
+            .skip(1)
+            .map(node -> node.getMachine().findProcess())
+            .toList();
+    followers.forEach(follower -> follower.setIoStalled(true));
+    cluster.runFor(ofSeconds(1));
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      GroupError error =
+          consumers.callTarget(
+              coordinator,
+              (service, callback) ->
+                  service.renewSession(ScenarioConsumers.GROUP_ID, member, 1, callback));
+      assertThat(error).isEqualTo(GroupError.NOT_COORDINATOR);
+    }
+
+    followers.forEach(follower -> follower.setIoStalled(false));
+    assertThat(consumers.renewSession(member, 1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
   }
 
   @Test
