@@ -14,4 +14,8 @@ A restored topic whose name was reused becomes `NAME.lost-N`.
 which then needs `group recover`. Users and nodes
 still come from the topology, and a later replica on that node is still the most up-to-date one. So the manual has such nodes start empty.
 
-**Tests.** The four tests of `RestoreBesideLaterNodeTest` failed before the fix. The cases are `restores.restore_beside_later_node` and `.shrink_known_to_later_node`.
+**A second path.** A model-made test of that fix restored the nodes with empty state directories, and those of one group 20 s late. The catalog
+merged the later topology, and counted the group as deleted because no node had reported a replica of it. Its 200 records were deleted. Now
+all its voters must have reported. A deleted group whose nodes are off therefore returns, and needs `group recover`.
+
+**Tests.** The five tests of `RestoreBesideLaterNodeTest` failed before the fix. The cases are `restores.restore_beside_later_node` and `.shrink_known_to_later_node`.

@@ -139,8 +139,11 @@ final class LostEntryDetector {
   }
 
   private boolean hasReportedOrIsDown(CatalogNode node) {
-    int nodeId = node.getNodeId();
-    return withheldReports.containsKey(nodeId) || nodes.hasReported(nodeId) || nodes.isDown(nodeId);
+    return hasReported(node.getNodeId()) || nodes.isDown(node.getNodeId());
+  }
+
+  private boolean hasReported(int nodeId) {
+    return withheldReports.containsKey(nodeId) || nodes.hasReported(nodeId);
   }
 
   /** Finds lost moves also if the catalog has since exceeded the version of the lost topology. */
@@ -207,7 +210,10 @@ final class LostEntryDetector {
         });
   }
 
-  /** A group counts as deleted only if no replica is left, because its majority can be restored. */
+  /**
+   * A group counts as deleted only if all its voters have reported and no replica is left, because
+   * they can be restored.
+   */
   private CatalogCommand createMerge(Topology topology) {
     LOGGER.error(
         "The catalog has lost committed entries: topologyVersion={} mergedVersion={}",
@@ -222,6 +228,10 @@ final class LostEntryDetector {
     return new CatalogCommand.MergeTopology(
         topology,
         state.getFleet().listDataGroups().stream()
+            .filter(
+                group ->
+                    group.configuration().listVoters().stream()
+                        .allMatch(voter -> hasReported(voter.nodeId())))
             .map(CatalogGroup::groupId)
             .filter(id -> id < topology.nextGroupId() && !keptIds.contains(id.intValue()))
             .toList(),

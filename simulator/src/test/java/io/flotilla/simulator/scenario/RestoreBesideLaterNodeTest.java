@@ -63,20 +63,54 @@ final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
     assertThat(findPartition(DESTINATION)).isNotNull();
   }
 
+  @Test
+  void keepsDeletedGroupWhoseNodesAreRestoredAfterCatalog() {
+    movePartition(DESTINATION);
+    cluster.runFor(ofSeconds(1));
+    List<SimulatedNode> nodes = cluster.listNodes();
+    List<SimulatedNode> delayedNodes = cluster.listVoters(DESTINATION);
+    List<SimulatedDisk> backups = copyDataDisks(nodes);
+    cluster.addNodes(1);
+    cluster.waitForSuccess(
+        cluster.submitOperation(
+            new OperationSpec.Resize(
+                1, delayedNodes.stream().map(SimulatedNode::getNodeId).toList())));
+    cluster.runFor(ofSeconds(3));
+    restoreDataDisks(nodes, backups);
+    nodes.forEach(node -> node.getMachine().getStateDisk().erase());
+
+    cluster.listNodes().stream()
+        .filter(node -> !delayedNodes.contains(node))
+        .forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(20));
+    delayedNodes.forEach(cluster::startNode);
+    recoverGroups();
+    resumePartitions();
+
+    assertThat(findPartition(DESTINATION)).isNotNull();
+  }
+
+  private static List<SimulatedDisk> copyDataDisks(List<SimulatedNode> nodes) {
+    return nodes.stream().map(node -> node.getMachine().getDataDisk().copy()).toList();
+  }
+
+  private void restoreDataDisks(List<SimulatedNode> nodes, List<SimulatedDisk> backups) {
+    crashNodes(cluster.listNodes());
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).getMachine().getDataDisk().restoreFrom(backups.get(i));
+    }
+  }
+
   private void restoreAfter(Runnable laterSteps) {
     cluster.runFor(ofSeconds(1));
     List<SimulatedNode> nodes = cluster.listNodes();
-    List<SimulatedDisk> backups =
-        nodes.stream().map(node -> node.getMachine().getDataDisk().copy()).toList();
+    List<SimulatedDisk> backups = copyDataDisks(nodes);
     cluster.addNodes(1);
     laterSteps.run();
     // The next start moves each state directory ahead of its backup.
     cluster.restartAfterPowerLoss(nodes);
     cluster.runFor(ofSeconds(3));
-    crashNodes(cluster.listNodes());
-    for (int i = 0; i < nodes.size(); i++) {
-      nodes.get(i).getMachine().getDataDisk().restoreFrom(backups.get(i));
-    }
+    restoreDataDisks(nodes, backups);
     cluster.listNodes().forEach(cluster::startNode);
     cluster.runFor(ofSeconds(5));
     requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
