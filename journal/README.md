@@ -60,12 +60,14 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Damage to WAL records that no replica needs](damaged-wal-behind-checkpoint.md)
 - [A checkpoint that needs the space which it would free](deletion-without-checkpoint.md)
 - [librdkafka reported deliveries without an offset](delivery-without-offset.md)
+- [Forwarding repeated and reordered records without a fault](duplicates-of-forwarded-appends.md)
 - [Our client gave up appends before their timeout](early-append-timeouts.md)
 - [Other groups could shorten a consumer group's retention](early-deletion-of-unused-groups.md)
 - [Elections with many nodes or segments](elections-at-scale.md)
 - [kafka-python listed no topics](empty-topic-list.md)
 - [Two exits in a short partition hid a rollback](exits-in-a-short-partition.md)
 - [Expired certificates](expired-certificates.md)
+- [The export of a diverged replica deleted an open segment of another manifest](export-of-shared-segment.md)
 - [One failed link of the catalog's leader blocked repairs, growth and retention](failed-link-of-the-catalog.md)
 - [With fetch.min.bytes, every Fetch of a backlog waited](fetch-min-bytes-with-backlog.md)
 - [Fixed timeouts prevented elections and transfers](fixed-election-timeouts.md)
@@ -75,6 +77,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Listing the consumer groups failed while any node was down](group-listing-with-node-down.md)
 - [A restored group was unreachable, or served as its own successor](group-restored-beside-running-catalog.md)
 - [An accepted creation put all nodes into a crash loop](heap-limits.md)
+- [A heartbeat succeeded while the removal of its member awaited its commit](heartbeat-before-pending-removal.md)
 - [A recovery gave up history that a stopped voter had](history-on-down-voter.md)
 - [A returning node deleted history that a recovery had given up](history-on-returning-node.md)
 - [A hung disk blocked operations and repairs](hung-disks-in-operations.md)
@@ -106,6 +109,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A rolled-back catalog restored a shorter retention or a deleted user](lost-retention-and-users.md)
 - [Maintenance approved stops that it had to refuse](maintenance-approval.md)
 - [Maintenance was approved beside a full voter](maintenance-beside-full-voter.md)
+- [A node did not start from a backup during which it had installed a snapshot](manifest-older-than-snapshot.md)
 - [Members skipped records of a recreated topic](members-of-recreated-topic.md)
 - [Forwarded appends exhausted a leader's heap](memory-of-forwarded-appends.md)
 - [Offered snapshots had no budget](memory-of-offered-snapshots.md)

@@ -42,10 +42,17 @@ def test_kafka_python(cluster):
     )
 
 
+def check_kafkajs(cluster, mode):
+    check_power_off(
+        cluster, lambda address: start_kafkajs("kafkajs_concurrent_producer.js", address, mode, 100)
+    )
+
+
+@mark_slow
+def test_kafkajs(cluster):
+    check_kafkajs(cluster, "awaited-single")
+
+
 @mark_slow
 def test_idempotent_kafkajs(cluster):
-    arguments = "idempotent-awaited-single", 100
-    check_power_off(
-        cluster,
-        lambda address: start_kafkajs("kafkajs_concurrent_producer.js", address, *arguments),
-    )
+    check_kafkajs(cluster, "idempotent-awaited-single")

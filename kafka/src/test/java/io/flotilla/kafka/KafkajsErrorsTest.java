@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(60)
 class KafkajsErrorsTest {
   private static final int PRODUCE_VERSION = 7;
-  private static final int PRODUCER_EPOCH_POSITION = 51;
 
   @AutoClose private final TestServers servers = new TestServers();
   private final InMemoryCluster cluster = servers.cluster;
@@ -37,7 +36,7 @@ class KafkajsErrorsTest {
   @EnumSource(names = {"NOT_LEADER", "UNAVAILABLE", "OUTCOME_UNKNOWN"})
   void failureIsPermanentAfterRequestForSeveralPartitions(LogError outcome) throws IOException {
     ProduceRequestData request = createRequest(1, 0);
-    TestRequests.addBatch(request, "auth", 1, createBatch(1, 0));
+    TestRequests.addBatch(request, "auth", 1, TestBatches.createBatchWithEpoch(1, 0));
     assertThat(callProduce(request)).containsExactly(Errors.NONE, Errors.NONE);
     cluster.appendError = outcome;
 
@@ -85,7 +84,7 @@ class KafkajsErrorsTest {
 
   @Test
   void unknownPartitionStaysRetriable() throws IOException {
-    assertThat(callProduce(createProduce("auth", 2, createBatch(2, 0))))
+    assertThat(callProduce(createProduce("auth", 2, TestBatches.createBatchWithEpoch(2, 0))))
         .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
@@ -97,12 +96,6 @@ class KafkajsErrorsTest {
   }
 
   private static ProduceRequestData createRequest(int recordCount, int producerEpoch) {
-    return createProduce("auth", 0, createBatch(recordCount, producerEpoch));
-  }
-
-  private static byte[] createBatch(int recordCount, int producerEpoch) {
-    return TestBatches.modifyBatch(
-        TestBatches.createBatch("none", new byte[recordCount][10]),
-        buffer -> buffer.putShort(PRODUCER_EPOCH_POSITION, (short) producerEpoch));
+    return createProduce("auth", 0, TestBatches.createBatchWithEpoch(recordCount, producerEpoch));
   }
 }

@@ -137,13 +137,16 @@ class ProduceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 7, 1", "2, 5, 1", "2, 3, 0", "2, 8, 0", "3, 7, 0"})
+  @CsvSource({"2, 7, 0, 1", "2, 5, 0, 1", "2, 3, 0, 0", "2, 8, 0, 0", "3, 7, 0, 0", "2, 7, -1, 0"})
   void onlyAppendsThatCanBeFromKafkajsAreForwarded(
-      int apiVersionsVersion, int produceVersion, int expectedCount) throws IOException {
+      int apiVersionsVersion, int produceVersion, int producerEpoch, int expectedCount)
+      throws IOException {
     RawClient client = servers.connectClient();
     client.call(new ApiVersionsRequestData(), apiVersionsVersion, ApiVersionsResponseData.class);
 
-    client.sendRequest(createProduce("auth", 0, createBatch(10)), produceVersion);
+    client.sendRequest(
+        createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, producerEpoch)),
+        produceVersion);
 
     assertThat(client.receiveAppendResult().baseOffset()).isZero();
     assertThat(cluster.forwardableAppendCount).hasValue(expectedCount);
@@ -152,11 +155,14 @@ class ProduceTest {
   @Test
   void stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection() throws IOException {
     RawClient client = servers.connectClient();
-    client.call(createProduce("auth", 0, createBatch(10)), 7, ProduceResponseData.class);
+    client.call(
+        createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)),
+        7,
+        ProduceResponseData.class);
     CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> servers.stopServer(1));
     assertThat(client.readUntilClosed()).isZero();
 
-    client.sendRequest(createProduce("auth", 0, createBatch(10)), 7);
+    client.sendRequest(createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)), 7);
     client.shutDownOutput();
 
     stop.join();
@@ -166,12 +172,15 @@ class ProduceTest {
   @Test
   void stoppingNodeAnswersRequestsThatKafkajsHasQueued() throws IOException {
     RawClient client = servers.connectClient();
-    client.call(createProduce("auth", 0, createBatch(10)), 7, ProduceResponseData.class);
+    client.call(
+        createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)),
+        7,
+        ProduceResponseData.class);
     CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> servers.stopServer(1));
 
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < 1_000_000_000L) {
-      client.sendRequest(createProduce("auth", 0, createBatch(10)), 7);
+      client.sendRequest(createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)), 7);
       assertThat(getError(client.receiveAppendResult())).isEqualTo(Errors.NONE);
     }
 

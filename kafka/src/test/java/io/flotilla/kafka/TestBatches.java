@@ -23,6 +23,14 @@ public final class TestBatches {
     return createBatch("none", new byte[valueBytes]);
   }
 
+  /** Returns a batch without a producer ID. kafkajs sends the epoch 0, and other clients -1. */
+  public static byte[] createBatchWithEpoch(int recordCount, int producerEpoch) {
+    int producerEpochPosition = 51;
+    return modifyBatch(
+        createBatch("none", new byte[recordCount][10]),
+        buffer -> buffer.putShort(producerEpochPosition, (short) producerEpoch));
+  }
+
   public static byte[] createIdempotentBatch(long producerId, int sequence) {
     return copyBytes(
         MemoryRecords.withIdempotentRecords(

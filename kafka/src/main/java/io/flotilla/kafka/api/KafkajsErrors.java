@@ -35,17 +35,26 @@ final class KafkajsErrors {
 
   /** Takes the appends of a request before their validation. */
   void recordRequest(List<PartitionAppend> appends) {
-    if (!multipleRecordsSeen && !appends.isEmpty() && isFromKafkajs(appends.getFirst().batch)) {
+    if (!multipleRecordsSeen && hasEpochWithoutProducerId(appends, 0)) {
       multipleRecordsSeen =
           appends.size() > 1 || RecordBatches.getRecordCount(appends.getFirst().batch, 0) > 1;
     }
   }
 
-  /** Of the clients without a producer ID, the others send the producer epoch -1. */
-  private static boolean isFromKafkajs(byte[] batch) {
+  static boolean isFromOtherClient(List<PartitionAppend> appends) {
+    return hasEpochWithoutProducerId(appends, -1);
+  }
+
+  /** Without a producer ID, kafkajs sends the producer epoch 0, and other clients send -1. */
+  private static boolean hasEpochWithoutProducerId(
+      List<PartitionAppend> appends, int producerEpoch) {
+    if (appends.isEmpty()) {
+      return false;
+    }
+    byte[] batch = appends.getFirst().batch;
     return batch.length >= RecordBatches.HEADER_BYTES
         && RecordBatches.getProducerId(batch, 0) == RecordBatches.NO_PRODUCER_ID
-        && RecordBatches.getProducerEpoch(batch, 0) == 0;
+        && RecordBatches.getProducerEpoch(batch, 0) == producerEpoch;
   }
 
   /** Takes the appends of a response. A retry can lose nothing if all of them are stored. */

@@ -32,9 +32,7 @@ final class ProduceHandler implements ApiHandler {
     int frameBytes = request.frame().readableBytes();
     var operation = new ProduceOperation(request, backend, validator);
     ProduceCodec.parseRequest(request.openBody(), operation);
-    if (operation.forwarding) {
-      request.client().kafkajsErrors.recordRequest(operation.appends);
-    }
+    operation.detectKafkajs(request);
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
         operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);

@@ -30,7 +30,7 @@ final class ProduceOperation extends PipelinedResponse {
    * Whether the client can be kafkajs, whose retry skips each node that has answered for other
    * partitions of the same call. A redirect to such a node loses the records.
    */
-  final boolean forwarding;
+  private boolean forwarding;
 
   private final long arrivalNanos = System.nanoTime();
   private final Backend backend;
@@ -38,20 +38,13 @@ final class ProduceOperation extends PipelinedResponse {
   private int pendingAppendCount;
 
   ProduceOperation(Request request, Backend backend, ProduceValidator validator) {
-    this(
-        request.client(),
-        request.version(),
-        request.correlationId(),
-        KafkajsErrors.canBeFromProducer(request),
-        backend,
-        validator);
+    this(request.client(), request.version(), request.correlationId(), backend, validator);
   }
 
   private ProduceOperation(
       Client client,
       short version,
       int correlationId,
-      boolean forwarding,
       Backend backend,
       ProduceValidator validator) {
     this.client = client;
@@ -59,9 +52,15 @@ final class ProduceOperation extends PipelinedResponse {
     this.correlationId = correlationId;
     this.backend = backend;
     this.validator = validator;
-    this.forwarding = forwarding;
+  }
+
+  /** Called once the appends of {@code request} are parsed, and before their validation. */
+  void detectKafkajs(Request request) {
+    forwarding =
+        KafkajsErrors.canBeFromProducer(request) && !KafkajsErrors.isFromOtherClient(appends);
     if (forwarding) {
-      // The same holds for a disconnection, so a stopping node must store what has been sent.
+      client.kafkajsErrors.recordRequest(appends);
+      // A disconnection can lose records too, so a stopping node must store what has been sent.
       ConnectionGroup.requireDrain(client.connection);
     }
   }
@@ -171,8 +170,7 @@ final class ProduceOperation extends PipelinedResponse {
   /** Reads only final fields of the appends, whose outcomes the node thread can be writing. */
   @Override
   protected void writeTimeoutFrame(ByteBuf output) {
-    var timedOut =
-        new ProduceOperation(client, version, correlationId, forwarding, backend, validator);
+    var timedOut = new ProduceOperation(client, version, correlationId, backend, validator);
     for (PartitionAppend append : appends) {
       var copy =
           new PartitionAppend(timedOut, append.topicName, append.partitionIndex, new byte[0]);

@@ -1,0 +1,19 @@
+# Forwarding repeated and reordered records without a fault
+
+**Found by** a model-made comparison of stock clients on 0.2 and on the [fix for kafkajs](kafkajs-loses-records-in-moves.md), on real processes.
+
+**Symptom.** A move or `node maintenance start` stored one batch of kafkajs or kafka-python 2.0.2 twice. At a refresh of its metadata,
+kafka-python's next batch overtook a forwarded one, although it had no retries. 0.2 did neither.
+
+**Cause.** The forwarding took kafka-python for kafkajs. And every node that led no partition reported one stored batch as unknown, to make
+the client leave.
+
+**Fix.** A batch with the producer epoch -1 is not from kafkajs, and is redirected as in 0.2. Only a retired node reports a batch as unknown.
+
+**Cost.** With its default of no retries, kafka-python fails records in a move again. kafkajs stays with a node in maintenance until that stops.
+
+**Still open.** kafkajs repeats one batch at a retirement. Only an error or a disconnection makes it refresh its metadata. An error for a batch that
+is not stored can lose records, and so can the loss of power of a retired node that it still uses. We kept the duplicate.
+
+**Tests.** `ForwardingScenarioTest.onlyRetiredNodeReportsOneStoredBatchAsUnknown`, `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
+and the cases of `forwarded_order` and `retired_nodes`.
