@@ -8,7 +8,7 @@ queue failed, and [their retry skipped the new leader](kafkajs-loses-records-in-
 **Fix.** `ConnectionDrain` keeps the connection in service until it has been idle for 0.5 s. kafkajs has been made to refresh its
 metadata by then, so its queue empties.
 
-**Cost.** A stop takes up to 5 s while such a client keeps sending, as kafka-python and an idempotent kafkajs do. A queue that takes
+**Cost.** A stop takes up to 5 s while such a client keeps sending, as an idempotent kafkajs does. A queue that takes
 over 4 s to send is still at risk.
 
 **Tests.** `ProduceTest.stoppingNodeAnswersRequestsThatKafkajsHasQueued` and `forwarded_appends.queued_kafkajs_sends_in_restart`.

@@ -1,11 +1,12 @@
 """The expiry of a cut-off node's users neither loses records nor blocks commands."""
 
 import collections
+import contextlib
 import time
 
-from harness import network, users
+from harness import network, users, wire
 from harness.drivers import start_kafkajs
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event, wait_until
 
 PASSWORD = "password-of-the-load"
@@ -70,3 +71,31 @@ def test_command_beside_expired_node(cluster):
     statuses = [cluster.try_command(f"{line} {flags}", "x\n").returncode for line in commands]
     cluster.run_command(f"topic list {flags}", node_ids=[2, 3])
     check_equal(statuses, [0] * len(commands))
+
+
+@mark_slow
+def test_deleted_user_when_link_returns(cluster):
+    """A deleted user sends Produce 7, or 3 in a control run, to a node with expired users."""
+    flags = initialize_secure_cluster(cluster)
+    context = users.create_certified_user(cluster, "former", "write", "auth")
+    cluster.cut_links([1])
+    time.sleep(3)
+    cluster.run_command("user delete former", node_ids=[2, 3])
+    time.sleep(37)
+    commands = [f"append auth:{index}" for index in range(3)] + ["read auth:0", "topic create b"]
+    statuses = [cluster.try_command(f"{line} {flags}", "x\n").returncode for line in commands]
+    request = wire.encode_produce("auth", range(8), wire.encode_batch([b"former"], producer_id=7))
+    earlier_count = cluster.count_records("auth", [2])
+    with contextlib.ExitStack() as connections:
+        for _ in range(10):
+            time.sleep(0.1)
+            with contextlib.suppress(OSError):
+                connection = wire.KafkaConnection(cluster.nodes[1], tls_context=context)
+                connections.enter_context(connection).send_request(
+                    wire.PRODUCE, 3 if cluster.is_control else 7, request
+                )
+        time.sleep(0.3)
+        network.set_rules([])
+        time.sleep(15)
+    stored_count = cluster.count_records("auth", [2]) - earlier_count
+    check_equal(f"{stored_count=} {statuses=}", f"stored_count=0 statuses={[0] * len(commands)}")

@@ -240,7 +240,13 @@ class AuthorizationTest {
 
       client.sendRequest(AuthorizationCases.createBody(api), version);
 
-      assertThat(client.receiveResponse(ApiMessage.class).toString()).doesNotMatch(DENIAL_PATTERN);
+      if (api == Api.PRODUCE) {
+        assertThat(client.receiveAppendResult().errorCode())
+            .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+      } else {
+        assertThat(client.receiveResponse(ApiMessage.class).toString())
+            .doesNotMatch(DENIAL_PATTERN);
+      }
     } finally {
       servers.cluster.setConnectivity(Connectivity.COMPLETE);
     }

@@ -49,7 +49,6 @@ final class NodeReporter {
   private long sequence;
   private boolean scheduled;
   private boolean repetitionScheduled;
-  private boolean stopping;
   private @Nullable StallCause stallCause;
   private @Nullable TopologySummary topologySummary;
 
@@ -108,7 +107,7 @@ final class NodeReporter {
   }
 
   void reportStopping() {
-    stopping = true;
+    context.markStopping();
     requestReport();
   }
 
@@ -129,7 +128,7 @@ final class NodeReporter {
             context.getNodeInfo(),
             processId,
             ++sequence,
-            stopping,
+            context.isStopping(),
             context.getDiskSpace().freeBytes(),
             context.getDiskSpace().totalBytes(),
             context.getTuning().reservedDiskBytes(),

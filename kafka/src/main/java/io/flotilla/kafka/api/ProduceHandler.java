@@ -41,6 +41,10 @@ final class ProduceHandler implements ApiHandler {
     }
     if (request.client().authenticator != null) {
       refuseUnauthorizedAppends(request, operation);
+      // An append that waited for a leader would be stored when the node regains its peers.
+      if (backend.getView().getConnectivity().accessPolicyExpired()) {
+        refuseAll(operation, Errors.LEADER_NOT_AVAILABLE, "This node's users have expired");
+      }
     }
     if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
       validator.validateAndSubmit(operation);

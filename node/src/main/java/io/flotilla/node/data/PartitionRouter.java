@@ -77,6 +77,10 @@ public final class PartitionRouter {
     return servingGroups.get(partitionId);
   }
 
+  boolean servesAnyPartition() {
+    return !servingGroups.isEmpty();
+  }
+
   /** Returns the route if it names another node. */
   public @Nullable Route findRemoteRoute(int partitionId) {
     Route route = context.getRoutes().findRoute(partitionId);
