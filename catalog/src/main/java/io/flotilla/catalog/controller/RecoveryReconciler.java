@@ -134,9 +134,14 @@ final class RecoveryReconciler {
         member.nodeId(), Recovery.CLOSE, new Recovery.CloseReplica(groupId, member.replicaId()));
   }
 
-  /** One at a time, so that the second copy exists as early as possible. */
+  /**
+   * One at a time, so that the second copy exists as early as possible. An abandoned learner can
+   * still be promoted until its removal is recorded.
+   */
   private void addVoter(CatalogGroup group) {
-    if (group.needsAddition() && group.replacements().stream().noneMatch(Replacement::isAddition)) {
+    if (group.needsAddition()
+        && group.findSurplusLearner() == null
+        && group.replacements().stream().noneMatch(Replacement::isAddition)) {
       NodeInfo target = context.createPlacer().findAddition(group);
       if (target != null) {
         steps.propose(

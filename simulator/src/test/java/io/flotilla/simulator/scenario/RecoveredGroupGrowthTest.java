@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.raft.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,34 @@ class RecoveredGroupGrowthTest extends RecoveryScenarioBase {
     }
 
     waitForVoters(SOURCE);
+  }
+
+  @Test
+  void gainsNoFourthVoterIfAbandonedLearnerIsPromoted() {
+    cluster.addNodes(3);
+    crashNodes(cluster.listVoters(SOURCE).subList(1, 3));
+    cluster.runFor(ofSeconds(3));
+    requestRecovery(SOURCE, false, AdminResponse.RecoveryPlan.class);
+    cluster.waitUntil(() -> countVoters() == 2 && listLearnerNodeIds().size() == 1);
+    String controllerAddress = cluster.waitForLeader(CATALOG).getMachine().getAddress();
+    List<PeerFrames.Frame> requests =
+        frames.dropFrames(
+            frame ->
+                frame.senderAddress().equals(controllerAddress)
+                    && frame.findGroupRequest() instanceof GroupRequest.MembershipRequest);
+    cluster.runFor(ofSeconds(5));
+    GroupRequest promotion = requests.getLast().findGroupRequest();
+    cluster.submitOperation(new OperationSpec.RetireNodes(listLearnerNodeIds()));
+    cluster.runFor(ofSeconds(1));
+
+    cluster.callNode(cluster.waitForLeader(SOURCE), ControlEndpoints.GROUP, promotion);
+    cluster.runFor(ofSeconds(1));
+    assertThat(countVoters()).isEqualTo(3);
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(15));
+    resumePartitions();
+
+    assertThat(countVoters()).isEqualTo(3);
   }
 
   /** Returns the partitions of the destination, each of which has a history. */
