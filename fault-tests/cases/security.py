@@ -33,8 +33,8 @@ def start_secure_cluster(cluster, node_count=3):
     cluster.run_command("acl grant admin write --topic *")
 
 
-def connect_to_admin_port(node):
-    return socket.create_connection((node.host, node.ports["admin"]), timeout=5)
+def connect_to_admin_port(node, timeout_seconds=5):
+    return socket.create_connection((node.host, node.ports["admin"]), timeout=timeout_seconds)
 
 
 def create_basic_headers(user, password):
@@ -64,7 +64,7 @@ def test_resumption_with_expired_certificate(cluster):
         options = {"server_hostname": node.host, "session": session}
         with (
             contextlib.suppress(OSError),
-            context.wrap_socket(connect_to_admin_port(node), **options) as connection,
+            context.wrap_socket(connect_to_admin_port(node, 30), **options) as connection,
         ):
             connection.sendall(request.encode())
             with connection.makefile("rb") as response:
@@ -82,6 +82,8 @@ def test_resumption_with_expired_certificate(cluster):
     time.sleep(expiry_time + 5 - time.time())
     accepted = [name for name in sessions if create_topic(*sessions[name], f"after-{name}")]
     check_equal(f"accepted={accepted}", "accepted=[]")
+    topic_names = {topic["name"] for topic in cluster.require_admin("/v1/topics")["topics"]}
+    check_equal(topic_names, {f"before-{name}" for name in sessions})
 
 
 def test_waiting_fetch_of_removed_user(cluster):
