@@ -26,4 +26,4 @@ None.
 ## Test
 
 `RecoveryScenarioTest.namesGroupWhoseRestoredVotersWaitForLostOne` named no group before the fix.
-The case `restores.missing_backup` shows it on real processes.
+The case `restores.missing_backup_on_new_machines` shows it on real processes.

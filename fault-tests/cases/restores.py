@@ -127,14 +127,18 @@ def test_catalog_older_than_members(cluster):
     check_recovery(cluster, producer, 1, 2)
 
 
-def test_missing_backup(cluster):
-    """Two nodes start on new machines from their backups, and the third with empty directories."""
+def check_missing_backup(cluster, uses_new_machines):
+    """Two nodes start without their state directories, and the third with empty directories."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth", len(PARTITIONS))
     append_records(cluster, 2000)
     cluster.stop_nodes(NODE_IDS)
     for node in cluster.nodes.values():
         node.erase_directories("state")
+        if uses_new_machines:
+            copy_directory(node.data_directory, node.directory / "backup")
+            copy_directory(node.directory / "backup", node.data_directory)
+            node.change_boot_id()
     if not cluster.is_control:
         cluster.nodes[3].erase_directories("data")
     cluster.start_nodes(NODE_IDS)
@@ -145,6 +149,17 @@ def test_missing_backup(cluster):
             "the groups continue, or the recovery of the catalog succeeds",
             f"exit_status={result.returncode} {cluster.call_admin('/v1/recovery')}",
         )
+
+
+def test_missing_backup(cluster):
+    """The markers in /dev/shm show that both data directories are current."""
+    check_missing_backup(cluster, uses_new_machines=False)
+
+
+@mark_slow
+def test_missing_backup_on_new_machines(cluster):
+    """Both data directories are copies without a marker, so the catalog needs a recovery."""
+    check_missing_backup(cluster, uses_new_machines=True)
 
 
 def restore_one_group(cluster, inject_fault=lambda: None):
