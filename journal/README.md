@@ -165,6 +165,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [The retry of an expired producer was stored again](retry-of-expired-producer.md)
 - [A member could not restart after its seed was reused](reused-seed.md)
 - [Two logs in one term](reused-terms.md)
+- [A reverted change of the peer address made a node count as rebooted](reverted-address-change.md)
 - [Records for a deleted user](revoked-access.md)
 - [A voter whose two directories were rolled back](rolled-back-voters.md)
 - [Sarama stored no commit at its defaults](sarama-commits-not-stored.md)

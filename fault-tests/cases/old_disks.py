@@ -195,3 +195,25 @@ def test_return_to_former_port(cluster):
         cluster.start_nodes([3])
         is_appended = bool(wire.append_values(cluster, 0, [b"%d" % port], 40))
         check_promise(is_appended, f"an append succeeds at {port=}", "none within 40 s")
+
+
+def test_reverted_change_of_port(cluster):
+    """Node 2 is dead. Node 3 starts once at another port, where only a control run can join."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    cluster.kill_nodes([2])
+    check_condition(wire.append_values(cluster, 0, [b"first"], 40), "no quorum")
+    node = cluster.nodes[3]
+    cluster.stop_nodes([3])
+    peer_port, seed_ids = node.ports["peer"], cluster.seed_ids
+    node.ports["peer"] = 28001
+    if not cluster.is_control:
+        cluster.seed_ids = [2]
+    cluster.start_nodes([3])
+    wait_until("the node has started", lambda: node.find_log_lines("Waiting for --join"), 60)
+    time.sleep(5)
+    cluster.stop_nodes([3])
+    node.ports["peer"], cluster.seed_ids = peer_port, seed_ids
+    cluster.start_nodes([3])
+    is_appended = bool(wire.append_values(cluster, 0, [b"second"], 40))
+    check_promise(is_appended, "an append succeeds at the former port", "none within 40 s")

@@ -85,6 +85,7 @@ public final class DiskVerifier {
 
   /** Must precede the first message of any replica to a member of {@code cluster}. */
   public void handleJoin(Cluster cluster) {
+    files.supersedeUnjoinedMarker();
     var marker =
         new JoinMarker(
             context.getRuntime(), context.getNodeInfo().directoryId(), cluster.findCopyId());

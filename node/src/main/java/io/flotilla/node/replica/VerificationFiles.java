@@ -55,6 +55,12 @@ final class VerificationFiles {
   private @Nullable VolatileMarker volatileMarker;
   private @Nullable VolatileMarker previousMarker;
 
+  /**
+   * Names a start at a new address until it joins. Its key is the address that the directory
+   * stores, so the next start finds it at any address. Copies share it, so a mismatch is ignored.
+   */
+  private @Nullable VolatileMarker unjoinedMarker;
+
   VerificationFiles(NodeRuntime runtime, String peerAddress, @Nullable String previousAddress)
       throws IOException {
     this.runtime = runtime;
@@ -89,6 +95,12 @@ final class VerificationFiles {
               : List.of(volatileMarker, previousMarker);
     }
     long lastSequence = opened.wal().getDurableSequence();
+    String storedAddress = previousAddress == null ? peerAddress : previousAddress;
+    var lastUnjoined = new VolatileMarker(runtime, directoryId, storedAddress + "-unjoined");
+    if (lastUnjoined.matchesDirectory(history.getLastStartId(), lastSequence)) {
+      matchedStartId = history.getLastStartId();
+    }
+    unjoinedMarker = previousAddress == null ? null : lastUnjoined;
     boolean markerAhead = false;
     for (VolatileMarker marker : markers) {
       if (marker.matchesDirectory(history.getLastStartId(), lastSequence)) {
@@ -157,6 +169,16 @@ final class VerificationFiles {
         identity.clusterId(),
         LAST_START_CODEC.encode(new LastStart(identity.directoryId(), startId, bootId)));
     volatileMarker.recordStart(startId, NO_START_ID, lastSequence);
+    if (unjoinedMarker != null) {
+      unjoinedMarker.recordStart(startId, NO_START_ID, lastSequence);
+    }
+  }
+
+  /** Must precede the first message of any replica. Does not block. */
+  void supersedeUnjoinedMarker() {
+    if (unjoinedMarker != null) {
+      unjoinedMarker.supersede(startId);
+    }
   }
 
   /** Makes a directory that starts at the previous address count as restored. Does not block. */
