@@ -125,6 +125,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Nodes that change machines, or lose their link before a reboot](nodes-that-change-machines.md)
 - [An intact disk that was taken for a rolled-back one](obsolete-starts.md)
 - [A late witness suspended a voter that had caught up](late-witness.md)
+- [Maintenance of a repairing voter was approved beside a full one](maintenance-of-repairing-voter.md)
 - [A librdkafka consumer never read its partitions](offset-fetch-at-former-coordinator.md)
 - [Open faults of rollbacks, restores and recoveries](open-faults-of-restores.md)
 - [The open-file limit](open-file-limit.md)

@@ -131,7 +131,8 @@ final class NodeMaintenance {
   /** A group that already refuses appends is exempt, so that its full nodes can get more space. */
   private void checkDiskSpace(CatalogGroup group, List<Integer> nodeIds) throws RefusalException {
     Predicate<Member> hasSpace =
-        voter -> nodes.isIntact(group.groupId(), voter) && !nodes.isFullFor(voter.nodeId(), 0);
+        voter ->
+            nodes.isServingReplica(group.groupId(), voter) && !nodes.isFullFor(voter.nodeId(), 0);
     if (group.configuration().hasQuorum(hasSpace)
         && !context.getMaintenance().keepsQuorum(group, nodeIds, hasSpace)) {
       throw new RefusalException(

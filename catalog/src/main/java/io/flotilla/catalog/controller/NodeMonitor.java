@@ -277,6 +277,11 @@ final class NodeMonitor {
     return replica != null && replica.replicaId() == member.replicaId() ? replica : null;
   }
 
+  /** Returns whether {@code member} runs. It acknowledges appends also while it copies segments. */
+  boolean isServingReplica(int groupId, Member member) {
+    return isServing(member.nodeId()) && findReplica(groupId, member) != null;
+  }
+
   /** Returns whether {@code member} runs, and has no segment to copy, repair or verify. */
   boolean isIntact(int groupId, Member member) {
     NodeReport.Replica replica = findReplica(groupId, member);

@@ -28,15 +28,7 @@ class MaintenanceApprovalTest extends ScenarioBase {
 
   @Test
   void refusesWhileAnotherVoterRepairsSegment() {
-    client.appendBytes(2L * cluster.getTuning().segmentBytes());
-    cluster.runFor(ofSeconds(15));
-    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
-    affected.getMachine().crashProcess();
-    cluster
-        .getDisk(affected.getNodeId())
-        .loseFile(client.listSegmentFiles(affected.getNodeId()).getFirst());
-    cluster.startNode(affected);
-    cluster.runFor(ofSeconds(3));
+    startBlockedRepair();
 
     assertRefusal(leader);
     assertThat(findPendingReason(affected, false)).contains("catching up");
@@ -107,6 +99,30 @@ class MaintenanceApprovalTest extends ScenarioBase {
     cluster.runFor(ofSeconds(3));
     setMaintenance(follower, true, AdminResponse.Maintenance.class);
     List.of(affected, follower).forEach(node -> node.setAvailableBytes(1L << 40));
+  }
+
+  @Test
+  void refusesRepairingVoterBesideFullVoter() {
+    startBlockedRepair();
+    follower.setAvailableBytes(follower.getReserveBytes() * 3 / 4);
+    cluster.runFor(ofSeconds(3));
+    client.appendBytes(100);
+
+    assertRefusal(affected);
+    follower.setAvailableBytes(1L << 40);
+    frames.stopDropping();
+  }
+
+  private void startBlockedRepair() {
+    client.appendBytes(2L * cluster.getTuning().segmentBytes());
+    cluster.runFor(ofSeconds(15));
+    frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
+    affected.getMachine().crashProcess();
+    cluster
+        .getDisk(affected.getNodeId())
+        .loseFile(client.listSegmentFiles(affected.getNodeId()).getFirst());
+    cluster.startNode(affected);
+    cluster.runFor(ofSeconds(3));
   }
 
   private void assertRefusal(SimulatedNode node) {
