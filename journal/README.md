@@ -201,5 +201,6 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A start without a link, and then a reboot, stops a group with a dead voter](unwitnessed-start-before-reboot.md)
 - [Producers behind a slow link do not recover from an outage](uploads-on-slow-link.md)
 - [A node that was cut off accepted a deleted user without a time limit](users-of-cut-off-node.md)
+- [A restored group continued on a retired node](voter-on-retired-node.md)
 - [A record that resembles a WAL header](wal-header-in-a-record.md)
 - [Two voters in one zone or on one host](zone-placement.md)

@@ -351,3 +351,41 @@ def test_restore_beside_later_node(cluster):
 
 def test_shrink_known_to_later_node(cluster):
     check_restore_beside_later_node(cluster, "resize --groups 1 --wait --yes")
+
+
+@mark_slow
+def test_shrink_with_retirement(cluster):
+    """Group 2 is restored on retired nodes. Only a control run empties node 7, which knows that."""
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", 2)
+    partition = cluster.find_partition("auth", 2)
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("payment", 200, 1000))
+    check_condition(acknowledged, "The append was not acknowledged")
+    time.sleep(2)
+    node_ids = list(cluster.nodes)
+    back_up_idle_nodes(cluster, node_ids)
+    cluster.add_nodes([7])
+    cluster.run_command("resize --groups 1 --retire-nodes 4 5 6 --wait --yes")
+    time.sleep(2)
+    cluster.stop_nodes([7])
+    if cluster.is_control:
+        cluster.nodes[7].erase_directories("data", "state")
+    restore_nodes(cluster, node_ids)
+    cluster.start_nodes([7])
+    time.sleep(8)
+    cluster.recover_group("catalog")
+    time.sleep(8)
+    for group in cluster.get_status()["groups"]:
+        cluster.recover_group(group["id"])
+
+    def list_retired_voters():
+        states = cluster.get_node_states()
+        voters = cluster.get_group(2)["voters"]
+        return [voter for voter in voters if states[voter] in ("retiring", "retired")]
+
+    poll_until(lambda: not list_retired_voters() and cluster.is_healthy(), 60)
+    check_equal(f"retired_voters={list_retired_voters()}", "retired_voters=[]")
+    states = cluster.get_node_states()
+    cluster.kill_nodes([node_id for node_id in node_ids if states[node_id] == "retired"])
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition, 10))
+    check_equal(f"{lost_count=}", "lost_count=0")

@@ -219,10 +219,17 @@ final class ReplacementScheduler {
     for (Member voter : group.configuration().voters()) {
       if (group.findReplacement(voter.replicaId()) == null
           && (beginPlanned(group, voter, running)
-              || beginEvacuation(group, leader, voter, running))) {
+              || beginEvacuation(group, leader, voter, running)
+              || (isOnRetiredNode(group, voter) && beginOnBestNode(group, voter)))) {
         return;
       }
     }
+  }
+
+  /** A recovery can continue a restored group on a node that was retired after the backup. */
+  private boolean isOnRetiredNode(CatalogGroup group, Member voter) {
+    CatalogNode node = context.getFleet().findNode(voter.nodeId());
+    return node != null && node.retired() && nodes.findReplica(group.groupId(), voter) != null;
   }
 
   /** The latest operation goes first, because a node replacement overtakes the earlier ones. */

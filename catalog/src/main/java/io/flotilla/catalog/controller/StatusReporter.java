@@ -131,7 +131,7 @@ final class StatusReporter {
   }
 
   private AdminResponse.NodeState getState(CatalogNode node) {
-    if (node.retired()) {
+    if (node.retired() && !context.getFleet().hasMemberOn(List.of(node.getNodeId()))) {
       return AdminResponse.NodeState.RETIRED;
     }
     if (context.getMaintenance().isInMaintenance(node.getNodeId())) {
@@ -143,7 +143,7 @@ final class StatusReporter {
     if (context.getMaintenance().isDegraded(node.getNodeId())) {
       return AdminResponse.NodeState.DEGRADED;
     }
-    return context.getOperations().isRetiring(node.getNodeId())
+    return node.retired() || context.getOperations().isRetiring(node.getNodeId())
         ? AdminResponse.NodeState.RETIRING
         : AdminResponse.NodeState.UP;
   }
