@@ -5,9 +5,9 @@ import time
 
 import kafka
 
-from harness import wire
+from harness import network, wire
 from harness.drivers import start_java
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event, start_thread, wait_until
 
 
@@ -65,3 +65,24 @@ def test_listing_by_coordinator(cluster):
     client = kafka.KafkaAdminClient(bootstrap_servers=cluster.get_bootstrap())
     counts = [len(client.list_consumer_groups(broker_ids=[node_id])) for node_id in cluster.nodes]
     check_equal(f"group_count={sum(counts)}", "group_count=16")
+
+
+@mark_slow
+def test_listing_during_link_failure(cluster):
+    """Each node in turn loses its link for 8 s, twice. In a control run, clients still reach it."""
+    create_groups(cluster)
+    results = []
+    lister = start_java("GroupLister.java", cluster.get_bootstrap())
+    start_thread(lambda: [results.append(line.strip()) for line in lister.stdout])
+    wait_until("listings succeed", lambda: len(results) > 100, 90)
+    time.sleep(25)  # A node lists all groups for 30 s after its start.
+    for node_id in 2 * list(cluster.nodes):
+        other_ids = [other_id for other_id in cluster.nodes if other_id != node_id]
+        cluster.cut_links([node_id], other_ids + [network.CLIENT_ID] * (not cluster.is_control))
+        time.sleep(8)
+        network.set_rules([])
+        time.sleep(7)
+        cluster.wait_for_distinct_leaders()
+        time.sleep(3)
+        log_event(f"{node_id=} results={collections.Counter(results)}")
+    check_equal([result for result in results if result not in ("16", "error")], [])

@@ -63,18 +63,18 @@ final class GroupListing {
       callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
       return;
     }
+    boolean coversDelay =
+        duplicatesAllowed && messenger != null && context.getFormatVersion() >= MIN_FORMAT_VERSION;
     // A listing can have waited for this node, which has forgotten what it led before its start.
     boolean listsAll =
-        duplicatesAllowed
-            && messenger != null
-            && context.getFormatVersion() >= MIN_FORMAT_VERSION
-            && context.scheduler().getNanoTime() - startNanos < STARTUP_NANOS;
+        coversDelay && context.scheduler().getNanoTime() - startNanos < STARTUP_NANOS;
     List<PartitionCoordinator> listedPartitions =
         partitions.get().stream()
             .filter(
                 partition ->
                     listsAll
                         || partition.isInHandover()
+                        || (coversDelay && partition.wasRoutedHereWithinListingTimeout())
                         || partition.isRoutedHere()
                         || partition.findRoute() == null)
             .toList();

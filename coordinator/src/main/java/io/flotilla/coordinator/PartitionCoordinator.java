@@ -24,6 +24,9 @@ final class PartitionCoordinator {
    */
   private static final long HANDOVER_NANOS = SECONDS.toNanos(2);
 
+  /** The Java client's default API timeout, which bounds the delay of a retransmitted request. */
+  private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
   /** The parts that exist while the partition is loaded. */
   record LoadedPartition(
       GroupStore store, MemberRequests members, OffsetRequests offsets, GroupExpiry expiry) {}
@@ -40,6 +43,7 @@ final class PartitionCoordinator {
   private long lastExpiryNanos;
   private boolean previouslyRoutedHere;
   private long handoverEndNanos;
+  private long lastRoutedHereNanos;
 
   // Of the previous store. An election decides the outcome of each earlier append.
   private long unresolvedOffset = NO_OFFSET;
@@ -54,6 +58,7 @@ final class PartitionCoordinator {
     lastExpiryNanos = context.scheduler().getNanoTime();
     lastLoadNanos = lastExpiryNanos - LOAD_RETRY_NANOS;
     handoverEndNanos = lastExpiryNanos;
+    lastRoutedHereNanos = lastExpiryNanos - LISTING_TIMEOUT_NANOS;
   }
 
   /** Returns whether the route table, which can be outdated, names this node as the leader. */
@@ -68,6 +73,12 @@ final class PartitionCoordinator {
     return !previouslyRoutedHere && handoverEndNanos - context.scheduler().getNanoTime() > 0;
   }
 
+  /** Returns whether a pending listing can have begun while this node led the partition. */
+  boolean wasRoutedHereWithinListingTimeout() {
+    trackRoute();
+    return context.scheduler().getNanoTime() - lastRoutedHereNanos < LISTING_TIMEOUT_NANOS;
+  }
+
   void extendHandover() {
     handoverEndNanos = context.scheduler().getNanoTime() + HANDOVER_NANOS;
   }
@@ -75,6 +86,7 @@ final class PartitionCoordinator {
   private void trackRoute() {
     if (previouslyRoutedHere) {
       extendHandover();
+      lastRoutedHereNanos = context.scheduler().getNanoTime();
     }
     previouslyRoutedHere = isRoutedHere();
   }

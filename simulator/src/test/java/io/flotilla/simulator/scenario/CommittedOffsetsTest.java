@@ -342,6 +342,21 @@ final class CommittedOffsetsTest {
   }
 
   @Test
+  void formerCoordinatorListsItsGroupsForOneMinuteIfDuplicatesAreAllowed() {
+    consumers.commitOffset(17);
+    Target former = consumers.findCoordinator();
+    var listing = createListing(/* duplicatesAllowed= */ true);
+
+    submitMove();
+    cluster.waitUntil(() -> consumers.getRoute().leaderNodeId() != former.node().getNodeId());
+    cluster.runFor(ofSeconds(55));
+    assertThat(consumers.callTarget(former, listing).value()).hasSize(1);
+
+    cluster.runFor(ofSeconds(10));
+    assertThat(consumers.callTarget(former, listing).value()).isEmpty();
+  }
+
+  @Test
   void restartedCoordinatorStillListsItsGroupsForThirtySeconds() {
     consumers.commitOffset(17);
     SimulatedNode node = consumers.findCoordinator().node();
