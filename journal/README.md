@@ -103,6 +103,8 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [The balancer returned leaderships to a full node](leadership-of-full-nodes.md)
 - [Tests that excused too much](lenient-tests.md)
 - [A voter that is created after a reboot waits for a lost one](new-replica-after-reboot.md)
+- [A recovery waits for a lost node after an election of the catalog (open)](accepted-loss-after-election.md)
+- [At format version 1, a new group gets a voter on a retired machine (open)](retirement-at-first-format-version.md)
 - [librdkafka with the documented settings never recovered from a surge](librdkafka-after-surge.md)
 - [What a recovery or a restore cannot know](limits-of-recoveries.md)
 - [Round trips above 1 s (open)](long-round-trips.md)
