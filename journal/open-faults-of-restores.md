@@ -9,7 +9,7 @@ Model-made reviews found these by reading the code. Model-made cases now show ea
 | `rollbacks.partition_without_topic` | No topic has the 100 records | Only the file `topology` names a partition's topic |
 | `rollbacks.two_owners_in_isolation` | Two groups acknowledge offset 1 | No node that the source reaches [knows of its seal](source-without-its-seal.md) |
 | `rollbacks.divergence_before_recorded_commit` | 100 acknowledged records are overwritten without a report | Without a [recorded commit](diverged-replicas.md#detection), they look like an uncommitted suffix |
-| `recovery_outages.restored_group_after_catalog_election` | The group acknowledges 100 appends, and a consumer reads nothing | The routes keep the lost term, which the catalog's [new leader does not know](group-restored-beside-running-catalog.md) |
+| `recovery_outages.restored_group_after_catalog_election` | A consumer reads nothing. In one of two runs, the group acknowledged 100 appends | The routes keep the lost term, which the catalog's [new leader does not know](group-restored-beside-running-catalog.md) |
 | `recovery_outages.group_without_first_leader` | The recovery awaits the group although all its nodes run | A group from the topology has placeholders for members, so it gets no replicas |
 | `recovery_outages.new_group_on_restored_node` | Two running voters elect no leader | The restored node [cannot tell the group](rolled-back-voters.md#tests) from one that its backup lacks |
 | `recovery_outages.single_copy_of_salvaged_history` | None of 4,001 records is read once the holder is lost | The recovery ends before the other voters have copied them |
