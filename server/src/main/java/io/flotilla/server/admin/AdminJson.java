@@ -1,10 +1,12 @@
 package io.flotilla.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.flotilla.catalog.admin.AccessChange;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import java.util.UUID;
 import tools.jackson.databind.DeserializationFeature;
@@ -18,8 +20,14 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The JSON conventions of the admin API: fields and enum constants are in snake case. */
 public final class AdminJson {
-  /** Ignores unknown fields, so that a client can read the responses of a newer server. */
-  public static final JsonMapper MAPPER = createBuilder().build();
+  /**
+   * Ignores unknown fields and reads an unknown problem kind as null, so that a client can read the
+   * responses of a newer server. Other enums stay strict, because commands branch on their values.
+   */
+  public static final JsonMapper MAPPER =
+      createBuilder()
+          .withConfigOverride(AdminResponse.ProblemKind.class, AdminJson::allowUnknownConstants)
+          .build();
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
   @JsonSubTypes({
@@ -63,6 +71,11 @@ public final class AdminJson {
 
   private static void allowNull(MutableConfigOverride override) {
     override.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.SET));
+  }
+
+  private static void allowUnknownConstants(MutableConfigOverride override) {
+    override.setFormat(
+        JsonFormat.Value.empty().withFeature(JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL));
   }
 
   private static JsonMapper.Builder createBuilder() {
