@@ -139,6 +139,8 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [DescribeConfigs returned the former retention](outdated-retention-in-describe-configs.md)
 - [Nodes that were cut off together reported an old partition count](partition-count-of-cut-off-pair.md)
 - [Two permanent errors of idempotent producers that remain](permanent-errors-of-idempotent-producers.md)
+- [Extensions on one connection run in series (open)](pipelined-extensions.md)
+- [The command failed on a problem kind of a later release](problem-kind-of-later-release.md)
 - [New producers hung on a node that reached no leader](producer-ids-across-a-failed-link.md)
 - [New replicas brought more producer state than their node could hold](producers-of-new-replicas.md)
 - [Recreating a topic stopped its producers](producers-of-recreated-topic.md)
@@ -151,6 +153,8 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A recovery dropped intact records after damage, and a corrupt block kept its group at one voter](records-after-damaged-block.md)
 - [Two misleading reports about a group without a leader](recovery-advice-during-catch-up.md)
 - [Java producers never recovered from a surge](recovery-after-surge.md)
+- [A recovery before `upgrade finish` deleted restored records](recovery-before-upgrade-finish.md)
+- [A reboot beside a dead voter stops a group during an upgrade (open)](reboot-in-mixed-cluster.md)
 - [`group recover catalog` never exited](recovery-waits-for-leaderless-group.md)
 - [A topic that was recreated at a former leader stopped librdkafka](recreation-at-former-leader.md)
 - [A restarted node refused a valid user](refusal-by-an-outdated-policy.md)

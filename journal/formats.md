@@ -77,7 +77,7 @@ processes, bc162b8 recovered the catalog and one of two groups, and this release
 
 A quorum cannot be required for the raise, because the recovery of a lost majority needs it. So a node that was merely cut off
 can be left behind. We paused real bc162b8 processes during the raise. Such a node drops every frame that it receives, but its own
-are still accepted. The tests are in `RecoveryAtFirstFormatVersionTest`, which drops the same frames.
+are still accepted. The tests are in `RecoveryAtFirstFormatVersionTest` and its base class, which drops the same frames.
 
 | Case | Before | Now |
 | --- | --- | --- |

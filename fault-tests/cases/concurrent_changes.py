@@ -4,8 +4,10 @@ import collections
 import concurrent.futures
 import time
 
+from confluent_kafka.admin import AdminClient, NewPartitions
+
 from harness import users
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event
 
 REQUEST_COUNT = 48
@@ -46,3 +48,17 @@ def test_parallel_requests(cluster):
     requests = {"creations": create_topic, "grants": grant_topic, "moves": move_partition}
     failure_counts = {name: count_results(cluster, name, send) for name, send in requests.items()}
     check_equal(failure_counts, dict.fromkeys(requests, 0))
+
+
+@mark_slow
+def test_pipelined_extensions(cluster):
+    """One admin client extends 25 topics in concurrent calls, or in a control run in one call."""
+    cluster.initialize(3, 1)
+    names = [f"topic-{index}" for index in range(25)]
+    cluster.run_command(f"topic create {' '.join(names)}")
+    admin = AdminClient({"bootstrap.servers": cluster.get_bootstrap()})
+    futures = {}
+    for batch in [names] if cluster.is_control else [[name] for name in names]:
+        futures |= admin.create_partitions([NewPartitions(name, 2) for name in batch])
+    errors = {future.exception() for future in futures.values()} - {None}
+    check_equal(sorted({error.args[0].name() for error in errors}), [])

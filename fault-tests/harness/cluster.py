@@ -41,6 +41,7 @@ class Node:
         self.process = None
         self.java_options = JAVA_OPTIONS
         self.command_prefix = []
+        self.launcher_command = [LAUNCHER]
         # Each value replaces the default of that server flag. None omits the flag.
         self.flags = {}
         network.create_namespace(node_id)
@@ -66,7 +67,7 @@ class Node:
         }
         flags |= {f"{name}-port": port for name, port in self.ports.items()} | self.flags
         command = [*network.get_command_prefix(self.node_id), *self.command_prefix]
-        command += [LAUNCHER, "server"]
+        command += [*self.launcher_command, "server"]
         command += [f"--{name}={value}" for name, value in flags.items() if value is not None]
         environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": self.java_options}
         with self.log_path.open("a") as log:

@@ -6,6 +6,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
+import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
@@ -227,11 +228,8 @@ public final class AdminClient implements TopicService {
           new AdminResponse.Failure(
               AdminResponse.FailureKind.INVALID_REQUEST,
               "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
-    } else if (messenger.getFormatVersion() < 2) {
-      callback.accept(
-          new AdminResponse.Failure(
-              AdminResponse.FailureKind.REFUSED,
-              "At format version 1, a recovery can delete history that has survived. Restart the running nodes with this release, and run 'flotilla upgrade finish --without-nodes ID...' with the lost ones first"));
+    } else if (messenger.getFormatVersion() < ReplicaSurvey.MIN_FORMAT_VERSION) {
+      callback.accept(ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion()).toFailure());
     } else if (request.group() == CATALOG_GROUP_ID) {
       new CatalogRecoveryClient(cluster, messenger, createCaller(), scheduler, catalogSurvivors)
           .recoverCatalog(request, callback);

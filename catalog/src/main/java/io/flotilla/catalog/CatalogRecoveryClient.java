@@ -129,9 +129,7 @@ final class CatalogRecoveryClient {
     byte[] command =
         CatalogCommand.CODEC.encode(
             new CatalogCommand.RecoverCatalog(
-                configuration,
-                topology,
-                /* keepsTopics= */ !survivor.active() && messenger.getFormatVersion() >= 3));
+                configuration, topology, /* keepsTopics= */ !survivor.active()));
     messenger.call(
         old.nodeId(),
         Recovery.RECOVER,

@@ -64,6 +64,10 @@ final class RecoveryRequests {
 
   void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
+    // A node of an earlier release forwards the request without this check.
+    if (messenger.getFormatVersion() < ReplicaSurvey.MIN_FORMAT_VERSION) {
+      throw ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion());
+    }
     SpecChecks.checkDataGroup(context.state(), request.group());
     long minTerm = context.nodes().getLastLeaderTerm(request.group());
     ReplicaSurvey.surveyNodes(
@@ -280,9 +284,7 @@ final class RecoveryRequests {
     if (request.dryRun()) {
       List<Integer> survivorIds = survivors.listSurvivorIds(groupId);
       Runnable response = () -> addLostOffsets(plan, survey, affectedIds, callback);
-      if (repeated
-          || messenger.getFormatVersion() < 3
-          || survivorIds.equals(recovery.listSurvivorIds(groupId))) {
+      if (repeated || survivorIds.equals(recovery.listSurvivorIds(groupId))) {
         response.run();
       } else {
         context

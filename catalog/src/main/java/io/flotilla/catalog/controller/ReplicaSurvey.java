@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all reachable nodes have of one group. It needs no catalog. */
 public final class ReplicaSurvey {
+  /** The lowest format version at which a recovery can begin. */
+  public static final int MIN_FORMAT_VERSION = 3;
+
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
   private final int groupId;
@@ -69,6 +72,13 @@ public final class ReplicaSurvey {
                 plan.planId()));
   }
 
+  public static RefusalException createVersionRefusal(int formatVersion) {
+    return new RefusalException(
+        AdminResponse.FailureKind.REFUSED,
+        "At format version %d, a recovery can delete history that has survived. First restart the running nodes with the new release, and run 'flotilla upgrade finish', or 'flotilla upgrade finish --without-nodes ID...' if nodes are lost"
+            .formatted(formatVersion));
+  }
+
   int getGroupId() {
     return groupId;
   }
@@ -105,17 +115,20 @@ public final class ReplicaSurvey {
    *
    * @param minTerm a term in which the group had committed an entry before the survey. A quorum
    *     without such an entry was rolled back, and the routes of its leader are outdated.
-   * @throws RefusalException if the group can continue without a recovery, or if a replica runs at
-   *     format version 1
+   * @throws RefusalException if the group can continue without a recovery, or if a replica runs
+   *     below {@link #MIN_FORMAT_VERSION}
    */
   public Recovery.@Nullable ReplicaPosition findSurvivor(long minTerm) throws RefusalException {
     List<Integer> outdatedIds =
-        listNodeIds(inspection -> inspection.replica() != null && inspection.formatVersion() < 2);
+        listNodeIds(
+            inspection ->
+                inspection.replica() != null && inspection.formatVersion() < MIN_FORMAT_VERSION);
     if (!outdatedIds.isEmpty()) {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
-          "Nodes %s are running with replicas of %s, but at format version 1. Restart them with the new release, and run 'flotilla upgrade finish'"
-              .formatted(Names.formatList(outdatedIds), Names.formatGroup(groupId)));
+          "Nodes %s are running with replicas of %s, but below format version %d. Restart them with the new release, and run 'flotilla upgrade finish'"
+              .formatted(
+                  Names.formatList(outdatedIds), Names.formatGroup(groupId), MIN_FORMAT_VERSION));
     }
     Recovery.ReplicaPosition best =
         replicas.stream()

@@ -42,10 +42,8 @@ class FormatFixtureIT {
     cluster.startCluster(NODE_IDS.size(), 2);
     assertState(version);
 
-    if (version == FormatVersion.FIRST) {
-      assertThat(cluster.startCommand("group recover 1 --dry-run").assertExitCode(1).readErrors())
-          .contains("upgrade finish --without-nodes");
-    }
+    assertThat(cluster.startCommand("group recover 1 --dry-run").assertExitCode(1).readErrors())
+        .contains("upgrade finish --without-nodes");
     cluster.killNodes(List.of(4));
     cluster.runJson("upgrade finish --without-nodes 4 --yes");
     cluster.runLocal("start-node --node 4");

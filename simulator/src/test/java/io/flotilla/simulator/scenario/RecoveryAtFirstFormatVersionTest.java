@@ -3,130 +3,17 @@ package io.flotilla.simulator.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flotilla.catalog.admin.AdminRequest;
-import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
-import io.flotilla.catalog.state.CatalogCommand;
-import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.schema.FormatVersion;
-import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A majority is lost before an upgrade is finished. */
-class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
+/** Adds the scenarios that need nodes whose reports name no release, like those of 0.1. */
+class RecoveryAtFirstFormatVersionTest extends PendingUpgradeScenarioBase {
   @Override
   int getFormatVersion() {
     return FormatVersion.FIRST;
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {CATALOG, SOURCE})
-  void refusesRecovery(int groupId) {
-    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
-    crashNodes(majority);
-
-    assertThat(requestRecovery(groupId, false, AdminResponse.Failure.class).message())
-        .contains("upgrade finish --without-nodes");
-    majority.forEach(cluster::startNode);
-  }
-
-  @Test
-  void keepsHistoryBeforeGapIfUpgradeIsFinishedWithoutLostNodes() {
-    List<Integer> voterNodeIds = cluster.listVoterNodeIds(SOURCE);
-    StoredBatch firstBatch = loseSourceAfterCopyOfFirstBatch();
-    List<Integer> lostNodeIds =
-        voterNodeIds.stream().filter(id -> cluster.getNode(id).findNode() == null).toList();
-    List<Integer> withRunningNodeIds = new ArrayList<>(lostNodeIds);
-    withRunningNodeIds.addAll(cluster.listVoterNodeIds(DESTINATION));
-    for (List<Integer> wrongNodeIds : List.of(List.<Integer>of(), withRunningNodeIds)) {
-      cluster.executeAdminRequest(
-          new AdminRequest.FinishUpgrade(wrongNodeIds), AdminResponse.Failure.class);
-    }
-    cluster.finishUpgrade(lostNodeIds);
-
-    recoverGroups(SOURCE);
-    finishMoves();
-
-    assertThat(findPartition(DESTINATION).getStartOffset()).isZero();
-    client.expectGap(firstBatch.getEndOffset(), client.getEndOffset());
-  }
-
-  @Test
-  void continuesRecoveryOfPreviousReleaseAfterUpgrade() {
-    List<Integer> lostNodeIds = cluster.listVoterNodeIds(SOURCE);
-    StoredBatch firstBatch = loseSourceAfterCopyOfFirstBatch();
-    SimulatedNode catalogLeader = cluster.waitForLeader(CATALOG);
-    var command =
-        new CatalogCommand.BeginRecovery(
-            SOURCE, catalogLeader.getNodeId(), Recovery.getNextGenerationIndex(0));
-    ScenarioCluster.findReplica(catalogLeader, CATALOG)
-        .propose(CatalogCommand.CODEC.encode(command), _ -> {});
-    cluster.runFor(ofSeconds(10));
-    assertThat(listProblemCauses())
-        .anyMatch(cause -> cause.contains("waits for 'flotilla upgrade finish'"));
-
-    cluster.finishUpgrade(lostNodeIds);
-    recoverGroups();
-    finishMoves();
-
-    assertThat(findPartition(DESTINATION).getStartOffset()).isZero();
-    client.expectGap(firstBatch.getEndOffset(), client.getEndOffset());
-  }
-
-  @Test
-  void finishesUpgradeWithoutCatalogIfAllNodesRun() {
-    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
-    frames.dropFrames(
-        frame ->
-            (frame.hasEndpoint("raft-control") || frame.hasEndpoint("raft-replication"))
-                && voters.stream().anyMatch(frame::isAddressedTo));
-    cluster.waitUntil(() -> cluster.findLeader(CATALOG) == null);
-
-    cluster.finishUpgrade(List.of());
-    frames.stopDropping();
-  }
-
-  @Test
-  void refusesUpgradeFromOutdatedTopology() {
-    SimulatedNode coordinator = cluster.waitForLeader(DESTINATION);
-    frames.dropFrames(
-        frame -> frame.hasEndpoint("fetch-topology") && frame.isAddressedTo(coordinator));
-    SimulatedNode unlisted = cluster.addNodes(1).getFirst();
-    frames.dropFrames(frame -> frame.hasEndpoint("get-release") && frame.isAddressedTo(unlisted));
-    cluster.runFor(ofSeconds(1));
-    List<SimulatedNode> majority = cluster.listVoters(CATALOG).subList(0, 2);
-    crashNodes(majority);
-
-    CompletableFuture<AdminResponse> response = new CompletableFuture<>();
-    coordinator
-        .findNode()
-        .getAdminClient()
-        .execute(new AdminRequest.FinishUpgrade(listNodeIds(majority)), response::complete);
-
-    assertThat(cluster.waitForResult(response).toString()).contains("newer topology");
-    frames.stopDropping();
-    majority.forEach(cluster::startNode);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {CATALOG, SOURCE})
-  void refusesRecoveryWhileMajorityRunsPreviousRelease(int groupId) {
-    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
-    finishUpgradeWithout(majority);
-    majority.forEach(cluster::startNode);
-    cluster.runFor(ofSeconds(5));
-
-    assertThat(requestRecovery(groupId, false, AdminResponse.Failure.class).message())
-        .contains("Restart them with the new release");
-
-    frames.stopDropping();
-    cluster.waitForFullReplication();
   }
 
   @Test
@@ -181,29 +68,5 @@ class RecoveryAtFirstFormatVersionTest extends RecoveredHistoryScenarioBase {
     assertThat(majority)
         .allMatch(node -> deletions.stream().anyMatch(frame -> frame.isAddressedTo(node)));
     frames.stopDropping();
-  }
-
-  /** Stops {@code nodes}. Like the previous release, they then read no frame of the new version. */
-  private void finishUpgradeWithout(List<SimulatedNode> nodes) {
-    cluster.setAdminNode(cluster.waitForLeader(DESTINATION));
-    crashNodes(nodes);
-    frames.dropFrames(
-        frame ->
-            frame.getFormatVersion() > FormatVersion.FIRST
-                && nodes.stream().anyMatch(frame::isAddressedTo));
-    cluster.finishUpgrade(listNodeIds(nodes));
-  }
-
-  private static List<Integer> listNodeIds(List<SimulatedNode> nodes) {
-    return nodes.stream().map(SimulatedNode::getNodeId).toList();
-  }
-
-  private List<String> listProblemCauses() {
-    return cluster
-        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
-        .problems()
-        .stream()
-        .map(AdminResponse.Problem::cause)
-        .toList();
   }
 }
