@@ -8,15 +8,16 @@ kafka-python's next batch overtook a forwarded one, although it had no retries. 
 **Cause.** The forwarding took kafka-python for kafkajs. And every node that led no partition reported one stored batch as unknown, to make
 the client leave.
 
-**Fix.** A batch with the producer epoch -1 is not from kafkajs, and is redirected as in 0.2. Only a stopping or retired node reports a batch as unknown.
+**Fix.** A batch with the producer epoch -1 is not from kafkajs, and is redirected as in 0.2.
 
-**Failed attempt.** Without that report at a stop, kafkajs kept its queue for the node, and `forwarded_appends.queued_kafkajs_sends_in_restart` lost
-815 to 1,393 records in five of five runs.
+**Cost.** With its default of no retries, kafka-python fails records in a move again.
 
-**Cost.** With its default of no retries, kafka-python fails records in a move again. kafkajs stays with a node in maintenance until that stops.
+**Still open.** kafkajs repeats that batch. Only an error or a disconnection makes it refresh its metadata. An error for a batch that
+is not stored can lose records, and so can the end of a node that it still uses. We tried to report the batch on fewer nodes, and undid both attempts:
 
-**Still open.** kafkajs repeats one batch at a stop or a retirement. Only an error or a disconnection makes it refresh its metadata. An error for a batch that
-is not stored can lose records, and so can the end of a node that it still uses. We kept the duplicate.
+| Nodes that report it | Outcome |
+| --- | --- |
+| Retired ones (76317bd) | kafkajs kept its queue for a stopping node. `forwarded_appends.queued_kafkajs_sends_in_restart` lost 815 to 1,393 records in five of five runs |
+| Retired and stopping ones (248538a) | A model-made test switched off a node in maintenance, and each producer lost 2 records |
 
-**Tests.** `ForwardingScenarioTest.onlyRetiredNodeReportsOneStoredBatchAsUnknown`, `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
-and the cases of `forwarded_order` and `retired_nodes`.
+**Tests.** `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`, and the cases of `forwarded_order` and `retired_nodes`.

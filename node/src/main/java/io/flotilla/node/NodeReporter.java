@@ -49,6 +49,7 @@ final class NodeReporter {
   private long sequence;
   private boolean scheduled;
   private boolean repetitionScheduled;
+  private boolean stopping;
   private @Nullable StallCause stallCause;
   private @Nullable TopologySummary topologySummary;
 
@@ -107,7 +108,7 @@ final class NodeReporter {
   }
 
   void reportStopping() {
-    context.markStopping();
+    stopping = true;
     requestReport();
   }
 
@@ -128,7 +129,7 @@ final class NodeReporter {
             context.getNodeInfo(),
             processId,
             ++sequence,
-            context.isStopping(),
+            stopping,
             context.getDiskSpace().freeBytes(),
             context.getDiskSpace().totalBytes(),
             context.getTuning().reservedDiskBytes(),

@@ -57,7 +57,6 @@ public final class NodeContext {
   private final NodeMetrics metrics = new NodeMetrics();
   private final ProducerBudget producerBudget;
   private long catchUpBytesPerSecond;
-  private boolean stopping;
   private DiskSpace diskSpace = new DiskSpace(0, 0);
 
   public NodeContext(
@@ -184,14 +183,6 @@ public final class NodeContext {
   }
 
   /** Returns the ID that files carry. A node has it before its messenger has joined the cluster. */
-  public boolean isStopping() {
-    return stopping;
-  }
-
-  public void markStopping() {
-    stopping = true;
-  }
-
   public long getClusterId() {
     return cluster.getClusterId();
   }

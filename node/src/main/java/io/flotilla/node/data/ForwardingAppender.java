@@ -39,7 +39,7 @@ final class ForwardingAppender implements LogService.Appender {
   /** By partition ID. Has only the partitions with open appends. */
   private final Map<Integer, Pipeline> pipelines = new HashMap<>();
 
-  /** Whether the client has had an error since the local node began to leave. */
+  /** Whether the client has had an error since the local node last led a partition. */
   private boolean refreshRequested;
 
   /** After a silent leader, the client is redirected, because it may reach that node itself. */
@@ -68,14 +68,11 @@ final class ForwardingAppender implements LogService.Appender {
 
   /**
    * Returns whether to report a stored batch as unknown, which makes kafkajs refresh its metadata
-   * and can lose nothing. Its retry stores the batch again, so only a node that is about to go away
-   * does that. An idempotent kafkajs would reuse the batch's sequences after the error.
+   * and can lose nothing. A node that leads no partition may be about to go away. An idempotent
+   * kafkajs would reuse the batch's sequences after the error.
    */
   private boolean tryRequestRefresh(byte[] batch) {
-    boolean leaving =
-        context.isStopping()
-            || context.getTopology().retiredNodeIds().contains(context.getNodeId());
-    if (!leaving || router.servesAnyPartition()) {
+    if (router.servesAnyPartition()) {
       refreshRequested = false;
       return false;
     }

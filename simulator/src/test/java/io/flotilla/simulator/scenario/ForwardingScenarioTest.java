@@ -17,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client that keeps sending to the first leader of its partition. */
 final class ForwardingScenarioTest extends ScenarioBase {
@@ -55,18 +53,13 @@ final class ForwardingScenarioTest extends ScenarioBase {
     assertAppendsSucceed();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, NONE", "true, OUTCOME_UNKNOWN"})
-  void onlyRetiredNodeReportsOneStoredBatchAsUnknown(boolean retired, LogError expectedFirstError) {
+  @Test
+  void nodeThatLeadsNothingReportsOneStoredBatchAsUnknown() {
     ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
     cluster.transferLeadership(SOURCE, cluster.listVoters(SOURCE).getLast());
-    if (retired) {
-      cluster.waitForSuccess(cluster.submitReplacement(node, cluster.addNodes(1).getFirst()));
-      cluster.runFor(ofSeconds(1));
-    }
     long recordCount = 0;
 
-    for (LogError expected : List.of(expectedFirstError, LogError.NONE)) {
+    for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NONE)) {
       ProducedBatch batch = other.createFillerBatch();
       assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)))
           .isEqualTo(new AppendResult(expected, recordCount, null));
