@@ -84,7 +84,9 @@ final class TopicChangeCall {
   /** Returns the result that stands unless the catalog gives another. */
   private Result resolveChange(TopicChange change) {
     Topic topic = cluster.getView().getTopics().get(change.name());
-    if (change.topicId() != null) {
+    // Without an ID, a deletion only waits for an earlier one of that name.
+    if (change.topicId() != null
+        || (topic == null && change.action() instanceof TopicChange.Delete)) {
       pendingChanges.put(results.size(), change);
     } else if (topic == null) {
       return Result.createUnknownTopic(change.name());
@@ -156,7 +158,9 @@ final class TopicChangeCall {
     results.set(index, result);
     if (result.outcome() != Outcome.UNAVAILABLE) {
       TopicChange change = requireNonNull(pendingChanges.remove(index));
-      if (result.outcome() == Outcome.APPLIED
+      if (change.topicId() == null) {
+        results.set(index, Result.createUnknownTopic(change.name()));
+      } else if (result.outcome() == Outcome.APPLIED
           && change.action() instanceof TopicChange.Extend
           && !validateOnly) {
         unroutedChanges.put(index, change);

@@ -110,7 +110,8 @@ public final class TopicChanges {
 
   private static Result evaluateDeletion(TopicTable topics, TopicChange change) {
     Topic deleting = topics.findDeletingTopic(change.name());
-    return deleting != null && deleting.topicId().equals(change.topicId())
+    return deleting != null
+            && (change.topicId() == null || deleting.topicId().equals(change.topicId()))
         ? new Result(
             Outcome.UNAVAILABLE,
             "Topic '%s' is being deleted, but a group has not dropped its partitions yet; 'flotilla status' shows the groups without a leader"

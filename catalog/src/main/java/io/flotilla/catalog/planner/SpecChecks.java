@@ -149,7 +149,11 @@ public final class SpecChecks {
     if (topic == null) {
       throw new RefusalException(
           AdminResponse.FailureKind.NOT_FOUND,
-          "Topic '%s' does not exist; 'flotilla topic list' lists the topics".formatted(name));
+          state.getTopics().findDeletingTopic(name) != null
+              ? "Topic '%s' is still being deleted; 'flotilla status' shows the groups without a leader"
+                  .formatted(name)
+              : "Topic '%s' does not exist; 'flotilla topic list' lists the topics"
+                  .formatted(name));
     }
     return topic;
   }

@@ -83,6 +83,9 @@ final class TopicScenarioTest extends ScenarioBase {
     var creation = new AdminRequest.CreateTopics("early", List.of(NAME), 1);
     assertThat(cluster.executeAdminRequest(creation, AdminResponse.Failure.class).message())
         .contains("still being deleted");
+    CompletableFuture<AdminResponse> retry = startDeletion();
+    cluster.runFor(ofSeconds(1));
+    assertThat(retry).isNotDone();
 
     cluster.restartAfterPowerLoss(cluster.listVoters(CATALOG));
     owners.forEach(cluster::startNode);

@@ -1,0 +1,14 @@
+# A repeated deletion reported a topic as absent that still took appends
+
+**Found by** a model-made check of recorded histories, on real processes.
+
+**Symptom.** An owner was cut off from the catalog, so a deletion got status 503. Its retry by name got 404, and the owner then acknowledged an append.
+
+**Cause.** The topology omits a topic from the start of its deletion, and the node answered from the topology.
+
+**Fix.** The node passes such a request to the catalog without a topic ID. It can delete nothing there, and waits for the earlier deletion.
+`flotilla topic delete` first describes the topic, and that error now says that the deletion is pending.
+
+**Cost.** The deletion of an unknown topic takes one more call to the catalog.
+
+**Tests.** `TopicScenarioTest.nameIsReservedUntilEveryOwnerHasDroppedItsPartitions`, and the case `pending_deletions.retry_by_name`.
