@@ -20,4 +20,4 @@ is not stored can lose records, and so can the end of a node that it still uses.
 | Retired ones (76317bd) | kafkajs kept its queue for a stopping node. `forwarded_appends.queued_kafkajs_sends_in_restart` lost 815 to 1,393 records in five of five runs |
 | Retired and stopping ones (248538a) | A model-made test switched off a node in maintenance, and each producer lost 2 records |
 
-**Tests.** `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`, and the cases of `forwarded_order` and `retired_nodes`.
+**Tests.** `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`, and the cases of `forwarded_order`, `planned_stops` and `retired_nodes`.
