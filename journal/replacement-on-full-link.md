@@ -9,7 +9,11 @@
 **Fix.** `StreamSuspender` sends learners no entries while the quorum lags by more than 300 ms. No promotion is possible then anyway, so
 this needs no threshold of its own. That alone protects the appends, but leaves the learner a quarter of the link where it needs 37%. So for
 the next 30 s the outgoing voter gets no entries, while the controller keeps requesting the replacement, the learner follows the log, and all other
-voters keep up and form a quorum. The next attempt can begin 30 s later.
+voters lag by at most 1 s and form a quorum. The next attempt can begin 30 s later.
+
+**First version.** It resumed the outgoing voter as soon as another lagged by 300 ms. That voter's backlog then filled the link, so the lag returned
+in a cycle. We blamed the occasional failure on a loaded machine. At 82% of the link and on idle CPUs, that version finished none of three replacements
+within 45 s, and the present one all three in 22 to 25 s.
 
 **Not built.** Sending the learner only committed entries: it would still take a third of the link. Feeding it from a follower needs a new protocol.
 

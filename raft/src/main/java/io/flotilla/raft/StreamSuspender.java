@@ -71,7 +71,17 @@ final class StreamSuspender {
         && configuration.hasQuorum(voter -> !voter.equals(member))
         && configuration.voters().stream()
             .filter(voter -> !voter.equals(member))
-            .allMatch(voter -> replicator.testMember(voter, ReplicationStream::isKeepingUp));
+            .allMatch(voter -> replicator.testMember(voter, this::sustainsQuorum));
+  }
+
+  /**
+   * Tolerates the lag at which learners are suspended. A voter that resumed then would fill the
+   * link with its backlog, and so keep the others lagging.
+   */
+  private boolean sustainsQuorum(ReplicationStream stream) {
+    return stream.isKeepingUp()
+        || (stream.isReplicating()
+            && stream.getLagNanos() <= context.options().promotionIntervalNanos());
   }
 
   /** A quorum that is down or waits for a snapshot gains nothing from a suspension. */

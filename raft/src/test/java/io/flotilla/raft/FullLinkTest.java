@@ -61,6 +61,22 @@ final class FullLinkTest extends ScenarioBase {
   }
 
   @Test
+  void voterStaysSuspendedWhileBurstDelaysQuorum() {
+    suspendFollower();
+    long matchIndex = leader.getMemberStatus(follower).matchIndex();
+
+    while (leader.getMemberStatus(otherFollower).lagNanos()
+        <= RaftOptions.createDefault().maxPromotionLagNanos()) {
+      leader.propose();
+      leader.propose();
+      proposeFor(8);
+    }
+    proposeFor(2_000);
+
+    assertThat(leader.getMemberStatus(follower).matchIndex()).isEqualTo(matchIndex);
+  }
+
+  @Test
   void suspensionEndsIfLearnerIsNeverPromoted() {
     suspendFollower();
     long matchIndex = leader.replica.getLastIndex();
