@@ -16,7 +16,7 @@ A failed link to the catalog's leader also blocked topics and retention, and `st
 
 **Fix.** From format version 3 on, `GroupClient` forwards a call through the member that names a leader from which nothing arrives. Calls
 could already be duplicated and delayed. After 5 s, `LeaderBalancer` moves a leader that cannot reach a running member while a
-replacement or an adoption is open. That delay doubles with each attempt.
+replacement or an adoption is open. That delay doubles with each attempt. The catalog's leader [waits longer](transfers-restart-controller-timers.md).
 
 **Cost.** A forwarded call takes at least 100 ms longer.
 

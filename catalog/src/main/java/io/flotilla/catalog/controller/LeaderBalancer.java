@@ -60,13 +60,14 @@ final class LeaderBalancer {
     if (!hasWork) {
       linkTransferCounts.remove(groupId);
     }
-    if (!hasWork || !hasFailedLink(group, leader)) {
+    if (!hasWork
+        || !hasFailedLink(group, leader)
+        || (groupId == CATALOG_GROUP_ID && isAwaitingDeadTimeout())) {
       failedLinkSinceNanos.remove(groupId);
       return;
     }
-    int transferCount = linkTransferCounts.get(groupId);
     long failedNanos = nowNanos - failedLinkSinceNanos.computeIfAbsent(groupId, _ -> nowNanos);
-    if (failedNanos >= LINK_TIMEOUT_NANOS << Math.min(transferCount, MAX_BACKOFF_EXPONENT)) {
+    if (failedNanos >= getLinkTimeoutNanos(groupId)) {
       // The next node ID in cyclic order, so that repeated transfers try every voter.
       streamSuccessors(group, leader)
           .filter(voter -> voter.nodeId() != leader.nodeId())
@@ -80,6 +81,30 @@ final class LeaderBalancer {
                 transferLeadership(group, voter);
               });
     }
+  }
+
+  /**
+   * A transfer of the catalog's leadership restarts all timers of the controller, so the blocking
+   * timeout of an unresponsive member must expire first.
+   */
+  private long getLinkTimeoutNanos(int groupId) {
+    return groupId == CATALOG_GROUP_ID
+        ? 2 * context.tuning().blockingTimeoutNanos()
+        : LINK_TIMEOUT_NANOS << Math.min(linkTransferCounts.get(groupId), MAX_BACKOFF_EXPONENT);
+  }
+
+  /** Returns whether a repair waits for the dead timeout, which a new controller would restart. */
+  private boolean isAwaitingDeadTimeout() {
+    for (CatalogGroup group : context.getFleet().listGroups()) {
+      for (Member voter : group.configuration().voters()) {
+        if (nodes.isDown(voter.nodeId())
+            && !nodes.isSilentFor(voter.nodeId(), context.getDeadTimeoutNanos())
+            && group.findReplacement(voter.replicaId()) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean hasFailedLink(CatalogGroup group, NodeMonitor.Leader leader) {

@@ -16,16 +16,32 @@ final class CatalogLinkTest {
     cluster.addNodes(3);
     cluster.runFor(ofSeconds(3));
     cluster.setAdminNode(cluster.getNode(5));
-    cluster
-        .getNetwork()
-        .partition(
-            List.of(cluster.waitForLeader(CATALOG_GROUP_ID).getMachine().getAddress()),
-            List.of(cluster.getNode(4).getMachine().getAddress()));
-    cluster.runFor(ofSeconds(6));
+    cutCatalogLink(cluster, 4);
 
     cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
 
     cluster.waitUntil(() -> cluster.getNode(4).getReplicaStatuses().containsKey(2));
     assertThat(cluster.listVoterNodeIds(2)).containsExactlyInAnyOrder(4, 5, 6);
+  }
+
+  @Test
+  void catalogLeaderTransfersLeadershipForUnreachableLearner() {
+    ScenarioCluster cluster = ScenarioCluster.createWithTopic(1, 3, 1);
+    cluster.addNodes(1);
+    cluster.runFor(ofSeconds(3));
+    var follower = cluster.listVoters(CATALOG_GROUP_ID).getLast();
+    cluster.setAdminNode(follower);
+    cutCatalogLink(cluster, 4);
+
+    cluster.waitForSuccess(cluster.submitReplacement(follower, cluster.getNode(4)));
+  }
+
+  private static void cutCatalogLink(ScenarioCluster cluster, int nodeId) {
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(cluster.waitForLeader(CATALOG_GROUP_ID).getMachine().getAddress()),
+            List.of(cluster.getNode(nodeId).getMachine().getAddress()));
+    cluster.runFor(ofSeconds(6));
   }
 }

@@ -1,6 +1,8 @@
 package io.flotilla.simulator.scenario;
 
+import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +60,32 @@ final class HungDiskOperationTest {
   }
 
   @Test
+  void repairOfCatalogVoterSkipsHungSpare() {
+    createClusterWithHungSpare(2);
+    cluster.getNode(3).getMachine().crashProcess();
+    waitForRepair(CATALOG_GROUP_ID, 3);
+    assertThat(cluster.listVoterNodeIds(CATALOG_GROUP_ID)).containsExactlyInAnyOrder(1, 2, 5);
+    cluster.waitUntil(() -> isVoterReplaced(1, 3));
+  }
+
+  /** A named learner is never abandoned, and each new controller restarts the dead timeout. */
+  @Test
+  void hungLearnerOfCatalogDoesNotBlockRepairOfOtherGroup() {
+    cluster = ScenarioCluster.createWithTopic(1, 6, 2);
+    cluster.addNodes(2);
+    cluster.runFor(ofSeconds(3));
+    stallDisk(7);
+    List<Integer> catalogNodeIds = cluster.listVoterNodeIds(CATALOG_GROUP_ID);
+    cluster.submitOperation(new OperationSpec.ReplaceNode(catalogNodeIds.getFirst(), 7));
+    int groupId = cluster.findGroupWithoutCatalogMajority();
+    int deadNodeId = cluster.listVoterNodeIds(groupId).getLast();
+    assertThat(catalogNodeIds).doesNotContain(deadNodeId);
+
+    cluster.getNode(deadNodeId).getMachine().crashProcess();
+    waitForRepair(groupId, deadNodeId);
+  }
+
+  @Test
   void newGroupReplacesHungInitialVoter() {
     createClusterWithHungSpare(4);
     cluster.waitForSuccess(cluster.submitOperation(new OperationSpec.Resize(2, List.of())));
@@ -69,6 +97,16 @@ final class HungDiskOperationTest {
     cluster.addNodes(spareCount);
     cluster.runFor(ofSeconds(3));
     stallDisk(4);
+  }
+
+  private void waitForRepair(int groupId, int deadNodeId) {
+    cluster.runFor(ofNanos(cluster.getTuning().catalog().deadTimeoutNanos()));
+    cluster.waitUntil(() -> isVoterReplaced(groupId, deadNodeId));
+  }
+
+  private boolean isVoterReplaced(int groupId, int nodeId) {
+    return cluster.findLeader(groupId) != null
+        && !cluster.listVoterNodeIds(groupId).contains(nodeId);
   }
 
   private void stallDisk(int nodeId) {
