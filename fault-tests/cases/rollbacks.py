@@ -123,6 +123,10 @@ def move_after_backups(cluster):
 def check_single_owner(cluster, partition):
     at_destination = wire.append_values(cluster, partition, [b"destination"], node_ids=[4, 5, 6])
     check_condition(at_destination, "Group 2 acknowledges no append")
+    check_offsets_not_reused(cluster, partition, at_destination)
+
+
+def check_offsets_not_reused(cluster, partition, at_destination):
     at_source = wire.append_values(cluster, partition, [b"source"], 10, CATALOG_IDS)
     reused_offsets = sorted(at_source.keys() & at_destination.keys())
     check_equal(f"{reused_offsets=}", "reused_offsets=[]")
@@ -151,6 +155,30 @@ def test_two_owners_in_isolation(cluster):
     cluster.cut_links(CATALOG_IDS)
     restore_nodes(cluster, CATALOG_IDS, "state")
     check_single_owner(cluster, partition)
+
+
+@mark_slow
+def test_two_owners_after_restart(cluster):
+    """The closed source restarts while group 2 has no leader. A control run has no restart."""
+    cluster.create_separate_partition()
+    partition = cluster.find_partition("auth", 1)
+    check_condition(wire.append_values(cluster, partition, [b"first"]), "The first append failed")
+    back_up_catalog_nodes(cluster)
+    cluster.run_command(f"move auth:{partition} --to-group 2 --wait")
+    at_destination = wire.append_values(cluster, partition, wire.create_values("destination", 50))
+    check_condition(at_destination, "Group 2 acknowledges no append")
+    restore_nodes(cluster, CATALOG_IDS, "state")
+    message = "Closing the replica of a former member"
+    check_condition(
+        poll_until(lambda: cluster.nodes[1].find_log_lines(message), 40),
+        "Node 1 did not close its replica of group 1",
+    )
+    time.sleep(3)
+    cluster.stop_nodes([5, 6])
+    if not cluster.is_control:
+        cluster.stop_nodes(CATALOG_IDS)
+        cluster.start_nodes(CATALOG_IDS)
+    check_offsets_not_reused(cluster, partition, at_destination)
 
 
 @mark_slow
