@@ -241,7 +241,8 @@ def test_forwarded_appends_of_many_nodes(cluster):
     cluster.initialize(14, 1)
     cluster.run_command("topic create auth --retention-bytes 64M")
     leader = cluster.get_leader()
-    body = wire.encode_produce("auth", [0], wire.encode_batch([os.urandom(1_048_400)], -1))
+    batch = wire.encode_batch([os.urandom(1_048_400)], -1, is_kafkajs=True)
+    body = wire.encode_produce("auth", [0], batch)
     for node in cluster.list_followers():
         cluster.before_kill.callback(node.delay_wal_syncs(300).kill)
     other_nodes = [node for node in cluster.nodes.values() if node is not leader]

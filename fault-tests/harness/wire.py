@@ -33,10 +33,11 @@ def encode_fetch(topic, partition_indexes, offset, max_wait_ms):
     return struct.pack(">iiiib", -1, max_wait_ms, 1, 50 << 20, 0) + encode_topic(topic, partitions)
 
 
-def encode_batch(values, producer_id):
+def encode_batch(values, producer_id, is_kafkajs=False):
     """Returns a producer's first batch, or one without idempotence if producer_id is -1."""
     sequence = -1 if producer_id < 0 else 0
-    builder = DefaultRecordBatchBuilder(2, 0, False, producer_id, sequence, sequence, 1 << 20)
+    epoch = 0 if is_kafkajs else sequence
+    builder = DefaultRecordBatchBuilder(2, 0, False, producer_id, epoch, sequence, 1 << 20)
     for index, value in enumerate(values):
         builder.append(index, None, None, value, [])
     return bytes(builder.build())
