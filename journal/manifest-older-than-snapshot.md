@@ -10,4 +10,5 @@
 
 **Cost.** All replicas of that node are rebuilt, as after any other loss of WAL records.
 
-**Test.** `LiveBackupScenarioTest.startsIfManifestPrecedesSnapshotThatWalFollows` failed in all eight variants.
+**Test.** `LiveBackupScenarioTest.startsIfManifestPrecedesSnapshotThatWalFollows` failed in all eight variants. The case is
+`reconciliations.recovery_with_manifest_before_snapshot`.

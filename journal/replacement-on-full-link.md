@@ -12,8 +12,8 @@ the next 30 s the outgoing voter gets no entries, while the controller keeps req
 voters lag by at most 1 s and form a quorum. The next attempt can begin 30 s later.
 
 **First version.** It resumed the outgoing voter as soon as another lagged by 300 ms. That voter's backlog then filled the link, so the lag returned
-in a cycle. We blamed the occasional failure on a loaded machine. At 82% of the link and on idle CPUs, that version finished none of three replacements
-within 45 s, and the present one all three in 22 to 25 s.
+in a cycle. We blamed the occasional failure on a loaded machine. At 82% of the link and on idle CPUs, that version finished none of four replacements
+within 45 s, and the present one all four in 22 to 36 s.
 
 **Not built.** Sending the learner only committed entries: it would still take a third of the link. Feeding it from a follower needs a new protocol.
 
