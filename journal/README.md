@@ -53,6 +53,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A comment or a no-break space became part of a setting](configuration-as-typed.md)
 - [Replacements blocked each other](conflicting-replacements.md)
 - [Consumers keep calling a failed coordinator (open)](consumers-of-failed-coordinator.md)
+- [The manual contradicted itself](contradictions-of-the-manual.md)
 - [A restore test on a node's machine made its disk count as restored](copy-on-same-machine.md)
 - [A recovered group gained a fourth voter](fourth-voter.md)
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)

@@ -19,8 +19,8 @@ concluded from that topology alone that it had left the group. It hid its set-as
   not older than the replica's own. Until then it offers the replica to every recovery. A group that the topology does not know yet is never left.
 
 Reading found another way to an empty restart: a survivor that missed the survey's 600 ms counted as lost. A recovery now waits until
-every node that is up has answered. A survivor that stays paused until it counts as down, after 2 s, cannot be told from a lost one. Its group still
-restarts empty, and it is [exported](cut-off-majority.md) when it continues.
+every node that is up has answered. A survivor that stays paused until it counts as down, after 2 s, cannot be told from a lost one. The recovery
+[waits for it](silent-survivor.md) for a limited time. If it continues later, it is [exported](cut-off-majority.md).
 
 ## Cost
 

@@ -57,11 +57,20 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
   [diverged-replicas](diverged-replicas.md), [group-recovery](group-recovery.md) and [formats](formats.md). Only 1.4% of the
   seeds recover the catalog, and none rolls back a majority.
 
-## Found by reading, not reproduced
+## Release 0.3
 
-- A duplicate of a refused operation can still start it, if it is over 10 s late or reaches a new leader of the catalog.
-- A deletion by a lost catalog that is not yet applied when the fence is proposed still releases the partition's history.
-- If a replay's batch at the compared offset is unreadable, the replay counts as diverged, and its later segments are dropped.
-- `node maintenance start` ignores pending segment repairs.
-- [surviving-history](surviving-history.md), [diverged-replicas](diverged-replicas.md) and [retried-batches](retried-batches.md)
-  list further limits.
+| Commit | First seed | Seeds | Failed |
+| --- | --- | --- | --- |
+| 7847dc4 | 9,400,000 | 16,000 | 8 |
+| 0ffae82 | 9,420,000 | 4,000 | 1 |
+
+| Seeds | State | Cause |
+| --- | --- | --- |
+| 9401694 | Fixed | [A heartbeat succeeded before a pending removal](heartbeat-before-pending-removal.md) |
+| 9401702 | Fixed | [An export deleted an open segment of another manifest](export-of-shared-segment.md) |
+| 9403513, 9414740 | Fixed | [A backup's manifest preceded a snapshot](manifest-older-than-snapshot.md) |
+| 9415111 | Fixed | [A recovered group gained a fourth voter](fourth-voter.md) |
+| 9404912 | Open | [A retirement ended at format version 1](retirement-at-first-format-version.md) |
+| 9415270 | Open | [A new leader of the catalog forgot an accepted loss](accepted-loss-after-election.md) |
+| 9412105 | Open | A resize was refused at format version 2, where requests between nodes have no fence. Its duplicate started it 12 s later, under a new leader |
+| 9423656 | Wrong check | A queued move failed as documented, because its destination had lost its majority |
