@@ -11,3 +11,6 @@
 **Limit.** Other clients keep the 2 s, [as after a restart](group-listing-across-restart.md). A Java client with a longer timeout can miss groups if its request is delayed for over 60 s.
 
 **Tests.** `CommittedOffsetsTest.formerCoordinatorListsItsGroupsForOneMinuteIfDuplicatesAreAllowed` and the case `group_listings.listing_during_link_failure` failed before.
+
+A model-made test of the fix showed its cost: with one failed link 8 s after a change of leader, no listing succeeded in 25 s
+(`group_listings.listing_with_one_failed_link`). We kept the fix, because the earlier listing was wrong without an error.

@@ -11,4 +11,7 @@
 
 **Cost.** The deletion of an unknown topic takes one more call to the catalog.
 
+**Still open.** A model-made test of this fix repeated Kafka's request by topic ID, and got `UNKNOWN_TOPIC_ID`. The node no longer has the name, which
+it needs for the ACL and for the catalog (`pending_deletions.retry_by_id`).
+
 **Tests.** `TopicScenarioTest.nameIsReservedUntilEveryOwnerHasDroppedItsPartitions`, and the case `pending_deletions.retry_by_name`.

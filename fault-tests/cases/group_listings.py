@@ -7,7 +7,7 @@ import kafka
 
 from harness import network, wire
 from harness.drivers import start_java
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import log_event, start_thread, wait_until
 
 
@@ -86,3 +86,28 @@ def test_listing_during_link_failure(cluster):
         time.sleep(3)
         log_event(f"{node_id=} results={collections.Counter(results)}")
     check_equal([result for result in results if result not in ("16", "error")], [])
+
+
+@mark_slow
+def test_listing_with_one_failed_link(cluster):
+    """The link from a former leader to its successor fails 8 s after the transfer."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    wire.create_consumer_group(cluster, "group-a", "auth")
+    results = []
+    lister = start_java("GroupLister.java", cluster.get_bootstrap())
+    start_thread(lambda: [results.append(line.strip()) for line in lister.stdout])
+    time.sleep(22)
+    former_id = cluster.list_followers()[0].node_id
+    if not cluster.is_control:
+        former_id = cluster.get_leader().node_id
+    cluster.run_command(f"node maintenance start {former_id} --wait")
+    cluster.run_command(f"node maintenance stop {former_id} --wait")
+    time.sleep(8)
+    cluster.cut_links([former_id], [cluster.get_leader().node_id])
+    counts = []
+    for _ in range(5):
+        earlier_count = results.count("1")
+        time.sleep(5)
+        counts.append(results.count("1") - earlier_count)
+    check_promise(counts[-1], "listings succeed", f"{counts=}")

@@ -10,27 +10,40 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class RefusedOperationTest extends ScenarioBase {
+class RefusedOperationTest extends ScenarioBase {
+  private static final AdminRequest REQUEST =
+      new AdminRequest.SubmitOperation("resize", new OperationSpec.Resize(1, List.of()), false);
+
   @Test
   void duplicateOfRefusedRequestStartsNoOperation() {
+    assertThat(countOperationsOfDuplicate(() -> {})).isZero();
+    cluster.executeAdminRequest(REQUEST, AdminResponse.Submitted.class);
+  }
+
+  /** An expected failure below format version 3, where no fence binds a request to one leader. */
+  @Test
+  void duplicateAtNewLeaderStartsOperationOnlyWithoutFences() {
+    Runnable election =
+        () -> cluster.transferLeadership(CATALOG, cluster.listVoters(CATALOG).getLast());
+    assertThat(countOperationsOfDuplicate(election)).isEqualTo(getFormatVersion() < 3 ? 1 : 0);
+  }
+
+  private int countOperationsOfDuplicate(Runnable beforeDuplicate) {
     cluster.setAdminNode(cluster.waitForLeader(DESTINATION));
     List<SimulatedNode> majority = cluster.listVoters(SOURCE).subList(0, 2);
     majority.forEach(node -> node.getMachine().crashProcess());
     cluster.runFor(ofSeconds(3));
-    int expectedCount = countOperations();
-    var request =
-        new AdminRequest.SubmitOperation("resize", new OperationSpec.Resize(1, List.of()), false);
+    int earlierCount = countOperations();
     List<PeerFrames.Frame> duplicates =
-        frames.recordFrames(frame -> request.equals(frame.findAdminRequest()));
-    cluster.executeAdminRequest(request, AdminResponse.Failure.class);
+        frames.recordFrames(frame -> REQUEST.equals(frame.findAdminRequest()));
+    cluster.executeAdminRequest(REQUEST, AdminResponse.Failure.class);
     majority.forEach(cluster::startNode);
     cluster.waitForFullReplication();
+    beforeDuplicate.run();
 
     frames.replayFrames(duplicates);
     cluster.runFor(ofSeconds(10));
-
-    assertThat(countOperations()).isEqualTo(expectedCount);
-    cluster.executeAdminRequest(request, AdminResponse.Submitted.class);
+    return countOperations() - earlierCount;
   }
 
   private int countOperations() {
