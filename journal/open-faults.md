@@ -74,6 +74,6 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 | 9404912 | Open | [A retirement ended at format version 1](retirement-at-first-format-version.md) |
 | 9415270, 9513563, 9517162, 9520316 | Open | [A new leader of the catalog forgot an accepted loss](accepted-loss-after-election.md) |
 | 9412105, 9504648, 9511711 | Open | A resize was refused below format version 3, where requests between nodes have no fence. Its duplicate started it under a new leader |
-| 9423656 | Wrong check | A queued move failed as documented, because its destination had lost its majority |
+| 9423656 | Check corrected | A queued move failed as documented, because its destination had lost its majority. `OperationRun` accepts that reason only if it names two nodes of the injected loss |
 
 Only the first seed of each row was traced. The others have the same failure after the same events.

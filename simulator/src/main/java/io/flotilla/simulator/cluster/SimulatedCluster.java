@@ -26,6 +26,7 @@ public final class SimulatedCluster {
   private final List<SendListener> sendListeners = new ArrayList<>();
   private final List<BiConsumer<SimulatedNode, byte[]>> frameListeners = new ArrayList<>();
   private final BitSet deletedPartitionIds = new BitSet();
+  private final BitSet lostNodeIds = new BitSet();
   private final RecoveryObserver recoveries = new RecoveryObserver(this);
   private double clientLossProbability;
   private boolean machineDestroyed;
@@ -91,8 +92,16 @@ public final class SimulatedCluster {
   /** Like {@link #destroyNode}, but the machines can return. */
   public void loseNodes(List<SimulatedNode> lostNodes) {
     machineDestroyed = true;
-    lostNodes.forEach(node -> node.setLost(true));
+    for (SimulatedNode node : lostNodes) {
+      node.setLost(true);
+      lostNodeIds.set(node.getNodeId());
+    }
     addNodes(lostNodes.size());
+  }
+
+  /** Returns whether {@link #loseNodes} has included the node, even if it has returned. */
+  public boolean wasNodeLost(int nodeId) {
+    return lostNodeIds.get(nodeId);
   }
 
   public RecoveryObserver getRecoveries() {

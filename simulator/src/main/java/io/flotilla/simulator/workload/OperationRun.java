@@ -9,7 +9,9 @@ import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationRun {
   private static final int EARLY_CANCELLATION_PERIOD = 6;
+  private static final int MAJORITY_SIZE = 2;
   private static final Pattern NODE_SHORTAGE =
       Pattern.compile("^(No node can take the replica|A group needs running nodes)");
   private static final Pattern UNUSABLE_SUCCESSOR =
       Pattern.compile("already has a member of|because it is retiring or retired");
+  private static final Pattern MISSING_QUORUM =
+      Pattern.compile("^The operation needs .+, which has no quorum: nodes ([0-9 ]+) are down");
 
   private final SimulatedCluster cluster;
   private final AdminCaller admin;
@@ -49,6 +54,13 @@ public final class OperationRun {
 
   /** Returns whether a destroyed node or a concurrent operation can have caused {@code reason}. */
   private boolean isFailureExplained(String reason) {
+    Matcher missingQuorum = MISSING_QUORUM.matcher(reason);
+    if (missingQuorum.find()) {
+      return Arrays.stream(missingQuorum.group(1).split(" "))
+              .filter(nodeId -> cluster.wasNodeLost(Integer.parseInt(nodeId)))
+              .count()
+          >= MAJORITY_SIZE;
+    }
     if (spec instanceof OperationSpec.Move move) {
       return reason.startsWith("Group %d is not a data group".formatted(move.toGroup()))
           && overlappingSpecs.stream().anyMatch(OperationSpec.Resize.class::isInstance);
