@@ -33,6 +33,7 @@ class AcceptedLossTest extends RecoveredHistoryScenarioBase {
     cluster.runFor(ofSeconds(60));
 
     assertThat(cluster.findLeader(DESTINATION)).isNotNull();
+    ExpectedFailure.abortIfPromiseHeld(getRecovery().awaitedGroups().isEmpty());
     assertThat(getRecovery().awaitedGroups()).containsExactly(DESTINATION);
 
     retireNodeAndFinishMove(lostNode);

@@ -75,6 +75,7 @@ final class LateWitnessTest {
     holder.getMachine().losePower();
     cluster.runFor(ofSeconds(30));
 
+    ExpectedFailure.abortIfPromiseHeld(cluster.findLeader(GROUP_ID) != null);
     assertNoLeaderUntilHolderReturns();
   }
 

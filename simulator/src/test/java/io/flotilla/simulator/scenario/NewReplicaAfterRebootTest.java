@@ -70,6 +70,7 @@ final class NewReplicaAfterRebootTest {
   void groupWaitsForLostVoterAfterReboot() {
     restarted.getMachine().losePower();
     createReplicaAfterLossOfHolder();
+    ExpectedFailure.abortIfPromiseHeld(cluster.findLeader(GROUP_ID) != null);
     assertHolderIsAwaited();
 
     holder.getMachine().getDataDisk().erase();

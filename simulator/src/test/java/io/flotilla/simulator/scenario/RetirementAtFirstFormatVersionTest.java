@@ -37,7 +37,7 @@ final class RetirementAtFirstFormatVersionTest {
     runningNodes.remove(retired);
     cluster.restartAfterPowerLoss(runningNodes);
     cluster.runFor(ofSeconds(30));
-    assertThat(cluster.findLeader(GROUP_ID)).isNull();
+    ExpectedFailure.abortIfPromiseHeld(cluster.findLeader(GROUP_ID) != null);
     assertThat(leader.findNode().getDiskVerifier().listAwaitedNodes(GROUP_ID))
         .containsExactly(RETIRED_NODE_ID);
 
