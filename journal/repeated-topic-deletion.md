@@ -11,7 +11,9 @@
 
 **Cost.** The deletion of an unknown topic takes one more call to the catalog.
 
-**Still open.** A model-made test of this fix repeated Kafka's request by topic ID, and got `UNKNOWN_TOPIC_ID`. The node no longer has the name, which
-it needs for the ACL and for the catalog (`pending_deletions.retry_by_id`).
+**By topic ID.** A model-made test of this fix repeated Kafka's request by topic ID, and got `UNKNOWN_TOPIC_ID`, because the node no longer has the name.
+It now passes the ID with an empty name, which no topic has, and the catalog looks for that ID among its pending deletions. No ACL applies without a name:
+the request changes nothing, and its answer shows only that the ID is in use, as an authorization error did before. A catalog leader of release 0.2 gives the former answer.
 
-**Tests.** `TopicScenarioTest.nameIsReservedUntilEveryOwnerHasDroppedItsPartitions`, and the case `pending_deletions.retry_by_name`.
+**Tests.** `TopicScenarioTest.nameIsReservedUntilEveryOwnerHasDroppedItsPartitions` and `deletionWithoutNameOnlyWaitsForEarlierDeletionOfThatId`, and the cases
+`pending_deletions.retry_by_name` and `retry_by_id`.

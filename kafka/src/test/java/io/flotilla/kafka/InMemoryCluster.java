@@ -323,7 +323,7 @@ final class InMemoryCluster implements TopicService {
         topics.compute(topic.name(), (_, _) -> applyAction(topic, change.action()));
       }
       results.add(
-          topic == null
+          topic == null && change.topicId() == null
               ? TopicChange.Result.createUnknownTopic(change.name())
               : TopicChange.Result.APPLIED);
     }

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 
 /** The request to change topics, and its handling on the catalog's leader. */
 public final class TopicChanges {
@@ -76,6 +78,7 @@ public final class TopicChanges {
       Request request,
       Map<TopicChange, String> heapErrors,
       String extensionError) {
+    Set<UUID> deletingIds = state.getTopics().collectDeletingIds();
     return new Response(
         state.getTopicsVersion(),
         request.changes().stream()
@@ -84,16 +87,24 @@ public final class TopicChanges {
                     heapErrors.containsKey(change)
                         ? new Result(Outcome.INVALID_VALUE, heapErrors.get(change))
                         : evaluateChange(
-                            state.getTopics(), change, request.validateOnly(), extensionError))
+                            state.getTopics(),
+                            deletingIds,
+                            change,
+                            request.validateOnly(),
+                            extensionError))
             .toList());
   }
 
   private static Result evaluateChange(
-      TopicTable topics, TopicChange change, boolean validateOnly, String extensionError) {
+      TopicTable topics,
+      Set<UUID> deletingIds,
+      TopicChange change,
+      boolean validateOnly,
+      String extensionError) {
     Topic topic = topics.findTopic(change);
     if (topic == null) {
       return change.action() instanceof TopicChange.Delete
-          ? evaluateDeletion(topics, change)
+          ? evaluateDeletion(topics, deletingIds, change)
           : Result.createUnknownTopic(change.name());
     }
     String error = topics.findActionError(topic, change.action());
@@ -108,14 +119,21 @@ public final class TopicChanges {
     return Result.APPLIED;
   }
 
-  private static Result evaluateDeletion(TopicTable topics, TopicChange change) {
-    Topic deleting = topics.findDeletingTopic(change.name());
-    return deleting != null
-            && (change.topicId() == null || deleting.topicId().equals(change.topicId()))
+  private static Result evaluateDeletion(
+      TopicTable topics, Set<UUID> deletingIds, TopicChange change) {
+    boolean pending =
+        change.topicId() == null
+            ? topics.findDeletingTopic(change.name()) != null
+            : deletingIds.contains(change.topicId());
+    // The message repeats only the request, whose sender may have no permission to see the name.
+    return pending
         ? new Result(
             Outcome.UNAVAILABLE,
             "Topic '%s' is being deleted, but a group has not dropped its partitions yet; 'flotilla status' shows the groups without a leader"
-                .formatted(change.name()))
+                .formatted(
+                    change.name().equals(TopicChange.UNKNOWN_NAME)
+                        ? change.topicId()
+                        : change.name()))
         : Result.APPLIED;
   }
 }

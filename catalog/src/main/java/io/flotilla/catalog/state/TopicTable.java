@@ -65,6 +65,11 @@ public final class TopicTable {
     return deletingTopics.get(name);
   }
 
+  /** Returns the IDs of the topics that {@link #findDeletingTopic} finds. */
+  public Set<UUID> collectDeletingIds() {
+    return deletingTopics.values().stream().map(Topic::topicId).collect(Collectors.toSet());
+  }
+
   /** Returns why {@code action} is invalid for {@code topic}, or null. */
   public @Nullable String findActionError(Topic topic, TopicChange.Action action) {
     if (topic.name().equals(OffsetsTopic.NAME)) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *     request cannot affect a later topic of the same name
  */
 public record TopicChange(String name, @Nullable UUID topicId, Action action) {
+  /** No topic has this name. A deletion with it only waits for an earlier one of its topic ID. */
+  public static final String UNKNOWN_NAME = "";
+
   /** What to do. Each action has no effect when it is repeated. */
   public sealed interface Action {}
 

@@ -62,9 +62,10 @@ final class DeleteTopicsHandler implements ApiHandler {
           request.isTopicAllowed(Permission.DESCRIBE, topic.name()) ? topic.name() : null);
       batch.addChange(
           new TopicChange(topic.name(), topic.topicId(), new TopicChange.Delete()), writer);
+    } else if (lookup.confirmed()) {
+      batch.addUnknownTopicId(TopicLookup.convertTopicId(entry.topicId()), writer);
     } else {
-      result.setErrorCode(
-          (lookup.confirmed() ? Errors.UNKNOWN_TOPIC_ID : Errors.REQUEST_TIMED_OUT).code());
+      result.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
     }
     return result;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,18 @@ final class TopicChangeBatch {
       changes.add(change);
       writers.add(writer);
     }
+  }
+
+  /**
+   * Reports {@code topicId}, which the view lacks, as unknown once no deletion of it is pending. It
+   * changes nothing and reveals no name, so it needs no permission.
+   */
+  void addUnknownTopicId(UUID topicId, ResultWriter writer) {
+    changes.add(new TopicChange(TopicChange.UNKNOWN_NAME, topicId, new TopicChange.Delete()));
+    writers.add(
+        (code, message) ->
+            writer.writeResult(
+                code == Errors.NONE.code() ? Errors.UNKNOWN_TOPIC_ID.code() : code, message));
   }
 
   /**

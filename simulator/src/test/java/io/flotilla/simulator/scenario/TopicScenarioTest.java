@@ -10,6 +10,7 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulator.checker.ProducedBatch;
@@ -103,6 +104,29 @@ final class TopicScenarioTest extends ScenarioBase {
         .extracting(AdminResponse.PartitionStatus::endOffset)
         .containsExactly(0L);
     assertThat(getPartitionIds()).containsExactly(clients.getLast().getPartitionId() + 1);
+  }
+
+  @Test
+  void deletionWithoutNameOnlyWaitsForEarlierDeletionOfThatId() {
+    cluster.createTopic(NAME, 3);
+    UUID topicId = describeTopic().topicId();
+    cluster.waitForResult(startDeletion(TopicChange.UNKNOWN_NAME, topicId));
+    assertThat(describeTopic().topicId()).isEqualTo(topicId);
+
+    cluster.listVoters(DESTINATION).forEach(cluster::isolateNode);
+    cluster.waitForResult(startDeletion());
+    assertThat(cluster.waitForResult(startDeletion(TopicChange.UNKNOWN_NAME, topicId)))
+        .isInstanceOfSatisfying(
+            AdminResponse.Failure.class,
+            failure ->
+                assertThat(failure.message()).contains("being deleted").doesNotContain(NAME));
+    assertThat(cluster.waitForResult(startDeletion(TopicChange.UNKNOWN_NAME, new UUID(1, 1))))
+        .isInstanceOf(AdminResponse.TopicDeleted.class);
+
+    cluster.getNetwork().heal();
+    cluster.executeAdminRequest(
+        new AdminRequest.DeleteTopic(TopicChange.UNKNOWN_NAME, topicId),
+        AdminResponse.TopicDeleted.class);
   }
 
   @Test
@@ -212,12 +236,16 @@ final class TopicScenarioTest extends ScenarioBase {
   }
 
   private CompletableFuture<AdminResponse> startDeletion() {
+    return startDeletion(NAME, null);
+  }
+
+  private CompletableFuture<AdminResponse> startDeletion(String name, UUID topicId) {
     CompletableFuture<AdminResponse> response = new CompletableFuture<>();
     cluster
         .getNode(1)
         .findNode()
         .getAdminClient()
-        .execute(new AdminRequest.DeleteTopic(NAME, null), response::complete);
+        .execute(new AdminRequest.DeleteTopic(name, topicId), response::complete);
     return response;
   }
 
