@@ -79,6 +79,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A quorum of full nodes](full-quorum.md)
 - [A listing of consumer groups missed those of a restarted node](group-listing-across-restart.md)
 - [A listing of consumer groups missed those of a node that had lost its link](group-listing-after-link-failure.md)
+- [One failed link stopped the listing of consumer groups](group-listing-with-one-failed-link.md)
 - [Listing the consumer groups failed while any node was down](group-listing-with-node-down.md)
 - [A restored group was unreachable, or served as its own successor](group-restored-beside-running-catalog.md)
 - [An accepted creation put all nodes into a crash loop](heap-limits.md)

@@ -12,5 +12,4 @@
 
 **Tests.** `CommittedOffsetsTest.formerCoordinatorListsItsGroupsForOneMinuteIfDuplicatesAreAllowed` and the case `group_listings.listing_during_link_failure` failed before.
 
-A model-made test of the fix showed its cost: with one failed link 8 s after a change of leader, no listing succeeded in 25 s
-(`group_listings.listing_with_one_failed_link`). We kept the fix, because the earlier listing was wrong without an error.
+This fix at first [failed the listing while one link was down](group-listing-with-one-failed-link.md).

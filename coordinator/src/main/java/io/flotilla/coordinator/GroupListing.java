@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.common.consumer.ConsumerGroupService.GroupSummary;
 import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +39,15 @@ final class GroupListing {
   private static final Endpoint<Request, Response> LIST =
       Endpoint.create("list-consumer-groups", Lane.BULK, Request.class, Response.class);
 
+  /** The recipient passes the request to the partition's leader as {@link #LIST}. */
+  private static final Endpoint<Request, Response> FORWARD =
+      Endpoint.create("forward-group-listing", Lane.BULK, Request.class, Response.class);
+
   private final CoordinatorContext context;
   private final Supplier<List<PartitionCoordinator>> partitions;
   private final long startNanos;
   private @Nullable Messenger messenger;
+  private int forwarderIndex;
 
   GroupListing(CoordinatorContext context, Supplier<List<PartitionCoordinator>> partitions) {
     this.context = context;
@@ -56,6 +64,19 @@ final class GroupListing {
                 .filter(partition -> partition.getPartitionId() == request.partitionId)
                 .findAny()
                 .ifPresent(partition -> listLocalGroups(partition, responder)));
+    newMessenger.serve(
+        FORWARD,
+        (_, request, responder) -> {
+          Route route = context.clusterViews().get().findRoute(request.partitionId);
+          if (route == null) {
+            responder.accept(new Response(null));
+          } else {
+            callLeader(
+                newMessenger,
+                route,
+                response -> responder.accept(response == null ? new Response(null) : response));
+          }
+        });
   }
 
   void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback) {
@@ -78,13 +99,16 @@ final class GroupListing {
                         || partition.isRoutedHere()
                         || partition.findRoute() == null)
             .toList();
-    collectGroups(listedPartitions, 0, new ArrayList<>(), callback);
+    collectGroups(listedPartitions, coversDelay, 0, new ArrayList<>(), new HashSet<>(), callback);
   }
 
+  /** Forwarding follows a timeout, so it outlasts the handover that most clients depend on. */
   private void collectGroups(
       List<PartitionCoordinator> listedPartitions,
+      boolean forwardingAllowed,
       int index,
       List<GroupSummary> groups,
+      Set<Integer> unreachableNodeIds,
       Consumer<GroupResult<List<GroupSummary>>> callback) {
     if (index == listedPartitions.size()) {
       callback.accept(GroupResult.createSuccess(groups));
@@ -99,7 +123,13 @@ final class GroupListing {
             callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
           } else {
             groups.addAll(response.groups);
-            collectGroups(listedPartitions, index + 1, groups, callback);
+            collectGroups(
+                listedPartitions,
+                forwardingAllowed,
+                index + 1,
+                groups,
+                unreachableNodeIds,
+                callback);
           }
         };
     Route route = partition.findRoute();
@@ -109,10 +139,65 @@ final class GroupListing {
       listLocalGroups(partition, collector::handleResponse);
     } else if (messenger == null || context.getFormatVersion() < MIN_FORMAT_VERSION) {
       callback.accept(GroupResult.createFailure(GroupError.NOT_COORDINATOR));
+    } else if (forwardingAllowed) {
+      callOrForward(messenger, route, unreachableNodeIds, collector);
     } else {
-      var request = new Request(partition.getPartitionId());
-      messenger.call(route.leaderNodeId(), LIST, request, CALL_TIMEOUT_NANOS, collector);
+      callLeader(messenger, route, collector);
     }
+  }
+
+  private static void callLeader(
+      Messenger messenger, Route route, Messenger.Callback<Response> callback) {
+    messenger.call(
+        route.leaderNodeId(), LIST, new Request(route.partitionId()), CALL_TIMEOUT_NANOS, callback);
+  }
+
+  /** {@code unreachableNodeIds} limits a listing to one timeout for each leader. */
+  private void callOrForward(
+      Messenger peers,
+      Route route,
+      Set<Integer> unreachableNodeIds,
+      Messenger.Callback<Response> callback) {
+    if (unreachableNodeIds.contains(route.leaderNodeId())) {
+      forwardRequest(peers, route, callback);
+      return;
+    }
+    callLeader(
+        peers,
+        route,
+        response -> {
+          if (response == null) {
+            unreachableNodeIds.add(route.leaderNodeId());
+            forwardRequest(peers, route, callback);
+          } else {
+            callback.handleResponse(response);
+          }
+        });
+  }
+
+  /** Tries one third node. After a failure, the client's retry gets the next one. */
+  private void forwardRequest(Messenger peers, Route route, Messenger.Callback<Response> callback) {
+    List<Integer> nodeIds =
+        context.clusterViews().get().getBrokers().stream()
+            .map(ClusterView.Broker::nodeId)
+            .filter(nodeId -> nodeId != context.nodeId() && nodeId != route.leaderNodeId())
+            .toList();
+    if (nodeIds.isEmpty()) {
+      callback.handleResponse(null);
+      return;
+    }
+    int index = forwarderIndex % nodeIds.size();
+    peers.call(
+        nodeIds.get(index),
+        FORWARD,
+        new Request(route.partitionId()),
+        CALL_TIMEOUT_NANOS,
+        response -> {
+          if (response == null || response.groups == null) {
+            forwarderIndex = index + 1;
+          }
+          callback.handleResponse(response);
+        });
   }
 
   private static void listLocalGroups(PartitionCoordinator partition, Consumer<Response> callback) {

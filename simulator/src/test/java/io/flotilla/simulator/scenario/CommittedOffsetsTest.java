@@ -357,6 +357,26 @@ final class CommittedOffsetsTest {
   }
 
   @Test
+  void formerCoordinatorListsItsGroupsWithoutLinkToItsSuccessor() {
+    consumers.commitOffset(17);
+    Target former = consumers.findCoordinator();
+    var listing = createListing(/* duplicatesAllowed= */ true);
+    cluster.waitForSuccess(submitMove());
+    cluster.runFor(ofSeconds(8));
+
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(former.node().getMachine().getAddress()),
+            List.of(consumers.findCoordinator().node().getMachine().getAddress()));
+    assertThat(consumers.callTarget(former, listing).value()).hasSize(1);
+
+    cluster.isolateNode(former.node());
+    assertThat(consumers.callTarget(former, listing).error())
+        .isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @Test
   void restartedCoordinatorStillListsItsGroupsForThirtySeconds() {
     consumers.commitOffset(17);
     SimulatedNode node = consumers.findCoordinator().node();
