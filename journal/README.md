@@ -143,6 +143,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Nodes kept outdated addresses of their peers](outdated-peer-addresses.md)
 - [DescribeConfigs returned the former retention](outdated-retention-in-describe-configs.md)
 - [Nodes that were cut off together reported an old partition count](partition-count-of-cut-off-pair.md)
+- [An extension was acknowledged that a group's majority had missed](extension-missed-by-a-group.md)
 - [Two permanent errors of idempotent producers that remain](permanent-errors-of-idempotent-producers.md)
 - [Extensions on one connection run in series (open)](pipelined-extensions.md)
 - [The command failed on a problem kind of a later release](problem-kind-of-later-release.md)

@@ -14,9 +14,8 @@ Refusing on every isolated node was not built: without the catalog, that include
 **Cost.** Metadata of producers and consumers takes a ReadIndex round on an isolated node, and 1 s if a topic has no reachable owner. A client that knows only
 nodes without any such owner gets no routes, even if it could reach the leaders. No format or message changes.
 
-**Still open.** The old count is served for the 4 s until a node counts as isolated, and on a side of the cut that has a data group's majority. That side receives the
-same messages whether the catalog is down or has extended a topic. In the first case it must give routes, and Metadata has no routes without a count. Only an
-extension that every owner records before the catalog shows it would close this. It needs a new stored state in both, and was not built.
+**Limit.** This left the old count for the 4 s until a node counts as isolated, and on a side of the cut that has a data group's majority.
+[The extension now waits for both](extension-missed-by-a-group.md).
 
 **Tests.** `ControlApiTest.isolatedNodeGivesPartitionCountOnlyIfCatalogOrOwnerAnswers` and the case `cut_off_nodes.partition_count` fail without the fix.
-`routes_of_spare_node_without_catalog` checks the availability, and `partition_count_at_owner` is expected to fail.
+`routes_of_spare_node_without_catalog` checks the availability.

@@ -1,11 +1,12 @@
 """Nodes 4 and 5 reach each other but not the catalog. A control run leaves their links intact."""
 
+import struct
 import time
 
 from cases.security import create_basic_headers, start_secure_cluster
-from harness import users, wire
+from harness import network, users, wire
 from harness.drivers import start_kafkajs
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import poll_until, wait_until
 
 
@@ -22,12 +23,19 @@ def send_with_kafkajs(node, partition):
     return [b"kafkajs"] if kafkajs.read_line().startswith("success") else []
 
 
-def check_missed_extension(cluster):
+def check_missed_extension(cluster, is_refusal_allowed=False):
     """Both miss `topic extend`. kafkajs knows only node 4, and sends to the new partition."""
     time.sleep(3)
     cut_off_pair(cluster)
     time.sleep(3)
-    cluster.run_command("topic extend auth --partitions 2")
+    command = "topic extend auth --partitions 2"
+    if not is_refusal_allowed or cluster.is_control:
+        cluster.run_command(command)
+    elif cluster.try_command(command).returncode:
+        check_equal(len(cluster.list_partitions("auth")), 1)
+        check_equal(send_with_kafkajs(cluster.nodes[4], 0), [b"kafkajs"])
+        network.set_rules([])
+        cluster.run_command(command)
     expected = send_with_kafkajs(cluster.nodes[4], 1)
     check_equal(list(wire.read_values(cluster, 1).values()), expected)
 
@@ -46,7 +54,33 @@ def test_partition_count_at_owner(cluster):
     cluster.create_topic("auth")
     if cluster.list_partitions("auth")[0]["group"] != 2:
         cluster.run_command("move auth:0 --to-group 2 --wait")
-    check_missed_extension(cluster)
+    check_missed_extension(cluster, is_refusal_allowed=True)
+
+
+@mark_slow
+def test_partition_count_at_other_group(cluster):
+    """The pair is a majority of a group that does not own the topic."""
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth")
+    if cluster.list_partitions("auth")[0]["group"] != 1:
+        cluster.run_command("move auth:0 --to-group 1 --wait")
+    check_missed_extension(cluster, is_refusal_allowed=True)
+
+
+def test_partition_count_in_listing(cluster):
+    """Node 4 gets the request with which kafka-python lists all topics."""
+    cluster.initialize(5, 1)
+    cluster.create_topic("auth")
+    time.sleep(3)
+    cut_off_pair(cluster)
+    cluster.run_command("topic extend auth --partitions 2", node_ids=[1])
+    with wire.KafkaConnection(cluster.nodes[4], 30) as connection:
+        response = connection.call_api(wire.METADATA, 1, struct.pack(">i", -1))
+    topic_offset = response.index(b"\0\4auth") - 2
+    error_code, partition_count = struct.unpack_from(">h7xi", response, topic_offset)
+    check_promise(
+        error_code or partition_count == 2, "an error or 2 partitions", f"{partition_count=}"
+    )
 
 
 @mark_slow

@@ -54,6 +54,7 @@ public final class AdminClient implements TopicService {
   private final Messenger messenger;
   private final Scheduler scheduler;
   private final TopicClient topics;
+  private final TopologyBarrier barrier;
   private final UpgradeClient upgrades;
   private final TopicNameResolver topicNames;
   private final KnownSurvivors catalogSurvivors;
@@ -66,6 +67,7 @@ public final class AdminClient implements TopicService {
     this.scheduler = scheduler;
     this.upgrades = new UpgradeClient(cluster, messenger);
     this.topics = new TopicClient(cluster, scheduler);
+    this.barrier = new TopologyBarrier(cluster, messenger, scheduler);
     this.topicNames = new TopicNameResolver(cluster, scheduler, topics, messenger.getLocalNodeId());
     this.catalogSurvivors = new KnownSurvivors();
     this.sender = RequestSender.LOCAL;
@@ -78,6 +80,7 @@ public final class AdminClient implements TopicService {
     this.scheduler = parent.scheduler;
     this.upgrades = parent.upgrades;
     this.topics = parent.topics;
+    this.barrier = parent.barrier;
     this.topicNames = parent.topicNames;
     this.catalogSurvivors = parent.catalogSurvivors;
     this.sender = sender;
@@ -142,7 +145,7 @@ public final class AdminClient implements TopicService {
       List<TopicChange> changes,
       boolean validateOnly,
       Consumer<List<TopicChange.Result>> callback) {
-    new TopicChangeCall(cluster, scheduler, topics, createCaller(), validateOnly, callback)
+    new TopicChangeCall(cluster, scheduler, topics, barrier, createCaller(), validateOnly, callback)
         .startCall(changes);
   }
 

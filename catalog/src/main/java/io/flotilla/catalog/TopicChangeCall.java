@@ -14,8 +14,10 @@ import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class TopicChangeCall {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final TopicClient topics;
+  private final TopologyBarrier barrier;
   private final FencedCaller caller;
   private final boolean validateOnly;
   private final Consumer<List<Result>> callback;
@@ -45,6 +48,9 @@ final class TopicChangeCall {
   /** The completed extensions whose new partitions have no leader yet, with the same keys. */
   private final NavigableMap<Integer, TopicChange> unroutedChanges = new TreeMap<>();
 
+  /** The indexes of all extensions, unless they are only validated. */
+  private final List<Integer> extensionIndexes = new ArrayList<>();
+
   private long topicsVersion;
 
   /** Until then, a node that has just been cut off can report a former partition count. */
@@ -54,12 +60,14 @@ final class TopicChangeCall {
       Cluster cluster,
       Scheduler scheduler,
       TopicClient topics,
+      TopologyBarrier barrier,
       FencedCaller caller,
       boolean validateOnly,
       Consumer<List<Result>> callback) {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.topics = topics;
+    this.barrier = barrier;
     this.caller = caller;
     this.validateOnly = validateOnly;
     this.callback = callback;
@@ -72,7 +80,8 @@ final class TopicChangeCall {
         current -> {
           if (current) {
             changes.forEach(change -> results.add(resolveChange(change)));
-            advanceCall();
+            topicsVersion = cluster.getTopology().topicsVersion();
+            checkContact();
           } else if (getRemainingNanos() > 0) {
             scheduler.schedule(RETRY_INTERVAL_NANOS, () -> startCall(changes));
           } else {
@@ -81,9 +90,33 @@ final class TopicChangeCall {
         });
   }
 
+  /** Withholds the extensions that the majority of a group would miss. */
+  private void checkContact() {
+    List<Integer> indexes = extensionIndexes.stream().filter(pendingChanges::containsKey).toList();
+    if (indexes.isEmpty()) {
+      advanceCall();
+      return;
+    }
+    barrier.waitForContact(
+        deadlineNanos,
+        missingNodeIds -> {
+          if (!missingNodeIds.isEmpty()) {
+            indexes.forEach(pendingChanges::remove);
+            failChanges(
+                indexes,
+                "An extension needs a majority of every group, but nodes %s do not answer"
+                    .formatted(missingNodeIds));
+          }
+          advanceCall();
+        });
+  }
+
   /** Returns the result that stands unless the catalog gives another. */
   private Result resolveChange(TopicChange change) {
     Topic topic = cluster.getView().getTopics().get(change.name());
+    if (change.action() instanceof TopicChange.Extend && !validateOnly) {
+      extensionIndexes.add(results.size());
+    }
     // Without an ID, a deletion only waits for an earlier one of that name.
     if (change.topicId() != null
         || (topic == null && change.action() instanceof TopicChange.Delete)) {
@@ -118,11 +151,6 @@ final class TopicChangeCall {
       scheduler.schedule(RETRY_INTERVAL_NANOS, this::advanceCall);
       return;
     }
-    long delayNanos = earliestAnswerNanos - scheduler.getNanoTime();
-    if (delayNanos > 0) {
-      scheduler.schedule(delayNanos, this::advanceCall);
-      return;
-    }
     unroutedChanges.forEach(
         (index, change) ->
             results.set(
@@ -131,7 +159,38 @@ final class TopicChangeCall {
                     Outcome.UNAVAILABLE,
                     "Topic '%s' is extended, but not all its partitions have a leader yet"
                         .formatted(change.name()))));
-    callback.accept(results);
+    confirmExtensions();
+  }
+
+  /** UNCHANGED waits too, because it can answer the retry of an extension that did not finish. */
+  private void confirmExtensions() {
+    Set<Outcome> outcomes = EnumSet.of(Outcome.APPLIED, Outcome.UNCHANGED);
+    List<Integer> indexes =
+        extensionIndexes.stream()
+            .filter(index -> outcomes.contains(results.get(index).outcome()))
+            .toList();
+    if (indexes.isEmpty()) {
+      callback.accept(results);
+      return;
+    }
+    barrier.waitForVersion(
+        topicsVersion,
+        deadlineNanos,
+        missingNodeIds -> {
+          if (!missingNodeIds.isEmpty()) {
+            failChanges(
+                indexes,
+                "The topic has that many partitions, but nodes %s have not confirmed the count; send the request again"
+                    .formatted(missingNodeIds));
+          }
+          scheduler.schedule(
+              Math.max(0, earliestAnswerNanos - scheduler.getNanoTime()),
+              () -> callback.accept(results));
+        });
+  }
+
+  private void failChanges(List<Integer> indexes, String message) {
+    indexes.forEach(index -> results.set(index, new Result(Outcome.UNAVAILABLE, message)));
   }
 
   private void handleResponse(TopicChanges.@Nullable Response response) {

@@ -12,6 +12,7 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
@@ -94,6 +95,10 @@ final class FakeNode implements Cluster.Listener {
     messenger.serve(
         ControlEndpoints.DELETE_REPLICA,
         (_, request, responder) -> responder.accept(deleteReplica(request)));
+    messenger.serve(
+        Recovery.INSPECT,
+        (_, _, responder) ->
+            responder.accept(new Recovery.Inspection(membership.getTopology().version(), null, 0)));
     process
         .getScheduler()
         .scheduleRepeatedly(Duration.ofMillis(20).toNanos(), this::updateCatalogReplica);

@@ -1,0 +1,140 @@
+package io.flotilla.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.Recovery;
+import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Waits until no node gives producers the partition counts of an earlier topology. Nodes that are
+ * cut off with the majority of any group keep giving those of all topics, so every such majority
+ * must include a node with the new topology.
+ *
+ * <p>A callback gets an empty list, or at the deadline the IDs of the nodes that have not
+ * confirmed.
+ */
+final class TopologyBarrier {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** Exceeds the time after which cut-off nodes without any group's majority count as isolated. */
+  private static final long ISOLATION_NANOS = SECONDS.toNanos(5);
+
+  private final Cluster cluster;
+  private final Messenger messenger;
+  private final Scheduler scheduler;
+  private long confirmedVersion = -1;
+
+  TopologyBarrier(Cluster cluster, Messenger messenger, Scheduler scheduler) {
+    this.cluster = cluster;
+    this.messenger = messenger;
+    this.scheduler = scheduler;
+  }
+
+  /** Waits until enough nodes answer for {@link #waitForVersion} to succeed. */
+  void waitForContact(long deadlineNanos, Consumer<List<Integer>> callback) {
+    new Call(/* version= */ 0, /* waitsForExpiry= */ false, deadlineNanos, callback).checkNodes();
+  }
+
+  void waitForVersion(long version, long deadlineNanos, Consumer<List<Integer>> callback) {
+    if (version <= confirmedVersion) {
+      callback.accept(List.of());
+      return;
+    }
+    Consumer<List<Integer>> completion =
+        missingNodeIds -> {
+          if (missingNodeIds.isEmpty()) {
+            confirmedVersion = Math.max(confirmedVersion, version);
+          }
+          callback.accept(missingNodeIds);
+        };
+    new Call(version, /* waitsForExpiry= */ true, deadlineNanos, completion).checkNodes();
+  }
+
+  /** Returns how long that many nodes can keep serving their view without any other node. */
+  private static long getExpiryNanos(int missingNodeCount) {
+    return missingNodeCount == 1 ? ClusterView.RECENCY_NANOS : ISOLATION_NANOS;
+  }
+
+  private final class Call {
+    private final long version;
+    private final boolean waitsForExpiry;
+    private final long deadlineNanos;
+    private final Consumer<List<Integer>> callback;
+    private final Set<Integer> queriedNodeIds = new HashSet<>();
+    private final Set<Integer> confirmedNodeIds = new HashSet<>();
+    private long lastConfirmationNanos = scheduler.getNanoTime();
+
+    Call(
+        long version,
+        boolean waitsForExpiry,
+        long deadlineNanos,
+        Consumer<List<Integer>> callback) {
+      this.version = version;
+      this.waitsForExpiry = waitsForExpiry;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+
+    void checkNodes() {
+      Topology topology = cluster.getTopology();
+      // A retired node can still be a voter.
+      List<Integer> missingNodeIds =
+          Stream.concat(
+                  Topologies.listUnretiredNodeIds(topology).stream(),
+                  topology.groups().stream().flatMap(group -> group.voterNodeIds().stream()))
+              .distinct()
+              .filter(nodeId -> !confirmedNodeIds.contains(nodeId))
+              .toList();
+      long nowNanos = scheduler.getNanoTime();
+      boolean delayElapsed =
+          !waitsForExpiry
+              || nowNanos - lastConfirmationNanos >= getExpiryNanos(missingNodeIds.size());
+      if (missingNodeIds.isEmpty()
+          || (delayElapsed && topology.groups().stream().noneMatch(this::hasUnconfirmedMajority))) {
+        callback.accept(List.of());
+      } else if (nowNanos - deadlineNanos >= 0) {
+        callback.accept(missingNodeIds);
+      } else {
+        missingNodeIds.forEach(this::queryNode);
+        scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkNodes);
+      }
+    }
+
+    private boolean hasUnconfirmedMajority(Topology.Group group) {
+      List<Integer> nodeIds = group.voterNodeIds();
+      return 2 * nodeIds.stream().filter(confirmedNodeIds::contains).count() < nodeIds.size();
+    }
+
+    private void queryNode(int nodeId) {
+      if (!queriedNodeIds.add(nodeId)) {
+        return;
+      }
+      messenger.call(
+          nodeId,
+          Recovery.INSPECT,
+          new Recovery.InspectReplica(Topology.CATALOG_GROUP_ID),
+          CALL_TIMEOUT_NANOS,
+          inspection -> {
+            if (inspection != null && inspection.topologyVersion() >= version) {
+              confirmedNodeIds.add(nodeId);
+              lastConfirmationNanos = scheduler.getNanoTime();
+            } else {
+              scheduler.schedule(RETRY_INTERVAL_NANOS, () -> queriedNodeIds.remove(nodeId));
+            }
+          });
+    }
+  }
+}
