@@ -57,6 +57,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A restore test on a node's machine made its disk count as restored](copy-on-same-machine.md)
 - [A recovered group gained a fourth voter](fourth-voter.md)
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)
+- [A renumbered batch was stored behind its uncommitted original](renumbered-batch-behind-its-original.md)
 - [A repeated deletion reported a topic as absent that still took appends](repeated-topic-deletion.md)
 - [A backup voted after its node had been isolated at another address](restore-after-isolation.md)
 - [`createTopics` of our client created nothing](creation-after-outdated-listing.md)

@@ -27,7 +27,7 @@ epoch with the producer's five latest, and refuses an equal one with `UNKNOWN_SE
 **Cost.** An invalid batch fails one retry backoff later. The first batch of a new epoch reads up to five batches. A new batch that really
 equals one of them fails. Since that raises the epoch again, the comparison ends 32 epochs after the stored one. No format changes.
 
-**Limit.** The leader compares before it proposes, so it misses an original that is still uncommitted in its own log.
+**First version.** It [missed an original that was still uncommitted](renumbered-batch-behind-its-original.md).
 
 **Tests.** `ProduceTest.idempotentBatchBehindOthersIsRefusedPermanentlyOnlyAtItsRetry`, and in `ProducerScenarioTest`
 `storedBatchesThatAreRenumberedForNewEpochAreRefused` (stored again before the fix) and `newEpochTakesOtherRecordsAtOnceAndEqualOnesEventually`.

@@ -7,7 +7,7 @@ from confluent_kafka import KafkaException
 
 from harness import network, wire
 from harness.drivers import start_java
-from harness.librdkafka import create_producer
+from harness.librdkafka import FAILOVER_SETTINGS, create_producer
 from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import check_condition, log_event, wait_until
 
@@ -143,6 +143,31 @@ def test_oversized_record_in_librdkafka(cluster):
     producer.flush(60)
     logs = [list(wire.read_values(cluster, partition).values()) for partition in failing[:4]]
     check_equal(logs, [[b"first", b"second"]] * 4)
+
+
+def test_oversized_record_during_slow_commit(cluster):
+    """librdkafka renumbers a batch whose original waits 2 s for its fsync."""
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", 2)
+    slow_partition, other_partition = (cluster.find_partition("auth", group) for group in (1, 2))
+    producer = create_producer(cluster, FAILOVER_SETTINGS | {"message.max.bytes": 4_000_000})
+    for partition in range(2):
+        producer.produce("auth", "first", partition=partition)
+    producer.flush(30)
+    delays = [node.delay_wal_syncs(2000) for node in cluster.list_followers()]
+    time.sleep(1)
+    producer.produce("auth", "second", partition=slow_partition)
+    time.sleep(0.1)
+    if not cluster.is_control:
+        producer.produce("auth", b"x" * 1_500_000, partition=other_partition)
+    time.sleep(2)
+    for delay in delays:
+        delay.terminate()
+    producer.flush(60)
+    producer.produce("auth", "third", partition=slow_partition)
+    producer.flush(60)
+    values = list(wire.read_values(cluster, slow_partition).values())
+    check_equal(values, [b"first", b"second", b"third"])
 
 
 def add_producers(node, producer_count):

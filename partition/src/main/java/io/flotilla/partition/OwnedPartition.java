@@ -258,6 +258,13 @@ public final class OwnedPartition {
     return producers.mayHaveExpired(producerId);
   }
 
+  /** Returns whether the epoch of {@code batch} exceeds its producer's, which is 0 if unknown. */
+  public boolean hasNewEpoch(byte[] batch) {
+    int row = producers.findRow(RecordBatches.getProducerId(batch, 0));
+    return RecordBatches.getProducerEpoch(batch, 0)
+        > (row == ProducerTable.NO_ROW ? 0 : producers.getEpoch(row));
+  }
+
   /** Returns the offsets of the batches that {@code batch} can repeat if it begins a new epoch. */
   public LongList findBatchesOfFormerEpoch(byte[] batch) {
     return producers.findBatchesOfFormerEpoch(

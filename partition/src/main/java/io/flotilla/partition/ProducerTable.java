@@ -230,7 +230,7 @@ final class ProducerTable {
     return endOffset - ((endOffset - (batch >>> COUNT_BITS)) & OFFSET_MASK);
   }
 
-  private short getEpoch(int row) {
+  short getEpoch(int row) {
     return (short) (words[row * ROW_WORDS + SEQUENCE_WORD] >> 32);
   }
 

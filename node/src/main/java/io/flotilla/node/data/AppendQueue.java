@@ -11,6 +11,7 @@ import io.flotilla.partition.OwnedPartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class AppendQueue {
   private static final class Burst {
     final AppendCommand command = new AppendCommand();
     final List<LogService.AppendCallback> callbacks = new ArrayList<>();
+    final ArrayDeque<Consumer<Boolean>> barriers = new ArrayDeque<>(0);
     int newProducerCount;
     long precedingBytes;
     long createdNanos;
@@ -41,6 +43,12 @@ final class AppendQueue {
       return directAppendsFailed
           ? (int) callbacks.stream().filter(ForwardedAppendCallback.class::isInstance).count()
           : callbacks.size();
+    }
+
+    void completeBarriers(boolean applied) {
+      while (!barriers.isEmpty()) {
+        barriers.removeFirst().accept(applied);
+      }
     }
 
     boolean isExpired(long nowNanos) {
@@ -64,6 +72,9 @@ final class AppendQueue {
   /** The total size so far of the batches whose timeout is short enough for a refusal. */
   private long enqueuedBytes;
 
+  /** A burst that has expired from {@link #proposed} can still be applied. */
+  private long lastProposedIndex;
+
   AppendQueue(
       NodeContext context,
       Replica replica,
@@ -83,6 +94,25 @@ final class AppendQueue {
       callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
       return;
     }
+    Burst burst = getOrCreateBurst();
+    burst.command.addBatch(partitionId, batch);
+    burst.callbacks.add(callback);
+    if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
+      enqueuedBytes += batch.length;
+    }
+    burst.newProducerCount += newProducer ? 1 : 0;
+  }
+
+  /** See {@link DataGroup#awaitEnqueuedAppends}. The barrier's entry can have no batch. */
+  void enqueueBarrier(Consumer<Boolean> callback) {
+    if (unproposed.isEmpty() && replica.getAppliedIndex() >= lastProposedIndex) {
+      callback.accept(true);
+    } else {
+      getOrCreateBurst().barriers.add(callback);
+    }
+  }
+
+  private Burst getOrCreateBurst() {
     Burst burst = unproposed.peekLast();
     if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
       burst = new Burst();
@@ -92,12 +122,7 @@ final class AppendQueue {
       unproposed.add(burst);
       replica.requestFlush();
     }
-    burst.command.addBatch(partitionId, batch);
-    burst.callbacks.add(callback);
-    if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
-      enqueuedBytes += batch.length;
-    }
-    burst.newProducerCount += newProducer ? 1 : 0;
+    return burst;
   }
 
   /**
@@ -133,6 +158,7 @@ final class AppendQueue {
           replica.proposeEntry(
               burst.command.encode(
                   context.getSteadyClockMillis(), context.getTuning().segmentBytes()));
+      lastProposedIndex = burst.index;
       while (!proposed.isEmpty() && proposed.getLast().index >= burst.index) {
         failBurst(proposed.removeLast(), LogError.OUTCOME_UNKNOWN);
       }
@@ -177,6 +203,9 @@ final class AppendQueue {
 
   /** Releases the applied entry, which an idle group would otherwise keep in memory. */
   void endEntry() {
+    if (applying != null) {
+      applying.completeBarriers(true);
+    }
     applying = null;
   }
 
@@ -219,6 +248,7 @@ final class AppendQueue {
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         redirectAppend(burst, batchIndex);
       }
+      burst.completeBarriers(false);
     }
   }
 
@@ -258,6 +288,7 @@ final class AppendQueue {
       return;
     }
     burst.directAppendsFailed = true;
+    burst.completeBarriers(false);
     for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
       LogService.AppendCallback callback = burst.callbacks.get(batchIndex);
       if (!(callback instanceof ForwardedAppendCallback)) {
@@ -271,5 +302,6 @@ final class AppendQueue {
   private void failBurst(Burst burst, LogError error) {
     context.getMetrics().recordAppendErrors(error, burst.countOpenAppends());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
+    burst.completeBarriers(false);
   }
 }

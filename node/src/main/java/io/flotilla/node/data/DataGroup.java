@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,14 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Nullable LeaderDrivers getDrivers() {
     return drivers;
+  }
+
+  /**
+   * On the leader: calls back with true when every append that has been enqueued so far is applied
+   * or refused, or with false if that is unknown.
+   */
+  public void awaitEnqueuedAppends(Consumer<Boolean> callback) {
+    appends.enqueueBarrier(callback);
   }
 
   /** On the leader: returns the route of an owned partition. */

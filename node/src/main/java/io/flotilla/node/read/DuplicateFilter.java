@@ -64,9 +64,8 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
       new Check(group, partition, batch, callback).searchOriginal();
       return true;
     }
-    if (RecordBatches.getBaseSequence(batch, 0) == 0 && partition.hasProducer(producerId)) {
-      new Check(group, partition, batch, callback)
-          .compareBatches(partition.findBatchesOfFormerEpoch(batch).iterator());
+    if (RecordBatches.getBaseSequence(batch, 0) == 0 && partition.hasNewEpoch(batch)) {
+      group.awaitEnqueuedAppends(new Check(group, partition, batch, callback)::compareFormerEpoch);
       return true;
     }
     return false;
@@ -123,6 +122,16 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
     @Override
     public void compareRecords(byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
       callback.compareRecords(retry, storedBatch, resultHandler);
+    }
+
+    /** The original of a renumbered batch can have been among the enqueued appends. */
+    void compareFormerEpoch(boolean enqueuedAppendsApplied) {
+      if (enqueuedAppendsApplied
+          && partition.equals(group.getState().findPartition(key.partitionId))) {
+        compareBatches(partition.findBatchesOfFormerEpoch(batch).iterator());
+      } else {
+        failAppend(LogError.UNAVAILABLE);
+      }
     }
 
     /**

@@ -108,6 +108,40 @@ final class ProducerScenarioTest extends ScenarioBase {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void renumberedBatchIsRefusedIfItsOriginalIsUncommitted(int earlierBatchCount) {
+    client.changeProducerId();
+    client.appendBatches(earlierBatchCount);
+    SimulatedNode leader = client.findLeader();
+    ProducedBatch batch = client.createBatch();
+
+    var original = client.sendAppend(leader, batch);
+    var renumbered = client.tryAppend(leader, batch.withEpoch(1, 0));
+
+    assertThat(renumbered.error()).isEqualTo(LogError.POSSIBLE_DUPLICATE);
+    assertThat(original.resultNow().error()).isEqualTo(LogError.NONE);
+  }
+
+  @Test
+  void newEpochCanBeRetriedIfLeaderIsDeposedDuringItsCheck() {
+    ScenarioClient other = cluster.createTopic("other", 1).getFirst();
+    other.appendBatches(1);
+    SimulatedNode leader = other.findLeader();
+    int groupId = leader.findNode().getClusterView().findRoute(other.getPartitionId()).groupId();
+    cluster.isolateNode(leader);
+    var _ = other.sendAppend(leader, other.createBatch());
+    ProducedBatch batch = other.createBatch().withEpoch(1, 0);
+
+    assertThat(other.tryAppend(leader, batch).error()).isEqualTo(LogError.UNAVAILABLE);
+
+    cluster.getNetwork().heal();
+    cluster.waitForFullReplication();
+    cluster.transferLeadership(groupId, leader);
+    var _ = other.sendAppend(leader, other.createFillerBatch());
+    assertThat(other.tryAppend(leader, batch).error()).isEqualTo(LogError.NONE);
+  }
+
   @Test
   void newEpochTakesOtherRecordsAtOnceAndEqualOnesEventually() {
     ScenarioClient other = cluster.createTopic("other", 1).getFirst();
