@@ -88,6 +88,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A recovery gave up history that a stopped voter had](history-on-down-voter.md)
 - [A returning node deleted history that a recovery had given up](history-on-returning-node.md)
 - [A hung disk blocked operations and repairs](hung-disks-in-operations.md)
+- [One slow disk delayed all appends during a replacement](slow-disk-beside-outgoing-voter.md)
 - [Leadership transfers restarted the controller's timers](transfers-restart-controller-timers.md)
 - [A hung state disk let the WAL grow](hung-state-disk.md)
 - [An idempotent kafkajs fails permanently after a restart (open)](idempotent-kafkajs-in-restart.md)

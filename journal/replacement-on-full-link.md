@@ -18,7 +18,7 @@ within 45 s, and the present one all four in 22 to 36 s.
 **Not built.** Sending the learner only committed entries: it would still take a third of the link. Feeding it from a follower needs a new protocol.
 
 **Cost.** On such a link, appends take 300 ms or more until the suspension begins. During it, new entries are on a majority and the learner, but not on the outgoing
-voter, so after another voter's failure that one must catch up before the group commits again. A remaining voter that lags by up to 1 s
-would delay appends for the rest of the suspension; five tests with a slow voter did not show that.
+voter, so after another voter's failure that one must catch up before the group commits again. A [slow remaining voter](slow-disk-beside-outgoing-voter.md)
+can delay appends during it.
 
 **Tests.** `FullLinkTest`, and the case `overload.replacement_on_busy_link`.

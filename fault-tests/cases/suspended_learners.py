@@ -4,7 +4,7 @@ import time
 
 from harness import network
 from harness.bench import NO_READERS, Bench
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import wait_until
 
 
@@ -25,3 +25,33 @@ def test_voter_dies_during_replacement(cluster):
     time.sleep(0.5)
     cluster.kill_nodes([leader.node_id])
     check_equal(cluster.wait_for_operation(operation_id, 90).get("state"), "succeeded")
+
+
+@mark_slow
+def test_slow_disk_beside_outgoing_voter(cluster):
+    """One follower's fsyncs take 400 ms. The other is replaced, and pauses once for 0.6 s."""
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    flags = f"--partitions 8 --clients 8 --rate 200 --warmup 2s {NO_READERS}"
+    bench = Bench(cluster, "load", flags).wait_for_steady_phase()
+    slow, outgoing = cluster.list_followers()
+    delay = slow.delay_wal_syncs(400)
+    time.sleep(2)
+    cluster.submit_operation(type="replace_node", node=outgoing.node_id, with_node=4)
+    time.sleep(5)
+    if not cluster.is_control:
+        outgoing.pause_process()
+        time.sleep(0.6)
+        outgoing.resume_process()
+    time.sleep(3)
+    bench.begin_phase("after")
+    time.sleep(15)
+    bench.begin_phase("last")
+    delay.kill()
+    p50_ms = float(bench.collect_phases()["after"]["p50_ms"])
+    verified = bench.is_history_valid()
+    check_promise(
+        p50_ms < 100 and verified,
+        "a median below 100 ms from 3 s after the pause",
+        f"{p50_ms=} {verified=}",
+    )

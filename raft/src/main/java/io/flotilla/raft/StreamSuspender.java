@@ -1,5 +1,6 @@
 package io.flotilla.raft;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ final class StreamSuspender {
   /** The validity of a request for a replacement, which is repeated unless it is paused. */
   private static final int REQUEST_INTERVAL_COUNT = 3;
 
+  /** A lag that outlasts this has another cause than the link, such as a slow disk. */
+  private static final int LAG_TOLERANCE_INTERVAL_COUNT = 3;
+
   private record Replacement(Member voter, Member learner, long expiryNanos) {}
 
   private final ReplicaContext context;
@@ -23,6 +27,7 @@ final class StreamSuspender {
   private @Nullable Replacement replacement;
   private long learnerSuspensionEndNanos = Long.MIN_VALUE;
   private long voterSuspensionEndNanos = Long.MIN_VALUE;
+  private long lagToleranceEndNanos = Long.MIN_VALUE;
 
   StreamSuspender(ReplicaContext context, Replicator replicator) {
     this.context = context;
@@ -42,16 +47,25 @@ final class StreamSuspender {
     }
     long nowNanos = context.getNowNanos();
     RaftOptions options = context.options();
+    if (replacement != null && testOtherVoters(replacement.voter, ReplicationStream::isKeepingUp)) {
+      renewLagTolerance();
+    }
     if (isQuorumLagAbove(options.maxPromotionLagNanos() + extraLagNanos)) {
       learnerSuspensionEndNanos = nowNanos + options.promotionIntervalNanos();
       long durationNanos = VOTER_SUSPENSION_INTERVAL_COUNT * options.promotionIntervalNanos();
       if (nowNanos - durationNanos >= voterSuspensionEndNanos
           && configuration.learners().stream().anyMatch(this::isReplicating)) {
         voterSuspensionEndNanos = nowNanos + durationNanos;
+        renewLagTolerance();
       }
     } else if (!isQuorumLagAbove(options.heartbeatIntervalNanos())) {
       learnerSuspensionEndNanos = Long.MIN_VALUE;
     }
+  }
+
+  private void renewLagTolerance() {
+    long intervalNanos = context.options().promotionIntervalNanos();
+    lagToleranceEndNanos = context.getNowNanos() + LAG_TOLERANCE_INTERVAL_COUNT * intervalNanos;
   }
 
   boolean isSuspended(Member member) {
@@ -69,18 +83,22 @@ final class StreamSuspender {
     Configuration configuration = context.getConfiguration();
     return isReplicating(replacement.learner)
         && configuration.hasQuorum(voter -> !voter.equals(member))
-        && configuration.voters().stream()
-            .filter(voter -> !voter.equals(member))
-            .allMatch(voter -> replicator.testMember(voter, this::sustainsQuorum));
+        && testOtherVoters(member, this::sustainsQuorum);
+  }
+
+  private boolean testOtherVoters(Member member, Predicate<ReplicationStream> condition) {
+    return context.getConfiguration().voters().stream()
+        .allMatch(voter -> voter.equals(member) || replicator.testMember(voter, condition));
   }
 
   /**
-   * Tolerates the lag at which learners are suspended. A voter that resumed then would fill the
-   * link with its backlog, and so keep the others lagging.
+   * Briefly tolerates the lag at which learners are suspended. A voter that resumed then would fill
+   * the link with its backlog, and so keep the others lagging.
    */
   private boolean sustainsQuorum(ReplicationStream stream) {
     return stream.isKeepingUp()
-        || (stream.isReplicating()
+        || (context.getNowNanos() < lagToleranceEndNanos
+            && stream.isReplicating()
             && stream.getLagNanos() <= context.options().promotionIntervalNanos());
   }
 
