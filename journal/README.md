@@ -214,6 +214,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A deletion that a crash undid](unsaved-user-deletion.md)
 - [Segments that a recovery could not use were deleted](unusable-backups.md)
 - [A start without a link, and then a reboot, stops a group with a dead voter](unwitnessed-start-before-reboot.md)
+- [`upgrade finish` succeeded at a node of the earlier release](upgrade-finish-at-earlier-release.md)
 - [Producers behind a slow link do not recover from an outage](uploads-on-slow-link.md)
 - [A node that was cut off accepted a deleted user without a time limit](users-of-cut-off-node.md)
 - [A restored group continued on a retired node](voter-on-retired-node.md)

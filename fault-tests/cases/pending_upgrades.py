@@ -46,6 +46,16 @@ def run_with_pending_upgrade(cluster, test_function):
 
 
 @mark_slow
+def test_finish_at_node_of_previous_release(cluster):
+    """Node 1 still runs 0.2. Only a control run asks an upgraded node."""
+    releases.select_previous_release(cluster, [1, 2, 3])
+    cluster.initialize(3, 1)
+    releases.upgrade_nodes(cluster, [2, 3])
+    result = cluster.try_command("upgrade finish --yes", node_ids=[2 if cluster.is_control else 1])
+    check_equal(f"exit_status={result.returncode}", "exit_status=1")
+
+
+@mark_slow
 def test_restore_beside_later_node(cluster):
     run_with_pending_upgrade(cluster, restores.test_restore_beside_later_node)
 

@@ -2,7 +2,9 @@ package io.flotilla.cli.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
+import io.flotilla.schema.FormatVersion;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,11 @@ public final class UpgradeCommand {
             .execute(
                 new AdminRequest.FinishUpgrade(lostNodeIds == null ? List.of() : lostNodeIds),
                 AdminResponse.UpgradeFinished.class);
+    if (result.formatVersion() < FormatVersion.LATEST) {
+      throw new CommandException(
+          "the upgrade is not finished, because the node that answered runs an earlier release: format_version=%d expected=%d. Restart every node with this release first."
+              .formatted(result.formatVersion(), FormatVersion.LATEST));
+    }
     output.printResult(
         result, "The cluster has format version %d.".formatted(result.formatVersion()));
   }
