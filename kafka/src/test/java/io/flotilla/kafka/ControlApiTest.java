@@ -245,6 +245,21 @@ class ControlApiTest {
     assertThat(listed.partitions()).hasSize(200);
   }
 
+  /** Version 6 is that of kafkajs, which needs the brokers to find another node. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "7, true", "8, true", "6, false"})
+  void refusalOfKnownTopicHasNoBrokersForKafkaPython(int version, boolean omitsBrokers)
+      throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+
+    var response = client.call(createMetadata("auth"), version, MetadataResponseData.class);
+
+    assertThat(response.topics().find("auth").errorCode())
+        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    assertThat(response.brokers().isEmpty()).isEqualTo(omitsBrokers);
+  }
+
   @Test
   void isolatedNodeDisconnectsClientThatKeepsAsking() throws IOException {
     cluster.setConnectivity(new Connectivity(true, Set.of()));

@@ -2,6 +2,7 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
@@ -44,7 +45,7 @@ final class MetadataEncoding {
     this.view = view;
     this.version = version;
     this.flexible = Api.METADATA.isFlexible(version);
-    this.prefix = encodePrefix(localNodeId);
+    this.prefix = encodePrefix(listOnlineBrokers(), Brokers.getControllerId(view, localNodeId));
   }
 
   static long estimateBytes(Topic topic) {
@@ -72,6 +73,19 @@ final class MetadataEncoding {
   }
 
   void sendResponse(Request request, List<byte[]> topics, boolean includeClusterOperations) {
+    sendParts(request, prefix, topics, includeClusterOperations);
+  }
+
+  void sendResponseWithoutBrokers(Request request, List<byte[]> topics) {
+    sendParts(
+        request,
+        encodePrefix(List.of(), Brokers.NO_NODE),
+        topics,
+        /* includeClusterOperations= */ false);
+  }
+
+  private void sendParts(
+      Request request, byte[] prefix, List<byte[]> topics, boolean includeClusterOperations) {
     int topicBytes = topics.stream().mapToInt(topic -> topic.length).sum();
     request.sendResponse(
         prefix.length + topicBytes + MAX_FRAMING_BYTES,
@@ -93,25 +107,25 @@ final class MetadataEncoding {
         });
   }
 
-  private byte[] encodePrefix(int localNodeId) {
+  /** Clients send ListGroups to every broker, and fail if one does not answer. */
+  private List<Broker> listOnlineBrokers() {
+    Set<Integer> offlineNodeIds = view.getConnectivity().offlineNodeIds();
+    return view.getBrokers().stream()
+        .filter(broker -> !offlineNodeIds.contains(broker.nodeId()))
+        .toList();
+  }
+
+  private byte[] encodePrefix(List<Broker> brokers, int controllerId) {
     ByteBuf output = Unpooled.buffer();
     if (version >= 3) {
       output.writeInt(0); // Throttle time.
     }
-    // Clients send ListGroups to every broker, and fail if one does not answer.
-    Set<Integer> offlineNodeIds = view.getConnectivity().offlineNodeIds();
-    Brokers.writeBrokers(
-        output,
-        view.getBrokers().stream()
-            .filter(broker -> !offlineNodeIds.contains(broker.nodeId()))
-            .toList(),
-        flexible,
-        /* includeRack= */ version >= 1);
+    Brokers.writeBrokers(output, brokers, flexible, /* includeRack= */ version >= 1);
     if (version >= 2) {
       new WireWriter(output, flexible).writeString(Brokers.formatClusterId(view));
     }
     if (version >= 1) {
-      output.writeInt(Brokers.getControllerId(view, localNodeId));
+      output.writeInt(controllerId);
     }
     return ByteBufUtil.getBytes(output);
   }

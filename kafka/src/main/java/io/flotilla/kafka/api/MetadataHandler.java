@@ -195,7 +195,13 @@ final class MetadataHandler implements ApiHandler {
         encodedTopics.add(encodeTopic(request, body, encoding, topic));
       }
     }
-    encoding.sendResponse(request, encodedTopics, body.includeClusterAuthorizedOperations());
+    if (refused && canBeKafkaPython(request.version(), body)) {
+      // kafka-python would drop the topic until its next periodic refresh. Without brokers, it
+      // keeps its cache and repeats the request.
+      encoding.sendResponseWithoutBrokers(request, encodedTopics);
+    } else {
+      encoding.sendResponse(request, encodedTopics, body.includeClusterAuthorizedOperations());
+    }
     if (refused && flexible) {
       // The Java client keeps asking a node that it is connected to.
       request.getConnection().closeAfterResponses();
