@@ -12,6 +12,9 @@ Each leader has a new controller, so there was no backoff, and neither the learn
 **Cost.** A catalog learner that is not abandoned, because the operator has named it or no other node is eligible, waits that long behind a failed link.
 While such a learner answers no voter, the catalog still changes its leader every 40 s.
 
+**First version.** A model-made test showed that it also waited for a stopped node in maintenance, which no repair replaces
+(`CatalogLinkTest.stoppedNodeInMaintenanceDoesNotDelayTransferForUnreachableLearner`).
+
 **Rejected.** The longer timeout alone: with such a learner, the default `dead_node_delay` of 15 minutes would never expire for other nodes.
 
 **Tests.** `HungDiskOperationTest.repairOfCatalogVoterSkipsHungSpare`, `hungLearnerOfCatalogDoesNotBlockRepairOfOtherGroup` and the case `operations.spare_with_hung_disk`

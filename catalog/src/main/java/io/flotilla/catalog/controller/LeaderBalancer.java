@@ -98,6 +98,7 @@ final class LeaderBalancer {
     for (CatalogGroup group : context.getFleet().listGroups()) {
       for (Member voter : group.configuration().voters()) {
         if (nodes.isDown(voter.nodeId())
+            && !context.getMaintenance().isInMaintenance(voter.nodeId())
             && !nodes.isSilentFor(voter.nodeId(), context.getDeadTimeoutNanos())
             && group.findReplacement(voter.replicaId()) == null) {
           return true;

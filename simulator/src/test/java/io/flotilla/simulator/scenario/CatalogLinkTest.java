@@ -4,7 +4,10 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.runtime.ClusterSetting;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,24 @@ final class CatalogLinkTest {
     cutCatalogLink(cluster, 4);
 
     cluster.waitForSuccess(cluster.submitReplacement(follower, cluster.getNode(4)));
+  }
+
+  @Test
+  void stoppedNodeInMaintenanceDoesNotDelayTransferForUnreachableLearner() {
+    ScenarioCluster cluster = ScenarioCluster.createWithTopic(1, 6, 2);
+    cluster.addNodes(1);
+    cluster.runFor(ofSeconds(3));
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.DEAD_NODE_DELAY, 900_000L),
+        AdminResponse.SettingList.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetMaintenance(List.of(6), "", true), AdminResponse.Maintenance.class);
+    cluster.getNode(6).getMachine().crashProcess();
+    var follower = cluster.listVoters(CATALOG_GROUP_ID).getLast();
+    cluster.setAdminNode(follower);
+    cutCatalogLink(cluster, 7);
+
+    cluster.waitForSuccess(cluster.submitReplacement(follower, cluster.getNode(7)));
   }
 
   private static void cutCatalogLink(ScenarioCluster cluster, int nodeId) {
