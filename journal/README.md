@@ -57,6 +57,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A restore test on a node's machine made its disk count as restored](copy-on-same-machine.md)
 - [One cut-off node left a kafka-python group without partitions](empty-assignment-after-refusal.md)
 - [A recovered group gained a fourth voter](fourth-voter.md)
+- [An abandoned maintenance request overwrote a later one](late-maintenance-request.md)
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)
 - [A renumbered batch was stored behind its uncommitted original](renumbered-batch-behind-its-original.md)
 - [A repeated deletion reported a topic as absent that still took appends](repeated-topic-deletion.md)

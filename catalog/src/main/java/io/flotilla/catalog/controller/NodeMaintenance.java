@@ -44,14 +44,11 @@ final class NodeMaintenance {
         checkDiskSpace(group, nodeIds);
       }
     }
-    if (repeated) {
-      callback.handleResponse(describeProgress(nodeIds, enabled));
-      return;
-    }
-    if (enabled && findGroupWithoutCurrentQuorum(nodeIds) != null) {
+    if (enabled && !repeated && findGroupWithoutCurrentQuorum(nodeIds) != null) {
       callback.handleResponse(null);
       return;
     }
+    // A request that changes nothing is committed too, so that no abandoned one can overtake it.
     // A concurrent start can void the command. The repeated request is then refused with the
     // reason.
     context

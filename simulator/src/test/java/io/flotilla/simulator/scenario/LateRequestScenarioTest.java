@@ -84,6 +84,16 @@ final class LateRequestScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void delayedMaintenanceDoesNotUndoRequestThatChangedNothing() {
+    List<Integer> nodeIds = List.of(slowNode.getNodeId());
+    List<PeerFrames.Frame> delayedFrames =
+        abandonRequest(new AdminRequest.SetMaintenance(nodeIds, "", true));
+    executeRequest(new AdminRequest.SetMaintenance(nodeIds, "", false));
+
+    assertNoEffect(delayedFrames, new AdminRequest.ListProblems());
+  }
+
+  @Test
   void delayedCreationDoesNotUndoDeletion() {
     var creation = new AdminRequest.CreateTopics("id", List.of("scratch"), 1);
     List<PeerFrames.Frame> delayedFrames = abandonRequest(creation);

@@ -1,0 +1,13 @@
+# An abandoned maintenance request overwrote a later one
+
+**Found by** a model-made case on real processes, which delayed one node's packets for 0.2 s.
+
+**Symptom.** A caller gave up `maintenance start`, and another node confirmed `maintenance stop`. The node then entered maintenance.
+
+**Cause.** The controller answered a request that changed nothing without a command, so the abandoned request's fence saw no conflict.
+
+**Fix.** Such a request is committed too. Recording it only in memory would miss an abandoned command that is proposed and not yet applied.
+
+**Cost.** Each poll of `--wait` adds an entry to the catalog's log.
+
+**Test.** `LateRequestScenarioTest.delayedMaintenanceDoesNotUndoRequestThatChangedNothing` failed before the fix.
