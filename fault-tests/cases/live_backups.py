@@ -112,3 +112,17 @@ def test_committed_offsets_in_slow_backup(cluster):
 def test_committed_offsets_in_direct_backup(cluster):
     script = "tar --create --hard-dereference wal replicas $(ls | grep -vxE 'wal|replicas|reserve')"
     check_committed_offsets(cluster, script)
+
+
+def test_owner_of_restored_directory(cluster):
+    """Root archives a data directory that belongs to another user, except in a control run."""
+    cluster.initialize(3, 1)
+    node = cluster.nodes[1]
+    if not cluster.is_control:
+        os.chown(node.data_directory, 65534, 65534)
+        node.data_directory.chmod(0o700)
+    resume_event = threading.Event()
+    resume_event.set()
+    back_up_slowly(node, read_backup_script(), resume_event)
+    restored, original = (node.directory / "backup").stat(), node.data_directory.stat()
+    check_equal((restored.st_uid, restored.st_mode), (original.st_uid, original.st_mode))
