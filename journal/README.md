@@ -34,6 +34,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A group that was restored behind its last term acknowledged appends at used offsets](appends-to-rolled-back-group.md)
 - [The audit failed in CI beside other suites](audit-beside-other-suites.md)
 - [The authorizer's cache exhausted the heap](authorizer-cache.md)
+- [A backup by root left a node that could not start](backup-by-root.md)
 - [A restored witness suspended an intact disk](backup-of-a-witness.md)
 - [Deleting a segment destroyed its hard links](backup-of-hard-links.md)
 - [An outdated catalog had the only backups of a group deleted](backups-of-replaced-members.md)
@@ -90,6 +91,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A recovery gave up history that a stopped voter had](history-on-down-voter.md)
 - [A returning node deleted history that a recovery had given up](history-on-returning-node.md)
 - [A hung disk blocked operations and repairs](hung-disks-in-operations.md)
+- [A restore just before an upgrade is not detected (open)](restore-at-upgrade.md)
 - [One slow disk delayed all appends during a replacement](slow-disk-beside-outgoing-voter.md)
 - [Leadership transfers restarted the controller's timers](transfers-restart-controller-timers.md)
 - [A hung state disk let the WAL grow](hung-state-disk.md)

@@ -4,8 +4,9 @@ import time
 
 from cases import reboots, recoveries, restores
 from harness import releases, wire
+from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import poll_until, wait_until
+from harness.support import check_condition, poll_until, wait_until
 
 
 def finish_upgrade_on_refusal(cluster):
@@ -194,3 +195,57 @@ def test_reboot_with_dead_voter(cluster):
     cluster.nodes[1].change_boot_id()
     cluster.start_nodes([1])
     reboots.check_append(cluster, partition, "the reboot")
+
+
+@mark_slow
+def test_restore_at_upgrade(cluster):
+    """Node 2 is restored whole before its first start with 0.3, or in a control run after it."""
+    releases.select_previous_release(cluster, [1, 2, 3])
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    releases.upgrade_nodes(cluster, [1, 3])
+    acknowledged = wire.append_values(cluster, 0, wire.create_values("before-backup", 10))
+    restored = cluster.nodes[2]
+    backup_directory = restored.directory.with_name("backup")
+    cluster.stop_nodes([2])
+    copy_directory(restored.directory, backup_directory)
+    if cluster.is_control:
+        releases.upgrade_nodes(cluster, [2])
+    else:
+        cluster.add_nodes([2])
+    cluster.kill_nodes([3])
+    acknowledged |= wire.append_values(cluster, 0, wire.create_values("after-backup", 100))
+    check_condition(len(acknowledged) == 110, f"acknowledged_count={len(acknowledged)}")
+    time.sleep(2)
+    cluster.kill_nodes([1, 2])
+    copy_directory(backup_directory, restored.directory)
+    releases.restart_with_current_release(cluster, [2, 3])
+    wire.append_values(cluster, 0, wire.create_values("after-restore", 20), 8)
+    cluster.start_nodes([1])
+    time.sleep(3)
+    poll_until(cluster.is_healthy, 20)
+    cluster.try_command("status --problems")
+    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, 0))
+    check_equal(f"{lost_count=}", "lost_count=0")
+
+
+def check_upgrade_with_dead_voter(cluster, format_version):
+    """Node 1 is upgraded without a reboot while node 3 is dead, except in a control run."""
+    releases.select_previous_release(cluster, [1, 2, 3], format_version)
+    with releases.use_previous_command(format_version):
+        partition, _ = reboots.initialize_cluster(cluster, 3)
+    if not cluster.is_control:
+        cluster.kill_nodes([3])
+    time.sleep(6)
+    releases.restart_with_current_release(cluster, [1])
+    reboots.check_append(cluster, partition, "the upgrade")
+
+
+@mark_slow
+def test_upgrade_with_dead_voter(cluster):
+    check_upgrade_with_dead_voter(cluster, 2)
+
+
+@mark_slow
+def test_first_release_with_dead_voter(cluster):
+    check_upgrade_with_dead_voter(cluster, 1)

@@ -1,15 +1,37 @@
-"""Runs the nodes of a case on release 0.2, and upgrades them."""
+"""Runs the nodes of a case on an earlier release, and upgrades them."""
+
+import contextlib
+import os
+from unittest.mock import patch
 
 from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
 
-PREVIOUS_LAUNCHER = ROOT_DIRECTORY / "compatibility/target/a974465/bin/flotilla"
+COMMITS_BY_FORMAT_VERSION = {1: "bc162b8", 2: "a974465"}
 
 
-def select_previous_release(cluster, node_ids):
+def get_launcher(format_version):
+    commit = COMMITS_BY_FORMAT_VERSION[format_version]
+    launcher = ROOT_DIRECTORY / f"compatibility/target/{commit}/bin/flotilla"
+    check_condition(launcher.exists(), f"Run `compatibility/build-previous {format_version}` first")
+    return launcher
+
+
+@contextlib.contextmanager
+def use_previous_command(format_version):
+    """Runs the cluster's commands with that release. Nodes of 0.1 refuse a later `init`."""
+    with (
+        patch("harness.case_cluster.LAUNCHER", get_launcher(format_version)),
+        patch.dict(os.environ),
+    ):
+        del os.environ["FLOTILLA_BUILD"]
+        yield
+
+
+def select_previous_release(cluster, node_ids, format_version=2):
     """Applies to later starts. FLOTILLA_BUILD would select the jars of this checkout."""
-    check_condition(PREVIOUS_LAUNCHER.exists(), "Run `compatibility/build-previous 2` first")
+    launcher = get_launcher(format_version)
     for node in map(cluster.get_node, node_ids):
-        node.launcher_command = ["env", "--unset=FLOTILLA_BUILD", PREVIOUS_LAUNCHER]
+        node.launcher_command = ["env", "--unset=FLOTILLA_BUILD", launcher]
 
 
 def restart_with_current_release(cluster, node_ids):
