@@ -85,6 +85,22 @@ def test_deleted_user_after_isolated_change(cluster):
 
 
 @mark_slow
+def test_reissued_operation_id(cluster):
+    """The catalog loses an operation, and then accepts others."""
+
+    def run_operation():
+        operation_id = cluster.submit_operation(type="rebalance")
+        cluster.wait_for_operation(operation_id, 1)
+        return operation_id
+
+    cluster.create_separate_partition()
+    back_up_catalog_nodes(cluster)
+    lost_id, later_ids = run_operation(), []
+    restore_catalog_in_isolation(cluster, lambda _: later_ids.append(run_operation()))
+    check_equal(f"reissue_count={later_ids.count(lost_id)}", "reissue_count=0")
+
+
+@mark_slow
 def test_partition_without_topic(cluster):
     """The catalog loses a topic's creation, and the nodes of group 2 lose their file topology.
 

@@ -57,7 +57,8 @@ public final class CatalogHost {
     CatalogHost host =
         new CatalogHost(
             cluster,
-            new ControllerEnvironment(scheduler, messenger, cluster.getGroupClient(), tuning));
+            new ControllerEnvironment(
+                scheduler, messenger, cluster.getGroupClient(), tuning, cluster.getProcessId()));
     host.registerEndpoints(messenger);
     return host;
   }

@@ -70,6 +70,7 @@ public final class Topologies {
         topology.nextPartitionId(),
         accessPolicy,
         topology.topicsVersion(),
-        topics);
+        topics,
+        topology.versionVector());
   }
 }

@@ -99,6 +99,7 @@ record TopologyDelta(
         topology.nextPartitionId(),
         topology.accessPolicy(),
         topology.topicsVersion(),
-        topics);
+        topics,
+        topology.versionVector());
   }
 }

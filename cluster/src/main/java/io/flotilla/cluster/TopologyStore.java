@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.cluster.protocol.VersionVectors;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
@@ -218,8 +219,8 @@ final class TopologyStore {
   }
 
   /**
-   * A later version with fewer issued IDs or older topics comes from a catalog that has lost
-   * entries. The present topology stays until that catalog has merged it.
+   * A later version with fewer issued IDs, or without a change of topics or users, comes from a
+   * catalog that has lost entries. The present topology stays until that catalog has merged it.
    */
   private boolean refuseIfIdsAreLost(Topology newTopology) {
     boolean refused =
@@ -227,6 +228,8 @@ final class TopologyStore {
             && Recovery.getGeneration(newTopology.version())
                 == Recovery.getGeneration(topology.version())
             && (newTopology.topicsVersion() < topology.topicsVersion()
+                || !VersionVectors.includesChanges(
+                    newTopology.versionVector(), topology.versionVector())
                 || newTopology.nextGroupId() < topology.nextGroupId()
                 || newTopology.nextPartitionId() < topology.nextPartitionId());
     if (refused) {

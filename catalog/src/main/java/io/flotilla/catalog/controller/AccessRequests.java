@@ -33,7 +33,9 @@ final class AccessRequests {
         .steps()
         .commitCommand(
             new CatalogCommand.ChangeAccess(
-                change, context.steps().getMessenger().getFormatVersion() >= 3),
+                change,
+                context.steps().getMessenger().getFormatVersion() >= 3,
+                context.steps().getLeadershipId()),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

@@ -286,7 +286,10 @@ public final class Controller {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }
     steps.commitCommand(
-        new CatalogCommand.ChangeTopics(List.of(new TopicChange(name, topic.topicId(), limits))),
+        new CatalogCommand.ChangeTopics(
+            List.of(new TopicChange(name, topic.topicId(), limits)),
+            /* recordsDeletions= */ false,
+            steps.getLeadershipId()),
         applied -> {
           if (applied) {
             handleAdminRequest(new AdminRequest.DescribeTopic(name), _ -> false, callback);

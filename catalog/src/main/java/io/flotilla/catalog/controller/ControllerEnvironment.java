@@ -6,4 +6,8 @@ import io.flotilla.common.runtime.Scheduler;
 
 /** The services of the local node that the controller uses. */
 public record ControllerEnvironment(
-    Scheduler scheduler, Messenger messenger, GroupClient groupClient, CatalogTuning tuning) {}
+    Scheduler scheduler,
+    Messenger messenger,
+    GroupClient groupClient,
+    CatalogTuning tuning,
+    long processId) {}

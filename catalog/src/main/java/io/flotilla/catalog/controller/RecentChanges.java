@@ -131,8 +131,10 @@ public final class RecentChanges {
     return switch (command.change()) {
       case AccessChange.AddGrants _ -> CommutativeKind.GRANT;
       case AccessChange.RemoveGrants _ -> CommutativeKind.REVOCATION;
-      // A digest, because verifiers have arrays.
-      default -> UUID.nameUUIDFromBytes(CatalogCommand.CODEC.encode(command));
+      // A digest, because verifiers have arrays. A retry can have another leadership ID.
+      default ->
+          UUID.nameUUIDFromBytes(
+              CatalogCommand.CODEC.encode(new CatalogCommand.ChangeAccess(command.change())));
     };
   }
 

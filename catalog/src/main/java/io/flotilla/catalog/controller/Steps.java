@@ -4,6 +4,7 @@ import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -66,6 +67,16 @@ final class Steps {
 
   long getCatalogTerm() {
     return log.getTerm();
+  }
+
+  /**
+   * Returns the value for {@link ChangeId#leadershipId}. A rolled-back catalog can reuse a term,
+   * but not the random process ID.
+   */
+  long getLeadershipId() {
+    return getMessenger().getFormatVersion() < 3
+        ? ChangeId.NO_LEADERSHIP_ID
+        : environment.processId() + log.getTerm();
   }
 
   /** Returns the value for {@link GroupRequest.PartitionRequest#generation}. */

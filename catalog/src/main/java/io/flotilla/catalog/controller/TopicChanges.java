@@ -63,7 +63,8 @@ public final class TopicChanges {
     } else {
       Steps steps = context.steps();
       steps.commitPartitions(
-          new CatalogCommand.ChangeTopics(pending, steps.getMessenger().getFormatVersion() >= 3),
+          new CatalogCommand.ChangeTopics(
+              pending, steps.getMessenger().getFormatVersion() >= 3, steps.getLeadershipId()),
           addedCount,
           limit,
           applied ->

@@ -97,15 +97,25 @@ public final class AccessRules {
 
   /** Returns {@code policy} itself if {@link #findError} reports an error. */
   static AccessPolicy applyChange(AccessPolicy policy, AccessChange change) {
-    if (findError(policy, change) != null) {
-      return policy;
-    }
+    return isApplicable(policy, change) ? applyUncheckedChanges(policy, List.of(change)) : policy;
+  }
+
+  /** Returns whether {@code change} is valid, and is not the repetition of a creation. */
+  static boolean isApplicable(AccessPolicy policy, AccessChange change) {
+    return findError(policy, change) == null
+        && !(change instanceof AccessChange.CreateUser && policy.findUser(change.user()) != null);
+  }
+
+  /** A creation replaces an existing user. Any other change of an absent user has no effect. */
+  static AccessPolicy applyUncheckedChanges(AccessPolicy policy, List<AccessChange> changes) {
     SortedMap<String, User> users = new TreeMap<>(policy.usersByName());
-    if (change instanceof AccessChange.CreateUser create) {
-      users.putIfAbsent(
-          create.user(), new User(create.user(), create.role(), create.verifiers(), List.of()));
-    } else {
-      users.computeIfPresent(change.user(), (_, user) -> changeUser(user, change));
+    for (AccessChange change : changes) {
+      if (change instanceof AccessChange.CreateUser create) {
+        users.put(
+            create.user(), new User(create.user(), create.role(), create.verifiers(), List.of()));
+      } else {
+        users.computeIfPresent(change.user(), (_, user) -> changeUser(user, change));
+      }
     }
     return new AccessPolicy(Collections.unmodifiableMap(users));
   }

@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -73,12 +74,13 @@ public sealed interface CatalogCommand {
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
 
-  /** A raised topics version exposes the loss of this entry. */
+  /** A raised topics version and the {@link ChangeId} expose the loss of this entry. */
   @Tag(0xe49d8554)
-  record ChangeAccess(AccessChange change, @Since(3) boolean raisesTopicsVersion)
+  record ChangeAccess(
+      AccessChange change, @Since(3) boolean raisesTopicsVersion, @Since(3) long leadershipId)
       implements CatalogCommand {
     public ChangeAccess(AccessChange change) {
-      this(change, /* raisesTopicsVersion= */ false);
+      this(change, /* raisesTopicsVersion= */ false, ChangeId.NO_LEADERSHIP_ID);
     }
   }
 
@@ -122,10 +124,11 @@ public sealed interface CatalogCommand {
    * @param recordsDeletions whether the creation of a deleted topic can no longer be repeated
    */
   @Tag(0x05b8a914)
-  record ChangeTopics(List<TopicChange> changes, @Since(3) boolean recordsDeletions)
+  record ChangeTopics(
+      List<TopicChange> changes, @Since(3) boolean recordsDeletions, @Since(3) long leadershipId)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
-      this(changes, /* recordsDeletions= */ false);
+      this(changes, /* recordsDeletions= */ false, ChangeId.NO_LEADERSHIP_ID);
     }
   }
 

@@ -2,6 +2,8 @@ package io.flotilla.catalog.state;
 
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
+import io.flotilla.catalog.admin.AccessChange;
+import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
@@ -30,7 +32,8 @@ public final class CatalogState {
       long topologyVersion,
       long topicsVersion,
       @Since(2) int firstLeaderEpoch,
-      @Since(3) List<Long> deletedCreationIds) {}
+      @Since(3) List<Long> deletedCreationIds,
+      @Since(3) ChangeHistory.@Nullable Snapshot history) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
@@ -51,6 +54,7 @@ public final class CatalogState {
   /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
   private final SequencedSet<Long> deletedCreationIds;
 
+  private ChangeHistory history;
   private AccessPolicy accessPolicy;
   private long appliedIndex;
   private long topologyVersion;
@@ -67,6 +71,7 @@ public final class CatalogState {
     operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
+    history = new ChangeHistory(snapshot.history());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
     topologyVersion = snapshot.topologyVersion();
@@ -88,7 +93,8 @@ public final class CatalogState {
             0,
             0,
             0,
-            List.of()));
+            List.of(),
+            /* history= */ null));
   }
 
   public static CatalogState decodeSnapshot(byte[] bytes) {
@@ -110,7 +116,8 @@ public final class CatalogState {
             topologyVersion,
             topicsVersion,
             firstLeaderEpoch,
-            List.copyOf(deletedCreationIds));
+            List.copyOf(deletedCreationIds),
+            history.captureSnapshot());
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -208,7 +215,8 @@ public final class CatalogState {
         partitions.getIdLimit(),
         accessPolicy,
         topicsVersion,
-        listTopics());
+        listTopics(),
+        history.getVersionVector());
   }
 
   public static List<Integer> listNodeIds(List<Member> members) {
@@ -235,12 +243,7 @@ public final class CatalogState {
         topics.confirmDeletion(c.partitionIds());
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
-      case CatalogCommand.ChangeAccess c -> {
-        accessPolicy = AccessRules.applyChange(accessPolicy, c.change());
-        if (c.raisesTopicsVersion()) {
-          topicsVersion = getNextVersion();
-        }
-      }
+      case CatalogCommand.ChangeAccess c -> changeAccess(c);
       case CatalogCommand.ConfirmPartitions c -> recovery.confirmPartitions(c);
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
       case CatalogCommand.EndMoves c -> partitions.endMoves(c);
@@ -255,6 +258,8 @@ public final class CatalogState {
       case CatalogCommand.RecordSurvivors c -> recovery.recordSurvivors(c);
       case CatalogCommand.RecoverCatalog c -> {
         CatalogRecovery.recoverCatalog(this, c);
+        // Version vectors are compared only within a generation.
+        history = new ChangeHistory(/* snapshot= */ null);
         if (c.topology().version() > topologyVersion) {
           accessPolicy = c.topology().accessPolicy();
         }
@@ -287,9 +292,11 @@ public final class CatalogState {
     }
     CatalogRecovery.mergeTopology(this, command);
     if (topology.version() > topologyVersion
-        || (command.comparesTopicsVersions() && topology.topicsVersion() > topicsVersion)) {
-      accessPolicy = topology.accessPolicy();
+        || (command.comparesTopicsVersions() && topology.topicsVersion() > topicsVersion)
+        || history.canRebaseOn(topology)) {
+      accessPolicy = history.rebasePolicy(accessPolicy, topology);
     }
+    history.recordMerge(topology);
     topologyVersion = Math.max(topologyVersion, topology.version()) + VERSION_MARGIN;
     topicsVersion = getNextVersion();
   }
@@ -311,6 +318,17 @@ public final class CatalogState {
         || command instanceof CatalogCommand.FinishOperation;
   }
 
+  private void changeAccess(CatalogCommand.ChangeAccess command) {
+    AccessChange change = command.change();
+    history.recordChange(
+        new ChangeId(command.leadershipId(), getNextVersion()),
+        AccessRules.isApplicable(accessPolicy, change) ? change : null);
+    accessPolicy = AccessRules.applyChange(accessPolicy, change);
+    if (command.raisesTopicsVersion()) {
+      topicsVersion = getNextVersion();
+    }
+  }
+
   private void createTopics(CatalogCommand.CreateTopics command) {
     if (topics.createTopics(command, listOpenGroupIds())) {
       topicsVersion = getNextVersion();
@@ -329,6 +347,8 @@ public final class CatalogState {
     while (deletedCreationIds.size() > MAX_DELETED_CREATION_COUNT) {
       deletedCreationIds.removeFirst();
     }
+    history.recordChange(
+        new ChangeId(command.leadershipId(), getNextVersion()), /* accessChange= */ null);
     topicsVersion = getNextVersion();
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.cluster.protocol;
 
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.schema.Since;
 import java.util.List;
 
 /**
@@ -14,6 +15,8 @@ import java.util.List;
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
  * @param topicsVersion the version of the last change to {@code topics}, or from format version 3
  *     on also to {@code accessPolicy}
+ * @param versionVector the included changes of existing topics and of users; see {@link
+ *     VersionVectors}
  */
 public record Topology(
     long version,
@@ -24,8 +27,33 @@ public record Topology(
     int nextPartitionId,
     AccessPolicy accessPolicy,
     long topicsVersion,
-    List<Topic> topics) {
+    List<Topic> topics,
+    @Since(3) List<ChangeId> versionVector) {
   public static final int CATALOG_GROUP_ID = 0;
+
+  /** Creates a topology with an empty version vector. */
+  public Topology(
+      long version,
+      List<NodeInfo> nodes,
+      List<Integer> retiredNodeIds,
+      List<Group> groups,
+      int nextGroupId,
+      int nextPartitionId,
+      AccessPolicy accessPolicy,
+      long topicsVersion,
+      List<Topic> topics) {
+    this(
+        version,
+        nodes,
+        retiredNodeIds,
+        groups,
+        nextGroupId,
+        nextPartitionId,
+        accessPolicy,
+        topicsVersion,
+        topics,
+        List.of());
+  }
 
   /** The nodes of a group as the catalog last recorded them. The group's log is authoritative. */
   public record Group(int groupId, List<Integer> voterNodeIds, List<Integer> learnerNodeIds) {}

@@ -1,13 +1,20 @@
 package io.flotilla.cluster.protocol;
 
 import io.flotilla.common.log.Topic;
+import io.flotilla.schema.Since;
+import java.util.List;
 
 /**
  * The values of a {@link Topology} that show whether it stems from entries that the catalog has
  * lost. Within one log, the versions and the IDs never decrease.
  */
 public record TopologySummary(
-    long version, long topicsVersion, int topicsHash, int nextGroupId, int nextPartitionId) {
+    long version,
+    long topicsVersion,
+    int topicsHash,
+    int nextGroupId,
+    int nextPartitionId,
+    @Since(3) List<ChangeId> versionVector) {
 
   public static TopologySummary create(Topology topology) {
     int topicsHash = 0;
@@ -20,7 +27,8 @@ public record TopologySummary(
         topology.topicsVersion(),
         topicsHash,
         topology.nextGroupId(),
-        topology.nextPartitionId());
+        topology.nextPartitionId(),
+        topology.versionVector());
   }
 
   /** Returns whether this has changes that {@code other}, of the same generation, lacks. */
@@ -30,6 +38,7 @@ public record TopologySummary(
             || topicsVersion > other.topicsVersion
             || nextGroupId > other.nextGroupId
             || nextPartitionId > other.nextPartitionId
+            || !VersionVectors.includesChanges(other.versionVector, versionVector)
             || (topicsVersion == other.topicsVersion && topicsHash != other.topicsHash));
   }
 }

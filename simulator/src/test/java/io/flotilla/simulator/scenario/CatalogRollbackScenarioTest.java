@@ -126,11 +126,33 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
 
     exceedLostVersionWithoutTopicChange();
 
-    assertThat(
-            cluster
-                .executeAdminRequest(new AdminRequest.ListUsers(), AdminResponse.UserList.class)
-                .users())
-        .isEmpty();
+    assertThat(listUsers()).isEmpty();
+  }
+
+  @Test
+  void longerRetentionStaysAfterIsolatedChangeOfOtherTopic() {
+    cluster.createTopic("other", 1);
+    cluster.setRetentionBytes("other", 1L << 30);
+    createBackups();
+    cluster.setRetentionBytes("other", 1L << 40);
+    restoreBackupsInIsolation();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertThat(describeTopic("other").retentionBytes()).isEqualTo(1L << 40);
+  }
+
+  @Test
+  void lostAndIsolatedDeletionsOfUsersBothStay() {
+    for (String name : List.of("first", "second", "kept")) {
+      changeAccess(new AccessChange.CreateUser(name, Role.NONE, List.of()));
+    }
+    createBackups();
+    changeAccess(new AccessChange.DeleteUser("first"));
+    restoreBackupsInIsolation();
+    changeAccess(new AccessChange.DeleteUser("second"));
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertThat(listUsers()).extracting(AdminResponse.UserSummary::name).containsExactly("kept");
   }
 
   @Test
@@ -275,6 +297,12 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     }
     cluster.getNetwork().heal();
     cluster.runFor(ofSeconds(10));
+  }
+
+  private List<AdminResponse.UserSummary> listUsers() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListUsers(), AdminResponse.UserList.class)
+        .users();
   }
 
   private void changeAccess(AccessChange change) {
