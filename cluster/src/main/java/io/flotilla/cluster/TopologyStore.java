@@ -151,12 +151,17 @@ final class TopologyStore {
    * Notes that {@code nodeId} has {@code version}. Offers recur, so a failed fetch needs no timer.
    */
   void offerVersion(int nodeId, long version) {
-    if (version <= Math.max(topology.version(), refusedVersion)) {
+    long nowNanos = context.scheduler().getNanoTime();
+    // A refusal expires, because the catalog reuses the versions of a lost topology that it has not
+    // merged.
+    boolean refused =
+        version <= refusedVersion
+            && nowNanos - lastFetchNanos < context.tuning().bulkTimeoutNanos();
+    if (version <= topology.version() || refused) {
       return;
     }
     offeringNodeId = nodeId;
     offeredVersion = version;
-    long nowNanos = context.scheduler().getNanoTime();
     boolean due =
         fetchSourceNodeIds.isEmpty()
             || nowNanos - lastFetchNanos >= context.tuning().callTimeoutNanos();

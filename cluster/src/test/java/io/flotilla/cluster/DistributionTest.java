@@ -147,6 +147,24 @@ class DistributionTest {
   }
 
   @Test
+  void versionBelowRefusedTopologyIsFetched() throws IOException {
+    TestCluster test = new TestCluster(1).foundCluster(5);
+    test.network.isolate(TestCluster.getAddress(5));
+    test.getNode(5).cluster.publish(test.createTopology(100, RELAYS, 0));
+    test.getNode(1).cluster.publish(test.createTopology(5, RELAYS, 1));
+    test.runForSeconds(10);
+    RELAYS.forEach(nodeId -> test.getNode(nodeId).machine.losePower());
+    test.network.heal();
+    test.runForSeconds(20);
+    assertThat(test.getNode(4).cluster.getTopology().version()).isEqualTo(5);
+    test.getNode(5).machine.losePower();
+
+    test.getNode(1).start().cluster.publish(test.createTopology(6, RELAYS, 2));
+
+    test.waitForAllNodes(node -> node.cluster.getTopology().version() == 6);
+  }
+
+  @Test
   void unchangedTopicsAreNotSentAgain() throws IOException {
     TestCluster test = new TestCluster(1).foundCluster(5);
     test.getNode(1).cluster.publish(test.createTopology(20_000, RELAYS, 10_000));
