@@ -122,6 +122,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A replay that did not fit into the heap](long-wal-replay.md)
 - [A lost marker and a flipped bit set all replicas of a node aside](lost-marker-and-damaged-segment.md)
 - [A rolled-back catalog restored a shorter retention or a deleted user](lost-retention-and-users.md)
+- [A change in an isolated catalog hid a lost retention or a deleted user](isolated-change-hid-lost-one.md)
 - [Maintenance approved stops that it had to refuse](maintenance-approval.md)
 - [Maintenance was approved beside a full voter](maintenance-beside-full-voter.md)
 - [A node did not start from a backup during which it had installed a snapshot](manifest-older-than-snapshot.md)

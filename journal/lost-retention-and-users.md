@@ -10,8 +10,8 @@ lost, so all nodes took their topology, with the earlier retention limit and the
 **Fix.** The version of the last change of topics never decreases in one log either. Nodes refuse a topology with a lower one, and their reports
 lead to a merge. A change of users now raises that version too. A merge skips a million operation IDs.
 
-**Cost and limits.** Every node fetches the topics again after a change of users. Users and operation IDs need format version 3. The loss is still hidden if
-the isolated catalog changes a topic or a user at a higher index than the lost change. An operation that it accepts before the merge can get a lost ID.
+**Cost and limits.** Every node fetches the topics again after a change of users. Users and operation IDs need format version 3. A later change of a topic or a user
+[still hid the loss](isolated-change-hid-lost-one.md). An operation that the catalog accepts before the merge can get a lost ID.
 
 **Tests.** `longerRetentionStaysAfterCatalogHasExceededLostVersion`, `userStaysDeletedAfterCatalogHasExceededLostVersion` and `newOperationGetsNoLostId` in
 `CatalogRollbackScenarioTest` failed before the fix.

@@ -4,8 +4,7 @@ Model-made reviews found these by reading the code. Model-made cases now show ea
 
 | Case | Result | Cause |
 | --- | --- | --- |
-| `rollbacks.retention_after_isolated_change` | A removed size limit returns, and deletes 672 acknowledged records | The catalog's [version of the topics exceeds the lost one](lost-retention-and-users.md) |
-| `rollbacks.deleted_user_after_isolated_change` | A node that had refused the deleted user accepts it again | The same |
+| `rollbacks.reissued_operation_id` | A new operation has the ID of a lost one | Only a [merge](lost-retention-and-users.md) skips the lost IDs |
 | `rollbacks.partition_without_topic` | No topic has the 100 records | Only the file `topology` names a partition's topic |
 | `rollbacks.two_owners_in_isolation` | Two groups acknowledge offset 1 | No node that the source reaches [knows of its seal](source-without-its-seal.md) |
 | `rollbacks.two_owners_after_restart` | A closed source acknowledges the destination's offsets again | The closure is [only in memory](source-without-its-seal.md) |
@@ -26,6 +25,5 @@ These were compared on paper only.
 
 | Fault | Option | Objection |
 | --- | --- | --- |
-| Retention and users | A new leader of the catalog changes neither until each group has reported | After an ordinary election, one group without a majority would prevent a longer retention and the deletion of a user. That causes the same harm within the failure model |
-| Retention and users | The topology lists its earlier changes, and nodes refuse one that lacks theirs | It would detect the loss, and the merge keeps the higher limit. It changes the topology, the reports and the catalog's snapshot. Two sets of users cannot be merged without their common base |
+| Operation IDs | A new leader of the catalog accepts no operation until each group has reported | After an ordinary election, one group without a majority would prevent every move and `node replace` |
 | A restored group after an election | The catalog commits the term of each leader | A new command, and one entry per election |
