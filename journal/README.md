@@ -59,6 +59,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [One cut-off node left a kafka-python group without partitions](empty-assignment-after-refusal.md)
 - [A recovered group gained a fourth voter](fourth-voter.md)
 - [An abandoned maintenance request overwrote a later one](late-maintenance-request.md)
+- [Concurrent calls of kafkajs are reordered after a move (open)](order-of-kafkajs-calls.md)
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)
 - [A renumbered batch was stored behind its uncommitted original](renumbered-batch-behind-its-original.md)
 - [A repeated deletion reported a topic as absent that still took appends](repeated-topic-deletion.md)

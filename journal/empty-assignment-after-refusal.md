@@ -13,4 +13,4 @@ had no reason for another refresh.
 
 **Cost.** A client that uses those versions, and knows only the cut-off node, learns no other from that answer.
 
-**Test.** `ControlApiTest.refusalOfKnownTopicHasNoBrokersForKafkaPython` failed before the fix.
+**Tests.** `ControlApiTest.refusalOfKnownTopicHasNoBrokersForKafkaPython` and the cases `stalled_consumers.cut_off_node` and `short_cuts` failed before the fix.
