@@ -58,6 +58,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A restore test on a node's machine made its disk count as restored](copy-on-same-machine.md)
 - [One cut-off node left a kafka-python group without partitions](empty-assignment-after-refusal.md)
 - [A recovered group gained a fourth voter](fourth-voter.md)
+- [An abandoned cancellation ended a resumed operation](late-cancellation.md)
 - [An abandoned maintenance request overwrote a later one](late-maintenance-request.md)
 - [Concurrent calls of kafkajs are reordered after a move (open)](order-of-kafkajs-calls.md)
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)

@@ -2,6 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.LinkedHashMap;
@@ -120,6 +121,8 @@ public final class RecentChanges {
         putRetirements(values, listRetiredNodeIds(c.spec()), true);
       }
       case CatalogCommand.SetPaused c -> values.put("operation " + c.operationId(), c.paused());
+      case CatalogCommand.FinishOperation c when c.outcome().state() == OperationState.CANCELLED ->
+          values.put("operation " + c.operationId(), OperationState.CANCELLED);
       case CatalogCommand.BeginRecovery _, CatalogCommand.ResumePartitions _ ->
           values.put("the recovered partitions", command.getClass());
       default -> {}

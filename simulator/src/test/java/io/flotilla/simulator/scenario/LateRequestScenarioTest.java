@@ -84,6 +84,19 @@ final class LateRequestScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void delayedCancellationDoesNotUndoPause() {
+    long operationId = sealMove();
+    List<PeerFrames.Frame> delayedFrames =
+        abandonRequest(new AdminRequest.ControlOperation(operationId, AdminRequest.Action.CANCEL));
+    executeRequest(new AdminRequest.ControlOperation(operationId, AdminRequest.Action.PAUSE));
+
+    frames.replayFrames(delayedFrames);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.getOperation(operationId).state()).isEqualTo(OperationState.PAUSED);
+  }
+
+  @Test
   void delayedMaintenanceDoesNotUndoRequestThatChangedNothing() {
     List<Integer> nodeIds = List.of(slowNode.getNodeId());
     List<PeerFrames.Frame> delayedFrames =
