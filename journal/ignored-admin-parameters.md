@@ -16,3 +16,15 @@ The key of SCRAM's decoy salts consists of directory IDs, which came from a gene
 all values from `SecureRandom`. An existing cluster keeps its key, because a change of the decoys would itself tell unknown users from real ones.
 
 Tests: `AdminServerTest.rejectsInvalidRequest` and `refusesChangeFromWebPageWithoutTls`. The fixes have no cost.
+
+## Open: the key of an existing cluster
+
+`decoy_salts.cluster_of_previous_release` is an expected failure. Release 0.2 creates a cluster of one node, and the upgrade is finished. A user
+without a role reads the cluster ID from Metadata, inverts the generator, and finds the key among 2,000 candidates. With a cluster that this
+release creates, the case holds. With three founding voters the client needs an output of each one's first process, such as a member ID; that was not run.
+The key reveals which user names exist, and no password.
+
+| Not built | Reason |
+| --- | --- |
+| A new key at `upgrade finish` | Real salts stay and all decoys change. A client without credentials that asks before and afterwards then learns what today takes credentials. The key would also be a new field of the catalog and the topology |
+| New salts for the real users at the same time | A verifier depends on its salt, and the cluster has no passwords |
