@@ -208,6 +208,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [The status missed a leader and an outage](status-of-empty-groups-and-maintenance.md)
 - [A recovery served an append that a later leader had replaced](superseded-entries.md)
 - [An election of the catalog made a recovery forget its survivor](survivors-after-catalog-election.md)
+- [The cases of crashes at ten times their load](tenfold-loads.md)
 - [Two learners on a full link do not catch up](two-learners-on-full-link.md)
 - [What a caller without credentials could hold](unauthenticated-callers.md)
 - [Admin responses had no budget](unbudgeted-admin-responses.md)

@@ -30,3 +30,5 @@ holds back the node's checkpoints, and in the end its other groups' appends.
 
 **Tests.** `ManifestReplayTest.retainsOnlyItsBudgetInTheHeap` and both tests of `LongReplayTest` fail without their part of the fix.
 On real processes: `restarts.replay_of_large_records`.
+In `failed_starts.replay_of_large_records`, release 0.2 could not start two of three nodes. This release started them on the same heap, and every acknowledged record was read.
+The case also held at [ten times its load](tenfold-loads.md).

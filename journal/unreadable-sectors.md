@@ -22,3 +22,4 @@ A failed write of a whole block or a failed fsync still stops the node, as does 
 
 **Test.** `BadSectorTest`, on a simulated disk that has such sectors. The node exits in all ten cases without the fix.
 On real processes: `restarts.unreadable_segment_tail` and `restarts.unreadable_inventory`.
+Both also held at [ten times their load](tenfold-loads.md).

@@ -23,3 +23,5 @@ Zeroing each recycled file would also have worked, but doubles the WAL's writes 
 
 **Test.** `WalForgedHeaderTest`; three of its four cases fail without the fix.
 On real processes: `restarts.wal_header_in_record`.
+In `failed_starts.wal_header_in_record`, release 0.2 could start none of three nodes. This release started them, and all 4,020 records were read.
+The case also held at [ten times its load](tenfold-loads.md).

@@ -58,7 +58,7 @@ def test_topics_after_many_grants(cluster):
     check_equal(topic_count, 300)
 
 
-def test_timestamp_lookups(cluster):
+def test_timestamp_lookups(cluster, load_factor=1):
     """100 consumers look up a timestamp in 16 partitions at once, and retry after a failure."""
 
     def query_offsets(consumer):
@@ -70,7 +70,7 @@ def test_timestamp_lookups(cluster):
     def look_up_offsets(consumer):
         consumer.list_topics("auth", timeout=60)
         barrier.wait()
-        return bool(poll_until(lambda: query_offsets(consumer), 45, 1))
+        return bool(poll_until(lambda: query_offsets(consumer), 45 * load_factor, 1))
 
     cluster.initialize(3, 1)
     cluster.create_topic("auth", 16)
@@ -82,11 +82,12 @@ def test_timestamp_lookups(cluster):
                 "auth", os.urandom(150).hex(), partition=partition, timestamp=timestamp
             )
         check_condition(not producer.flush(60), "The appends have timed out")
-    barrier, consumers = threading.Barrier(100), [create_consumer(cluster, "a") for _ in range(100)]
-    with concurrent.futures.ThreadPoolExecutor(100) as executor:
+    consumers = [create_consumer(cluster, "a") for _ in range(100 * load_factor)]
+    barrier = threading.Barrier(len(consumers))
+    with concurrent.futures.ThreadPoolExecutor(len(consumers)) as executor:
         answered_count = sum(executor.map(look_up_offsets, consumers))
     check_no_exit(cluster)
-    check_equal(answered_count, 100)
+    check_equal(answered_count, len(consumers))
 
 
 @mark_slow
@@ -101,25 +102,25 @@ def test_offset_fetch_for_all_groups(cluster):
     check_equal(result, str(800 * 4000))
 
 
-def test_waiting_fetches(cluster):
+def test_waiting_fetches(cluster, load_factor=1):
     """1,200 connections each wait for records of 4,000 empty partitions."""
     partition_count = 100 if cluster.is_control else 4000
     cluster.initialize(3, 1)
     cluster.create_topic("auth", partition_count)
     leader, connections = cluster.get_leader(), []
     body = wire.encode_fetch("auth", range(partition_count), 0, 20_000)
-    with contextlib.suppress(OSError):
-        for _ in range(1200):
+    for _ in range(1200 * load_factor):
+        with contextlib.suppress(OSError):
             connections.append(wire.KafkaConnection(leader, 40))
             connections[-1].send_request(wire.FETCH, 4, body)
-            time.sleep(0.005)
+            time.sleep(0.005 / load_factor)
     poll_until(cluster.list_exited_ids, 20)
     poll_until(lambda: cluster.list_exited_ids() or leader.is_live(), 35)
     check_no_exit(cluster)
 
 
 @mark_slow
-def test_authorizer_cache(cluster):
+def test_authorizer_cache(cluster, load_factor=1):
     """300 connections stay open after one Produce each, which names 4,000 absent topics."""
     cluster.enable_tls()
     cluster.initialize(3, 1)
@@ -131,7 +132,7 @@ def test_authorizer_cache(cluster):
     ]
     body, connections = struct.pack(">hhi", -1, -1, 30_000) + wire.encode_array(topics), []
     try:
-        for _ in range(300):
+        for _ in range(300 * load_factor):
             connections.append(wire.KafkaConnection(cluster.nodes[1], 90, context))
             connections[-1].call_api(wire.PRODUCE, 3, body)
     except OSError:
@@ -139,13 +140,14 @@ def test_authorizer_cache(cluster):
     check_no_exit(cluster)
 
 
-def test_unread_metadata(cluster):
+def test_unread_metadata(cluster, load_factor=1):
     """1,000 connections request the Metadata of 20,000 partitions, and do not read it."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth", 20_000)
     leader = cluster.get_leader()
     time.sleep(3)
-    connections = [wire.KafkaConnection(leader) for _ in range(5 if cluster.is_control else 1000)]
+    connection_count = 5 if cluster.is_control else 1000 * load_factor
+    connections = [wire.KafkaConnection(leader) for _ in range(connection_count)]
     for connection in connections:
         with contextlib.suppress(OSError):
             connection.send_request(
@@ -156,16 +158,20 @@ def test_unread_metadata(cluster):
     check_equal(f"error_count={len(leader.find_log_lines('OutOfMemoryError'))}", "error_count=0")
 
 
-def test_catch_up_in_many_groups(cluster):
+def test_catch_up_in_many_groups(cluster, load_factor=1):
     """One node is paused for 10 s while each of 24 groups takes batches of 1 MB."""
 
     def append_batches(duration_seconds):
-        for index in range(duration_seconds * 15):
+        for index in range(duration_seconds * 15 * load_factor):
+            # The producer's queue holds 1 GiB.
+            while len(producer) >= 1000:
+                producer.poll(0.05)
             producer.produce("auth", value, partition=index % group_count)
             producer.poll(0)
-            time.sleep(1 / 15)
+            time.sleep(1 / 15 / load_factor)
 
-    cluster.heap_mb, group_count, value = 128, 4 if cluster.is_control else 24, os.urandom(990_000)
+    cluster.heap_mb, value = 128, os.urandom(990_000)
+    group_count = 4 if cluster.is_control else 24 * load_factor
     cluster.initialize(3, group_count)
     cluster.create_topic("auth", group_count)
     settings = {"socket.timeout.ms": 3000, "topic.metadata.refresh.interval.ms": 1000}
@@ -180,11 +186,12 @@ def test_catch_up_in_many_groups(cluster):
     check_no_exit(cluster)
 
 
-def test_large_creation(cluster):
+def test_large_creation(cluster, load_factor=1):
     """A topic of 400,000 partitions, which is below the cluster's limit, is created or refused."""
     cluster.initialize(3, 1)
     cluster.create_topic("orders")
-    cluster.try_command(f"topic create large --partitions {400 if cluster.is_control else 400_000}")
+    partition_count = 400 if cluster.is_control else 400_000 * load_factor
+    cluster.try_command(f"topic create large --partitions {partition_count}")
     time.sleep(20)
     exit_status = cluster.try_command("append orders", "x\n").returncode
     check_no_exit(cluster)

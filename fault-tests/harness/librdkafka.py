@@ -10,6 +10,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, To
 
 from harness.support import check_condition, log_event, start_thread, wait_until
 
+MAX_ASSIGNED_PARTITIONS = 4000
 # The settings that docs/clients.md recommends for a quick failover.
 FAILOVER_SETTINGS = {
     "retry.backoff.ms": 10,
@@ -34,9 +35,17 @@ def create_consumer(cluster, group, settings=None):
     return Consumer({"bootstrap.servers": cluster.get_bootstrap()} | defaults | (settings or {}))
 
 
-def read_partitions(cluster, topic, partitions, idle_timeout_seconds):
+def read_partitions(cluster, topic, partitions, idle_timeout_seconds, tls_settings=None):
     """Yields each record, and the end of each partition as a message with an error."""
+    partitions = list(partitions)
+    for index in range(0, len(partitions), MAX_ASSIGNED_PARTITIONS):
+        assignment = partitions[index : index + MAX_ASSIGNED_PARTITIONS]
+        yield from _read_assignment(cluster, topic, assignment, idle_timeout_seconds, tls_settings)
+
+
+def _read_assignment(cluster, topic, partitions, idle_timeout_seconds, tls_settings):
     settings = {"enable.auto.commit": False, "enable.partition.eof": True, "check.crcs": True}
+    settings |= tls_settings or {}
     consumer = create_consumer(cluster, "unused", settings | {"fetch.queue.backoff.ms": 10})
     consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING) for index in partitions])
     unfinished = set(partitions)
@@ -139,12 +148,12 @@ class RecordingProducer:
         pairs = itertools.pairwise([start_time, *times, time.monotonic()])
         return round(max(later - earlier for earlier, later in pairs), 1)
 
-    def find_violations(self, idle_timeout_seconds=30, allows_gaps=False):
+    def find_violations(self, idle_timeout_seconds=30, allows_gaps=False, tls_settings=None):
         """Reads the partitions, and returns what contradicts the acknowledgments."""
         unread, violations = dict(self.positions), []
         next_offsets, last_numbers, unfinished = {}, {}, set(self._partitions)
         for message in read_partitions(
-            self._cluster, self._topic, self._partitions, idle_timeout_seconds
+            self._cluster, self._topic, self._partitions, idle_timeout_seconds, tls_settings
         ):
             partition, offset = message.partition(), message.offset()
             if message.error():
