@@ -10,4 +10,4 @@
 
 **Cost.** Each poll of `--wait` adds an entry to the catalog's log.
 
-**Test.** `LateRequestScenarioTest.delayedMaintenanceDoesNotUndoRequestThatChangedNothing` failed before the fix.
+**Test.** `LateRequestScenarioTest.delayedMaintenanceDoesNotUndoRequestThatChangedNothing` and the case `abandoned_requests.maintenance_without_retry` failed before the fix.

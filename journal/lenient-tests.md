@@ -11,6 +11,8 @@ With the evidence of witnesses disabled, 2 of 600 seeds now fail, and both passe
 | `LossGate` | No disk was lost after any group had been created while a restored node had not reached the catalog | Only a new group with a voter on a restored node defers the loss |
 | `DiskScenarioTest`, `MembershipScenarioTest` | They had avoided the wait for a silent voter, by starting it or by a pause | They also run their former steps, and require that wait and its end |
 | `RestoredDiskTest` | No test had a whole majority that reboots without the third voter and serves | One has, and the limit after the voter's return is 2 s again |
+| `maintenance.lagging_voter_after_election` | It passed without checking anything if an election let the copy finish | A capped link keeps the copy running, and the stop must stay pending. It fails on release 0.2 |
+| `restores.group_beside_running_catalog` | A group that only named its recovery passed, without a read or an append | That recovery must succeed, and the group must then serve all records. A control run must serve without one |
 | `FormatFixtureIT` | The writer of fixtures was a skipped test | It writes the state of the present release, and opens it after `kill -9` |
 
 A rebooted majority that lost power together with the third voter still waits for it. That is the [cost of the fix](rolled-back-voters.md#cost)

@@ -2,11 +2,11 @@
 
 import time
 
-from harness import wire
+from harness import network, wire
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import poll_until, start_thread, wait_until
+from harness.support import check_condition, poll_until, start_thread, wait_until
 
 
 @mark_slow
@@ -30,6 +30,8 @@ def test_lagging_voter_after_election(cluster):
     cluster.append_megabytes(f"auth:{partition}", 120)
     # The smoothed append rate is added to max_transfer_rate, so it must decay first.
     time.sleep(30)
+    # max_transfer_rate does not apply while the quorum waits for node 6, as during a pause.
+    network.cap_link(6, 20)
     cluster.start_nodes([6])
     wait_until("node 6 catches up", lambda: cluster.count_problems("voter_behind"), 60)
     for _ in range(3):
@@ -37,14 +39,9 @@ def test_lagging_voter_after_election(cluster):
             start_thread(pause_leader, cluster.get_leader(2))
         if is_ended := poll_until(is_maintenance_ended, 8):
             break
-    # The rate has no limit while the quorum waits for node 6, so a pause can complete the copy.
-    segment_paths = (cluster.nodes[6].data_directory / "segments").glob("*.segment")
-    copied_bytes = sum(path.stat().st_size for path in segment_paths)
-    check_promise(
-        not is_ended or copied_bytes >= 120_000_000,
-        "the stop is pending during the copy",
-        f"{is_ended=} {copied_bytes=}",
-    )
+    time.sleep(2)
+    check_condition(cluster.count_problems("voter_behind"), "The copy has ended too early")
+    check_promise(not is_ended, "the stop is pending during the copy", f"is_ended={is_ended}")
 
 
 def test_repeated_start(cluster):

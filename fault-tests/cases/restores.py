@@ -183,18 +183,26 @@ def restore_one_group(cluster, inject_fault=lambda: None):
     return producer, RecordingProducer(cluster, "auth", [partition])
 
 
+def check_group_serves(cluster, producer, later_producer):
+    is_appended = later_producer.try_appends(100, 15) >= 100
+    violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
+    check_equal(
+        {"is_healthy": cluster.is_healthy(), "is_appended": is_appended, "violations": violations},
+        {"is_healthy": True, "is_appended": True, "violations": []},
+    )
+
+
 @mark_slow
 def test_group_beside_running_catalog(cluster):
-    """The group serves what it acknowledges, or acknowledges nothing and names the recovery."""
+    """The group serves, or acknowledges nothing until the recovery that `status` names."""
     producer, later_producer = restore_one_group(cluster)
-    is_healthy = poll_until(cluster.is_healthy, 30)
-    acknowledged_count = later_producer.try_appends(100, 15)
-    if is_healthy:
-        violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
-        check_equal((acknowledged_count, violations), (100, []))
-    else:
+    if not poll_until(cluster.is_healthy, 30) and not cluster.is_control:
+        acknowledged_count = later_producer.try_appends(100, 15)
         names_recovery = "group recover 2" in cluster.try_command("status --problems").stdout
         check_equal((acknowledged_count, names_recovery), (0, True))
+        cluster.run_command("group recover 2 --accept-data-loss")
+        cluster.run_command("partition resume --all")
+    check_group_serves(cluster, producer, later_producer)
 
 
 @mark_slow
@@ -204,12 +212,7 @@ def test_recovery_beside_running_catalog(cluster):
         later_producer.try_appends(100, 15)
         cluster.try_command("group recover 2 --accept-data-loss")
         cluster.try_command("partition resume --all")
-    is_appended = later_producer.try_appends(100, 15) >= 100
-    violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
-    check_equal(
-        {"is_healthy": cluster.is_healthy(), "is_appended": is_appended, "violations": violations},
-        {"is_healthy": True, "is_appended": True, "violations": []},
-    )
+    check_group_serves(cluster, producer, later_producer)
 
 
 @mark_slow

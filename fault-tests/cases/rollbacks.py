@@ -1,5 +1,6 @@
 """A majority loses committed entries and continues by itself, while other nodes keep theirs."""
 
+import itertools
 import time
 
 from cases import block_snapshots
@@ -57,6 +58,42 @@ def test_retention_after_isolated_change(cluster):
     )
     start_offset = cluster.list_partitions("auth")[partition]["start_offset"]
     check_condition(start_offset is not None, "The partition has no leader")
+    check_equal(f"{start_offset=}", "start_offset=0")
+
+
+@mark_slow
+def test_lost_retention_with_equal_version(cluster):
+    """The catalog loses a size limit, and sets an unlimited size at the same index.
+
+    A control run makes one more change.
+    """
+
+    def alter_topic(retention_bytes):
+        """Returns the version of the topics, which follows the header and version of the file."""
+        body = {"name": "auth", "retention_bytes": retention_bytes, "retention_ms": next(ages_ms)}
+        cluster.require_admin("/v1/topics/alter", body)
+        time.sleep(0.5)
+        return int.from_bytes((cluster.nodes[1].data_directory / "topology").read_bytes()[32:40])
+
+    partition, ages_ms = cluster.create_separate_partition(), itertools.count(86_400_000)
+    back_up_catalog_nodes(cluster)
+    lost_version = max(alter_topic(1 << 20) for _ in range(LATER_CHANGE_COUNT))
+    cluster.cut_links(CATALOG_IDS)
+    restore_nodes(cluster, CATALOG_IDS, "state")
+    wait_until("the catalog answers", lambda: "topics" in cluster.call_admin("/v1/topics"), 60)
+    while (version := alter_topic(-1)) < lost_version:
+        pass
+    check_condition(version == lost_version, f"{version=} {lost_version=}")
+    if cluster.is_control:
+        alter_topic(-1)
+    network.set_rules([])
+    cluster.wait_until_healthy()
+    # Only a closed segment can expire.
+    cluster.append_megabytes(f"auth:{partition}", 70)
+    time.sleep(MERGE_SECONDS)
+    topic = cluster.require_admin("/v1/topics/auth")
+    start_offset = topic["partitions"][partition]["start_offset"]
+    check_condition(topic["retention_bytes"] == -1 and start_offset is not None, f"{topic=}")
     check_equal(f"{start_offset=}", "start_offset=0")
 
 

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 
+from kafka.protocol.metadata import MetadataResponse
 from kafka.record.default_records import DefaultRecordBatchBuilder
 from kafka.record.memory_records import MemoryRecords
 
@@ -139,6 +140,13 @@ def try_nodes(cluster, node_ids, timeout_seconds, use_connection):
         return None
 
     return poll_until(try_each_node, timeout_seconds)
+
+
+def list_topics(node):
+    """Returns the sorted names in a Metadata response of version 1."""
+    with KafkaConnection(node) as connection:
+        response = connection.call_api(METADATA, 1, struct.pack(">i", -1))
+    return sorted(name for _, name, *_ in MetadataResponse[1].decode(response).topics)
 
 
 def create_values(prefix, count, size_bytes=0):
