@@ -66,6 +66,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A rolled-back catalog hides a lost move by issuing its epoch again](reissued-ownership-epoch.md)
 - [A renumbered batch was stored behind its uncommitted original](renumbered-batch-behind-its-original.md)
 - [A repeated deletion reported a topic as absent that still took appends](repeated-topic-deletion.md)
+- [A restart reopened a second owner, and its recovery deleted its records](restart-of-second-owner.md)
 - [A backup voted after its node had been isolated at another address](restore-after-isolation.md)
 - [`createTopics` of our client created nothing](creation-after-outdated-listing.md)
 - [A cut-off majority acknowledged appends that were then deleted](cut-off-majority.md)

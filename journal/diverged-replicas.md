@@ -80,7 +80,7 @@ These limits remain:
 
 - A lost partition whose topic no reachable node knows keeps its ID and records, but gets no topic.
 - [Some changes of retention and users](isolated-change-hid-lost-one.md) stay hidden.
-- If a data group's majority also loses a move's seal, two groups own the partition [until the reconciliation, and again after a restart](source-without-its-seal.md).
+- If a data group's majority also loses a move's seal, two groups own the partition [until the reconciliation](source-without-its-seal.md).
 
 ## Not detected
 

@@ -7,7 +7,6 @@ Model-made reviews found these by reading the code. Model-made cases now show ea
 | `rollbacks.reissued_operation_id` | A new operation has the ID of a lost one | Only a [merge](lost-retention-and-users.md) skips the lost IDs |
 | `rollbacks.partition_without_topic` | No topic has the 100 records | Only the file `topology` names a partition's topic |
 | `rollbacks.two_owners_in_isolation` | Two groups acknowledge offset 1 | No node that the source reaches [knows of its seal](source-without-its-seal.md) |
-| `rollbacks.two_owners_after_restart` | A closed source acknowledges the destination's offsets again | The closure is [only in memory](source-without-its-seal.md) |
 | `rollbacks.divergence_before_recorded_commit` | 100 acknowledged records are overwritten without a report | Without a [recorded commit](diverged-replicas.md#detection), they look like an uncommitted suffix |
 | `recovery_outages.restored_group_after_catalog_election` | A consumer reads nothing. In one of two runs, the group acknowledged 100 appends | The routes keep the lost term, which the catalog's [new leader does not know](group-restored-beside-running-catalog.md) |
 | `recovery_outages.group_without_first_leader` | The recovery awaits the group although all its nodes run | A group from the topology has placeholders for members, so it gets no replicas |

@@ -14,12 +14,8 @@ controller can take its two inventories on both sides of a later move.
 **Rejected.** Ending the ownership at once would delete what the source has acknowledged since its restore, without an accepted loss.
 
 **Cost and limits.** All partitions of the source wait for the operator, and no partition is created or moved meanwhile. The recovery gives up the appends that the source
-took for the moved partition, which used to stay on its disks. The check is active from format version 3, and changes no format. It runs only in a reconciliation that
+took for the moved partition, which [its voters export](restart-of-second-owner.md). The check is active from format version 3. It runs only in a reconciliation that
 reaches all groups. So a source that is cut off still serves, and so does one that is rolled back alone and regains its last term.
 
-**Still open.** A model-made test on real processes showed that the fix is incomplete. `ReplicaRecovery.closeReplica` stores nothing, so restarted voters elect a leader
-and serve until the next complete reconciliation. `RecoveryReconciler` starts none while a data group lacks a leader. After a restart, the source acknowledged 2 appends
-at the destination's offsets, and 527 appends in 15 s while the destination had no leader. The recovery discarded them. A fix needs a durable closure, which has not been tried.
-
 **Tests.** `AbsentReplicaScenarioTest.sourceThatHasLostItsSealServesOnlyAfterRecovery` and the case `rollbacks.two_owners` failed before the fix. `OwnershipPlannerTest`
-has the double claims that are no rollback. `rollbacks.two_owners_in_isolation` and `two_owners_after_restart` are expected failures.
+has the double claims that are no rollback. `rollbacks.two_owners_in_isolation` is an expected failure.

@@ -83,27 +83,35 @@ def test_recovery_with_manifest_before_snapshot(cluster):
     check_equal((producer.find_violations(15), cluster.list_exited_ids()), ([], []))
 
 
-def move_in_restored_groups(cluster, destination_ids):
+def move_in_restored_groups(cluster, destination_ids, loses_resize=False):
     """All nodes but those of group 2 lose a move to it, and move the partition while it is down.
 
     Returns the partition and the appends of group 2. A control run has no further move.
+    With loses_resize, group 3 is the intact one, and the others also lose its creation.
     """
-    restored_ids, intact_ids = [1, 2, 3, 7, 8, 9], [4, 5, 6]
-    cluster.initialize(9, 3)
-    cluster.create_topic("auth", 3)
+    intact_group_id, intact_ids = (3, [7, 8, 9]) if loses_resize else (2, [4, 5, 6])
+    restored_ids = [node_id for node_id in range(1, 10) if node_id not in intact_ids]
+    group_count = 2 if loses_resize else 3
+    cluster.initialize(9, group_count)
+    cluster.create_topic("auth", group_count)
     partition = cluster.find_partition("auth", 1)
     acknowledged = wire.append_values(cluster, partition, [b"first"])
     cluster.stop_nodes(restored_ids)
     for node in map(cluster.get_node, restored_ids):
         copy_directory(node.data_directory, node.directory / "backup")
     cluster.add_nodes(restored_ids)
-    cluster.run_command(f"move auth:{partition} --to-group 2 --wait")
+    if loses_resize:
+        cluster.run_command("resize --groups 3 --wait")
+    check_condition(
+        sorted(cluster.get_group(intact_group_id)["voters"]) == intact_ids, "Unexpected voters"
+    )
+    cluster.run_command(f"move auth:{partition} --to-group {intact_group_id} --wait")
     acknowledged |= wire.append_values(cluster, partition, wire.create_values("intact", 50))
     cluster.stop_nodes(intact_ids)
     restore_nodes(cluster, restored_ids, "state")
     time.sleep(8)
     for group_id in [] if cluster.is_control else destination_ids:
-        cluster.run_command(
+        cluster.try_command(
             f"move auth:{partition} --to-group {group_id} --wait", timeout_seconds=20
         )
     cluster.start_nodes(intact_ids)
@@ -135,8 +143,39 @@ def test_owners_with_equal_epochs(cluster):
     cluster.try_command("topic describe auth")
     offsets = [
         list(wire.append_values(cluster, partition, [b"later"], 3, node_ids))
-        for node_ids in ([4, 5, 6], [7, 8, 9])
+        for node_ids in ([4, 5, 6], [7, 8, 9], CATALOG_IDS)
     ]
     log_event(f"{offsets=}")
     reused_offsets = [offset for entry in offsets for offset in entry if offset in acknowledged]
     check_equal(f"{reused_offsets=}", "reused_offsets=[]")
+
+
+def recover_after_lost_resize(cluster, destination_ids):
+    """Recovers the closed group. Returns the acknowledged values that the partition lacks."""
+    partition, acknowledged = move_in_restored_groups(cluster, destination_ids, loses_resize=True)
+    closed_ids = [group_id for group_id in (1, 2, 3) if not cluster.get_group(group_id)["leader"]]
+    check_equal(f"closed_count={len(closed_ids)}", "closed_count=1")
+    cluster.run_command(f"group recover {closed_ids[0]} --dry-run")
+    cluster.recover_group(closed_ids[0])
+    cluster.run_command("partition resume --all")
+    stored = wire.read_values(cluster, partition)
+    check_condition(stored, "The partition is unreadable")
+    return [value for offset, value in acknowledged.items() if stored.get(offset) != value]
+
+
+@mark_slow
+def test_equal_epochs_after_lost_resize(cluster):
+    check_equal(recover_after_lost_resize(cluster, [2]), [])
+
+
+@mark_slow
+def test_lower_epoch_after_lost_resize(cluster):
+    check_equal(f"lost_count={len(recover_after_lost_resize(cluster, [2, 1]))}", "lost_count=0")
+
+
+@mark_slow
+def test_export_of_second_owner(cluster):
+    missing_values = recover_after_lost_resize(cluster, [2, 1])
+    paths = cluster.nodes[7].data_directory.glob("diverged/*/auth-*/*.log")
+    exported = b"".join(path.read_bytes() for path in paths)
+    check_equal([value for value in missing_values if value not in exported], [])

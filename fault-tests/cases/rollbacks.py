@@ -1,6 +1,7 @@
 """A majority loses committed entries and continues by itself, while other nodes keep theirs."""
 
 import itertools
+import shutil
 import time
 
 from cases import block_snapshots
@@ -195,6 +196,9 @@ def test_two_owners(cluster):
     if "group recover 1" in cluster.try_command("status --problems").stdout:
         cluster.recover_group(1)
         cluster.run_command("partition resume --all")
+        # The status is unhealthy for as long as the exports exist.
+        for node in map(cluster.get_node, CATALOG_IDS):
+            shutil.move(node.data_directory / "diverged", node.directory / "diverged")
     check_equal(
         (poll_until(cluster.is_healthy, 60), wire.read_values(cluster, partition)),
         (True, {0: b"first", 1: b"destination"}),

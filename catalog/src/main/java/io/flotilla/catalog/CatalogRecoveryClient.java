@@ -110,7 +110,8 @@ final class CatalogRecoveryClient {
             Recovery.getGeneration(index),
             survey.computePlanId(
                 survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()),
-            /* lostOffsets= */ null);
+            /* lostOffsets= */ null,
+            /* exportDirectories= */ null);
     if (request.dryRun()) {
       callback.accept(plan);
       return;

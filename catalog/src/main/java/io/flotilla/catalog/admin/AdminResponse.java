@@ -7,6 +7,7 @@ import io.flotilla.schema.Release;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -269,6 +270,8 @@ public sealed interface AdminResponse {
    * @param partitions the partitions that the group owns or is receiving
    * @param planId changes with the surviving log, and with each known leader
    * @param lostOffsets null unless all running nodes have answered a dry run for a data group
+   * @param exportDirectories in a dry run for a data group, by node ID: where the records are kept
+   *     that it gives up as a second owner of partitions
    */
   @Tag(0x812c007e)
   record RecoveryPlan(
@@ -279,11 +282,13 @@ public sealed interface AdminResponse {
       List<String> partitions,
       @Since(2) @Nullable Long generation,
       @Since(2) @Nullable UUID planId,
-      @Since(3) @Nullable List<LostOffsets> lostOffsets)
+      @Since(3) @Nullable List<LostOffsets> lostOffsets,
+      @Since(3) @Nullable Map<Integer, String> exportDirectories)
       implements AdminResponse {
-    public RecoveryPlan withLostOffsets(@Nullable List<LostOffsets> offsets) {
+    public RecoveryPlan withLosses(
+        @Nullable List<LostOffsets> offsets, Map<Integer, String> directories) {
       return new RecoveryPlan(
-          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets);
+          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets, directories);
     }
   }
 

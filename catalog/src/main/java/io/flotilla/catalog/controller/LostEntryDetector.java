@@ -7,6 +7,7 @@ import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -51,12 +52,16 @@ final class LostEntryDetector {
 
   private final IntSet comparedGroupIds = new IntOpenHashSet();
   private TopologySummary summary;
+  private boolean epochsUnverified;
 
   LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, Steps steps) {
     this.state = state;
     this.log = log;
     this.nodes = nodes;
     this.steps = steps;
+    epochsUnverified =
+        steps.getMessenger().getFormatVersion() >= 2
+            && (state.getRecovery().areEpochsUnverified() || log.isFirstTermAfterUnverifiedStart());
     summary = TopologySummary.create(state.createTopology());
   }
 
@@ -94,6 +99,22 @@ final class LostEntryDetector {
         : null;
   }
 
+  /**
+   * Returns why no move may begin yet, or null. A restored catalog would issue the epoch of a lost
+   * move again, which only the destination of that move may know.
+   */
+  @Nullable String findMoveBlocker() {
+    if (epochsUnverified) {
+      for (CatalogGroup group : state.getFleet().listDataGroups()) {
+        if (group.isCreated() && !comparedGroupIds.contains(group.groupId())) {
+          return "Waiting for %s to list its partitions, because the catalog can have been restored; start its nodes or recover it"
+              .formatted(Names.formatGroup(group.groupId()));
+        }
+      }
+    }
+    return null;
+  }
+
   /** Returns whether a group with a leader has yet to list its partitions in this term. */
   boolean hasPendingComparison() {
     return state.getFleet().listDataGroups().stream()
@@ -108,6 +129,11 @@ final class LostEntryDetector {
   }
 
   void reconcile() {
+    epochsUnverified = findMoveBlocker() != null;
+    if (epochsUnverified != state.getRecovery().areEpochsUnverified()
+        && steps.getMessenger().getFormatVersion() >= 3) {
+      steps.propose(new CatalogCommand.SetEpochsUnverified(epochsUnverified));
+    }
     withheldReports.values().removeIf(report -> !isAhead(report));
     if (withheldReports.isEmpty()) {
       state.getFleet().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
@@ -128,9 +154,15 @@ final class LostEntryDetector {
                 .anyMatch(id -> id >= state.getFleet().getNextReplicaId() && isOfGeneration(id)));
   }
 
-  private boolean isAhead(GroupResponse.Partitions owned) {
-    return !owned.partitions().stream()
-        .allMatch(status -> state.getPartitions().hasIssued(status.partitionId(), status.epoch()));
+  private boolean isAhead(int groupId, GroupResponse.Partitions owned) {
+    PartitionTable partitions = state.getPartitions();
+    return owned.partitions().stream()
+        .anyMatch(
+            status ->
+                !partitions.hasIssued(status.partitionId(), status.epoch())
+                    || (steps.getMessenger().getFormatVersion() >= 3
+                        && partitions.isIssuedToOtherGroup(
+                            status.partitionId(), status.epoch(), groupId)));
   }
 
   /** Versions and replica IDs begin at the first index of the catalog's generation. */
@@ -163,10 +195,13 @@ final class LostEntryDetector {
       int groupId, @Nullable GroupResponse response, Runnable onComplete) {
     if (!(response instanceof GroupResponse.Partitions owned)) {
       onComplete.run();
-    } else if (isAhead(owned)) {
+    } else if (isAhead(groupId, owned)) {
       commitMerge(
           state.createTopology(),
-          () -> isAhead(owned) && withheldReports.isEmpty() && !state.getRecovery().isRunning(),
+          () ->
+              isAhead(groupId, owned)
+                  && withheldReports.isEmpty()
+                  && !state.getRecovery().isRunning(),
           onComplete);
     } else {
       comparedGroupIds.add(groupId);

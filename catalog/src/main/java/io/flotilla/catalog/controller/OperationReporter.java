@@ -149,7 +149,9 @@ final class OperationReporter {
         return "Waiting for %s: %s".formatted(Names.formatGroup(group.groupId()), reason);
       }
     }
-    return null;
+    return plan.partitionMoves().stream().allMatch(context.getPartitions()::hasArrived)
+        ? null
+        : context.lostEntries().findMoveBlocker();
   }
 
   private @Nullable String findGroupReason(CatalogGroup group, Plan plan) {

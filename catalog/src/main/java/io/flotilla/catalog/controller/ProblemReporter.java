@@ -120,11 +120,17 @@ final class ProblemReporter {
 
   private void addDivergedReplicas(ProblemCollector problems, int nodeId) {
     for (NodeReport.DivergedReplica replica : context.nodes().listDivergedReplicas(nodeId)) {
+      String groupName = Names.formatGroup(replica.groupId());
+      String cause =
+          replica.isSuperseded()
+              ? "After a rollback, %s was a second owner of partitions, whose records its recovery gives up"
+                  .formatted(groupName)
+              : "A majority of %s has lost committed entries".formatted(groupName);
       problems.addProblem(
           AdminResponse.ProblemKind.REPLICA_DIVERGED,
-          "A majority of %s has lost committed entries. Node %d keeps its copy of them in %s of its data directory. %s"
+          "%s. Node %d keeps its copy of them in %s of its data directory. %s"
               .formatted(
-                  Names.formatGroup(replica.groupId()),
+                  cause,
                   nodeId,
                   replica.directory(),
                   replica.exported()

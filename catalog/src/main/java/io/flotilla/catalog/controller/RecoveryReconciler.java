@@ -86,7 +86,7 @@ final class RecoveryReconciler {
       }
       for (Member member : leadership.configuration().listVoters()) {
         if (context.getFleet().isRemoved(group.groupId(), member.replicaId())) {
-          closeReplica(group.groupId(), member);
+          closeReplica(group.groupId(), member, /* supersededIds= */ List.of());
         }
       }
     }
@@ -122,16 +122,20 @@ final class RecoveryReconciler {
                       leadership
                           .configuration()
                           .listVoters()
-                          .forEach(voter -> closeReplica(groupId, voter));
+                          .forEach(
+                              voter ->
+                                  closeReplica(groupId, voter, /* supersededIds= */ List.of()));
                     }
                     onComplete.run();
                   }));
     }
   }
 
-  private void closeReplica(int groupId, Member member) {
+  private void closeReplica(int groupId, Member member, List<Integer> supersededIds) {
     steps.callNode(
-        member.nodeId(), Recovery.CLOSE, new Recovery.CloseReplica(groupId, member.replicaId()));
+        member.nodeId(),
+        Recovery.CLOSE,
+        new Recovery.CloseReplica(groupId, member.replicaId(), supersededIds));
   }
 
   /**
@@ -249,13 +253,14 @@ final class RecoveryReconciler {
    * whether there is such a group, whose recovery the reconciliation must then wait for.
    */
   private boolean closeOutdatedOwners(OwnershipPlanner planner) {
-    List<Integer> groupIds =
-        messenger.getFormatVersion() >= 3 ? planner.listRolledBackGroupIds() : List.of();
-    for (int groupId : groupIds) {
-      Configuration configuration = context.getFleet().getGroup(groupId).configuration();
-      configuration.listVoters().forEach(voter -> closeReplica(groupId, voter));
-    }
-    return !groupIds.isEmpty();
+    Map<Integer, List<Integer>> idsByGroup =
+        messenger.getFormatVersion() >= 3 ? planner.findSupersededPartitionIds() : Map.of();
+    idsByGroup.forEach(
+        (groupId, supersededIds) -> {
+          Configuration configuration = context.getFleet().getGroup(groupId).configuration();
+          configuration.listVoters().forEach(voter -> closeReplica(groupId, voter, supersededIds));
+        });
+    return !idsByGroup.isEmpty();
   }
 
   /**

@@ -280,7 +280,8 @@ final class RecoveryRequests {
             Recovery.getGeneration(lastIndex) + (repeated ? 0 : 1),
             createPlanId(
                 survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex),
-            /* lostOffsets= */ null);
+            /* lostOffsets= */ null,
+            /* exportDirectories= */ null);
     if (request.dryRun()) {
       List<Integer> survivorIds = survivors.listSurvivorIds(groupId);
       Runnable response = () -> addLostOffsets(plan, survey, affectedIds, callback);
@@ -344,7 +345,19 @@ final class RecoveryRequests {
         /* reconciled= */ false,
         survey::hasAnswered,
         bounds -> !bounds.sealed() || affectedIds.contains(bounds.partitionId()),
-        lostOffsets -> callback.handleResponse(plan.withLostOffsets(lostOffsets)));
+        lostOffsets ->
+            callback.handleResponse(
+                plan.withLosses(lostOffsets, findExportDirectories(plan.group()))));
+  }
+
+  private Map<Integer, String> findExportDirectories(int groupId) {
+    Map<Integer, String> directoriesByNode = new TreeMap<>();
+    for (CatalogNode node : context.getFleet().listNodes()) {
+      context.nodes().listDivergedReplicas(node.getNodeId()).stream()
+          .filter(replica -> replica.groupId() == groupId && replica.isSuperseded())
+          .forEach(replica -> directoriesByNode.put(node.getNodeId(), replica.directory()));
+    }
+    return directoriesByNode;
   }
 
   /** Any node can have the most recent replica, which a recovery without it would give up. */

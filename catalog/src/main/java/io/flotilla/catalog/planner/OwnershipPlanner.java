@@ -8,6 +8,7 @@ import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.Recovery;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,17 @@ import org.jspecify.annotations.Nullable;
  * partition has one owner, the one with the highest ownership epoch, and no copy is held in vain.
  */
 public final class OwnershipPlanner {
-  private record Claim(int groupId, Recovery.Ownership ownership) {}
+  private record Claim(int groupId, Recovery.Ownership ownership, boolean suspended) {}
+
+  /**
+   * Epochs are equal only if a restored catalog has issued one twice. A recovered group then
+   * yields, and otherwise the older group, because moves wait for all groups that the catalog
+   * knows.
+   */
+  private static final Comparator<Claim> CLAIM_ORDER =
+      Comparator.<Claim>comparingInt(claim -> claim.ownership.epoch())
+          .thenComparing(claim -> !claim.suspended)
+          .thenComparingInt(Claim::groupId);
 
   private final CatalogState state;
   private final SortedMap<Integer, Recovery.Inventory> inventories;
@@ -45,8 +57,8 @@ public final class OwnershipPlanner {
           for (Recovery.Ownership ownership : inventory.ownerships()) {
             latestClaims.merge(
                 ownership.partitionId(),
-                new Claim(groupId, ownership),
-                (a, b) -> a.ownership.epoch() >= b.ownership.epoch() ? a : b);
+                new Claim(groupId, ownership, inventory.suspended()),
+                BinaryOperator.maxBy(CLAIM_ORDER));
           }
           for (Recovery.Seal seal : inventory.seals()) {
             latestSeals.merge(seal.partitionId(), seal, (a, b) -> a.epoch() >= b.epoch() ? a : b);
@@ -80,19 +92,27 @@ public final class OwnershipPlanner {
   }
 
   /**
-   * Returns the groups that are not being recovered, and own a partition that another group owns at
-   * a higher epoch. Their majority has lost a committed seal.
+   * Returns, for each group that is not being recovered, the partitions that it owns although the
+   * claim of another group prevails. Such a group has lost a committed seal, or continues one that
+   * has.
    */
-  public List<Integer> listRolledBackGroupIds() {
+  public Map<Integer, List<Integer>> findSupersededPartitionIds() {
     // Until then, a partition can move between the inventories of two groups.
     if (!areMovesClosed()) {
-      return List.of();
+      return Map.of();
     }
-    return inventories.entrySet().stream()
-        .filter(entry -> !entry.getValue().suspended())
-        .filter(entry -> entry.getValue().ownerships().stream().anyMatch(this::hasLaterClaim))
-        .map(Map.Entry::getKey)
-        .toList();
+    Map<Integer, List<Integer>> idsByGroup = new TreeMap<>();
+    inventories.forEach(
+        (groupId, inventory) -> {
+          for (Recovery.Ownership ownership : inventory.ownerships()) {
+            if (!inventory.suspended() && hasLaterClaim(groupId, ownership)) {
+              idsByGroup
+                  .computeIfAbsent(groupId, _ -> new ArrayList<>())
+                  .add(ownership.partitionId());
+            }
+          }
+        });
+    return idsByGroup;
   }
 
   private boolean areMovesClosed() {
@@ -101,9 +121,10 @@ public final class OwnershipPlanner {
   }
 
   /** A deposed controller can see both sides of a move that began after the fence. */
-  private boolean hasLaterClaim(Recovery.Ownership ownership) {
-    int latestEpoch = requireNonNull(latestClaims.get(ownership.partitionId())).ownership.epoch();
-    return ownership.epoch() < latestEpoch && latestEpoch <= state.getRecovery().getFenceEpoch();
+  private boolean hasLaterClaim(int groupId, Recovery.Ownership ownership) {
+    Claim latest = requireNonNull(latestClaims.get(ownership.partitionId()));
+    return latest.groupId != groupId
+        && latest.ownership.epoch() <= state.getRecovery().getFenceEpoch();
   }
 
   /** Requires that {@link #planSteps} is empty. */

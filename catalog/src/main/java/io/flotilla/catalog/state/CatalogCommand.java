@@ -161,6 +161,11 @@ public sealed interface CatalogCommand {
   @Since(3)
   record RecordSurvivors(int groupId, List<Integer> nodeIds) implements CatalogCommand {}
 
+  /** See {@link RecoveryTable#areEpochsUnverified}. */
+  @Tag(0x3c41d7a6)
+  @Since(3)
+  record SetEpochsUnverified(boolean unverified) implements CatalogCommand {}
+
   /**
    * The first command of a recovered catalog. {@code topology} can be newer than its state.
    *

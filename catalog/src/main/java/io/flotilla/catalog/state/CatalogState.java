@@ -256,6 +256,7 @@ public final class CatalogState {
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
       case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
       case CatalogCommand.RecordSurvivors c -> recovery.recordSurvivors(c);
+      case CatalogCommand.SetEpochsUnverified c -> recovery.setEpochsUnverified(c.unverified());
       case CatalogCommand.RecoverCatalog c -> {
         CatalogRecovery.recoverCatalog(this, c);
         // Version vectors are compared only within a generation.

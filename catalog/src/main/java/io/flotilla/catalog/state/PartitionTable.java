@@ -245,6 +245,14 @@ public final class PartitionTable {
     return partitionId < getIdLimit() && epoch <= Math.max(FIRST_EPOCH, epochs.getInt(partitionId));
   }
 
+  /** Returns whether {@code epoch} is the partition's latest, and belongs to another group. */
+  public boolean isIssuedToOtherGroup(int partitionId, int epoch, int groupId) {
+    return epoch == epochs.getInt(partitionId)
+        && !isDeleted(partitionId)
+        && !isMoving(partitionId)
+        && getOwner(partitionId) != groupId;
+  }
+
   /** Returns the lowest ID that has not been issued. */
   public int getIdLimit() {
     return owners.size();

@@ -29,8 +29,9 @@ public final class RecoveryTable {
       int fenceEpoch,
       List<Integer> groupIds,
       List<Integer> readOnlyIds,
-      @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup) {
-    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of());
+      @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup,
+      @Since(3) boolean epochsUnverified) {
+    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false);
   }
 
   private final Fleet fleet;
@@ -39,11 +40,13 @@ public final class RecoveryTable {
   private final NavigableSet<Integer> readOnlyIds;
   private final Map<Integer, List<Integer>> survivorIdsByGroup;
   private int fenceEpoch;
+  private boolean epochsUnverified;
 
   RecoveryTable(Snapshot snapshot, Fleet fleet, PartitionTable partitions) {
     this.fleet = fleet;
     this.partitions = partitions;
     fenceEpoch = snapshot.fenceEpoch();
+    epochsUnverified = snapshot.epochsUnverified();
     groupIds = new TreeSet<>(snapshot.groupIds());
     readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
     survivorIdsByGroup = new TreeMap<>(snapshot.survivorIdsByGroup());
@@ -54,7 +57,8 @@ public final class RecoveryTable {
         fenceEpoch,
         List.copyOf(groupIds),
         List.copyOf(readOnlyIds),
-        new TreeMap<>(survivorIdsByGroup));
+        new TreeMap<>(survivorIdsByGroup),
+        epochsUnverified);
   }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
@@ -81,6 +85,18 @@ public final class RecoveryTable {
   /** Returns the nodes on which dry runs have found replicas since the group's last leader. */
   public List<Integer> listSurvivorIds(int groupId) {
     return survivorIdsByGroup.getOrDefault(groupId, List.of());
+  }
+
+  /**
+   * Returns whether the catalog can have been restored, and no leader has compared its ownership
+   * epochs with those of all groups since.
+   */
+  public boolean areEpochsUnverified() {
+    return epochsUnverified;
+  }
+
+  void setEpochsUnverified(boolean unverified) {
+    epochsUnverified = unverified;
   }
 
   void recordSurvivors(CatalogCommand.RecordSurvivors command) {

@@ -22,6 +22,12 @@ final class OwnershipPlannerTest {
   }
 
   @Test
+  void olderGroupYieldsAtEqualEpochs() {
+    assertThat(listRolledBackGroupIds(createInventory(2, fenceEpoch, false), 2)).containsExactly(1);
+    assertThat(listRolledBackGroupIds(createInventory(2, fenceEpoch, true), 2)).isEmpty();
+  }
+
+  @Test
   void recoveredGroupIsNotRolledBack() {
     assertThat(listRolledBackGroupIds(createInventory(1, fenceEpoch, true), 2)).isEmpty();
   }
@@ -54,6 +60,7 @@ final class OwnershipPlannerTest {
   private List<Integer> listRolledBackGroupIds(Recovery.Inventory first, int secondEpoch) {
     var inventories =
         new TreeMap<>(Map.of(1, first, 2, createInventory(secondEpoch, fenceEpoch, false)));
-    return new OwnershipPlanner(state, inventories, null).listRolledBackGroupIds();
+    return List.copyOf(
+        new OwnershipPlanner(state, inventories, null).findSupersededPartitionIds().keySet());
   }
 }

@@ -12,6 +12,7 @@ import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,7 +56,8 @@ public final class GroupCommand {
       String text =
           formatPlan(plan)
               + formatPartitions("may lose appends and will be read-only", plan.partitions())
-              + (groupId == CATALOG_GROUP_ID ? "" : formatLostOffsets(plan.lostOffsets()));
+              + (groupId == CATALOG_GROUP_ID ? "" : formatLostOffsets(plan.lostOffsets()))
+              + formatExportDirectories(plan.exportDirectories());
       if (dryRun) {
         output.printResult(plan, text);
         return;
@@ -112,6 +114,16 @@ public final class GroupCommand {
             "may have lost appends and are read-only until 'flotilla partition resume'",
             status.readOnlyPartitions())
         + (status.readOnlyPartitions().isEmpty() ? "" : formatLostOffsets(status.lostOffsets()));
+  }
+
+  private static String formatExportDirectories(@Nullable Map<Integer, String> directoriesByNode) {
+    if (directoriesByNode == null || directoriesByNode.isEmpty()) {
+      return "";
+    }
+    return "\nThe group gives up its records of the partitions that another group owns. They are kept in:"
+        + directoriesByNode.entrySet().stream()
+            .map(entry -> "\n" + entry.getValue() + " on node " + entry.getKey())
+            .collect(Collectors.joining());
   }
 
   private static String formatLostOffsets(@Nullable List<AdminResponse.LostOffsets> lostOffsets) {

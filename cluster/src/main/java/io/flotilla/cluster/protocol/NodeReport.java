@@ -51,7 +51,14 @@ public record NodeReport(
    * @param directory where its data is kept, relative to the data directory
    * @param exported false while its segments are being moved there
    */
-  public record DivergedReplica(int groupId, String directory, boolean exported) {}
+  public record DivergedReplica(int groupId, String directory, boolean exported) {
+    /** Ends the directory of a second owner, which has only the partitions that it must give up. */
+    public static final String SUPERSEDED_SUFFIX = "-superseded";
+
+    public boolean isSuperseded() {
+      return directory.endsWith(SUPERSEDED_SUFFIX);
+    }
+  }
 
   /**
    * A local replica.

@@ -75,8 +75,11 @@ public final class Recovery {
   /**
    * Stops a removed or rolled-back replica until its node restarts. A recovery can still continue
    * from it.
+   *
+   * @param supersededPartitionIds those of its partitions that another group owns. If there are
+   *     any, the node exports their records, and the replica stays closed after a restart.
    */
-  public record CloseReplica(int groupId, long replicaId) {}
+  public record CloseReplica(int groupId, long replicaId, List<Integer> supersededPartitionIds) {}
 
   /**
    * {@code replica} is null if the node has no state of the group. {@code formatVersion} is the one

@@ -265,6 +265,7 @@ final class Checkpointer {
     Supplier<byte[]> snapshot = replica.getGroup().captureSnapshot();
     long commitIndex = replica.getCommits().getRecordedIndex();
     List<EntryId> termEnds = replica.getCommits().listTermEnds();
+    List<Integer> supersededPartitionIds = replica.getSupersededPartitionIds();
     Supplier<Manifest> manifest =
         () ->
             new Manifest(
@@ -275,7 +276,8 @@ final class Checkpointer {
                 capture.openSegmentBytes(),
                 snapshot.get(),
                 commitIndex,
-                termEnds);
+                termEnds,
+                supersededPartitionIds);
     sync.accept(
         capture.segmentIds(),
         () -> log.awaitDurable(() -> writeManifest(tracked, capture, manifest, callback)));

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * The order is: sync them, record the export, delete the replica, copy and delete each segment, and
  * mark the export complete. A restart continues a recorded export. The node accepts no new replica
  * of the group before the end.
+ *
+ * <p>A second owner of partitions only copies their segments, because a recovery continues from its
+ * replica. That recovery waits for the end too.
  */
 public final class DivergedReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergedReplicas.class);
@@ -64,6 +67,9 @@ public final class DivergedReplicas {
         runExport(files.readPendingExport(replica.directory()));
       }
     }
+    host.listReplicas().stream()
+        .filter(replica -> !replica.getSupersededPartitionIds().isEmpty())
+        .forEach(this::exportSupersededPartitions);
   }
 
   public List<DivergedReplica> listReplicas() {
@@ -77,14 +83,7 @@ public final class DivergedReplicas {
 
   /** Closes {@code replica} at once, and exports it. */
   void exportReplica(Replica replica) {
-    var manifest =
-        new Manifest(
-            replica.getGroupId(),
-            replica.getMember(),
-            replica.getRaft().captureState(),
-            host.getLog().getWal().getNextSequence(),
-            Map.of(),
-            replica.getGroup().captureSnapshot().get());
+    Manifest manifest = captureManifest(replica, /* supersededIds= */ List.of());
     String directory = ExportFiles.getDirectory(manifest);
     LOGGER.error(
         "The group has lost entries that this replica has committed: groupId={} member={} appliedEntry={} exportDirectory={}",
@@ -105,9 +104,52 @@ public final class DivergedReplicas {
               manifest.raftState().entries(), /* fenceEpoch= */ 0, /* intactPrefixes= */ List.of());
     }
     var export = new Export(manifest, listLogFiles(replica, namedSegments, directory));
+    beginExport(export);
+  }
+
+  /**
+   * Stores the closure of {@code replica}, and then copies the records of its superseded
+   * partitions, which a recovery gives up. Does nothing if that export exists.
+   */
+  void exportSupersededPartitions(Replica replica) {
+    List<Integer> partitionIds = replica.getSupersededPartitionIds();
+    Manifest manifest = captureManifest(replica, partitionIds);
+    String directory = ExportFiles.getDirectory(manifest);
+    if (replicasByDirectory.containsKey(directory)) {
+      return;
+    }
+    LOGGER.error(
+        "Another group owns partitions of this replica: groupId={} partitionIds={} exportDirectory={}",
+        replica.getGroupId(),
+        partitionIds,
+        directory);
+    replicasByDirectory.put(directory, new DivergedReplica(manifest.groupId(), directory, false));
+    var export =
+        new Export(
+            manifest,
+            listLogFiles(replica, SegmentReferences.listNamedSegments(replica), directory).stream()
+                .filter(logFile -> partitionIds.contains(logFile.segmentId().partitionId()))
+                .toList());
+    host.getCheckpointer().checkpointUrgently(replica, () -> beginExport(export));
+  }
+
+  private Manifest captureManifest(Replica replica, List<Integer> supersededIds) {
+    return new Manifest(
+        replica.getGroupId(),
+        replica.getMember(),
+        replica.getRaft().captureState(),
+        host.getLog().getWal().getNextSequence(),
+        Map.of(),
+        replica.getGroup().captureSnapshot().get(),
+        /* commitIndex= */ 0,
+        /* termEnds= */ List.of(),
+        supersededIds);
+  }
+
+  private void beginExport(Export export) {
     long clusterId = context.getClusterId();
     store.syncUrgently(
-        export.logFiles().stream().map(LogFile::segmentId).toList(),
+        export.listSegmentIds(),
         () ->
             executor.submit(
                 () -> {
@@ -152,6 +194,10 @@ public final class DivergedReplicas {
 
   private void runExport(Export export) {
     Manifest manifest = export.manifest();
+    if (export.keepsReplica()) {
+      exportSegments(export, 0, new HashSet<>(export.listSegmentIds()));
+      return;
+    }
     host.deleteReplica(
         manifest.groupId(),
         manifest.member().replicaId(),
@@ -182,7 +228,7 @@ public final class DivergedReplicas {
           }
           exportSegments(export, index + 1, sharedIds);
         };
-    new SegmentExport(context, files, executor, logFile, callback).start();
+    new SegmentExport(context, files, executor, logFile, export.keepsReplica(), callback).start();
   }
 
   private void completeExport(Manifest manifest) {

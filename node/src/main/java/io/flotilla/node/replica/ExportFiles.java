@@ -20,14 +20,23 @@ import java.util.regex.Pattern;
  */
 final class ExportFiles {
   private static final String ROOT = "diverged";
-  private static final Pattern NAME_PATTERN = Pattern.compile("group-(\\d{1,9})-replica-\\d+");
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("group-(\\d{1,9})-replica-\\d+(" + DivergedReplica.SUPERSEDED_SUFFIX + ")?");
   private static final String PENDING_FILE = "/replica.pending";
   private static final String COMPLETE_FILE = "/replica";
   private static final FileFormat FORMAT = FileFormat.create("FLDV", 1);
   private static final Codec<Export> CODEC = Codec.create(Export.class);
 
   /** A diverged replica, and its segments in the order of their export. */
-  record Export(Manifest manifest, List<LogFile> logFiles) {}
+  record Export(Manifest manifest, List<LogFile> logFiles) {
+    boolean keepsReplica() {
+      return !manifest.supersededPartitionIds().isEmpty();
+    }
+
+    List<SegmentId> listSegmentIds() {
+      return logFiles.stream().map(LogFile::segmentId).toList();
+    }
+  }
 
   /** The batches of a segment, which are its first {@code sizeBytes}. */
   record LogFile(SegmentId segmentId, long sizeBytes, String directory) {
@@ -43,7 +52,12 @@ final class ExportFiles {
   }
 
   static String getDirectory(Manifest manifest) {
-    return ROOT + "/group-" + manifest.groupId() + "-replica-" + manifest.member().replicaId();
+    return ROOT
+        + "/group-"
+        + manifest.groupId()
+        + "-replica-"
+        + manifest.member().replicaId()
+        + (manifest.supersededPartitionIds().isEmpty() ? "" : DivergedReplica.SUPERSEDED_SUFFIX);
   }
 
   List<DivergedReplica> listExports() throws IOException {

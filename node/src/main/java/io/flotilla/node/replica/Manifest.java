@@ -17,6 +17,8 @@ import java.util.Map;
  * @param snapshot the state machine's snapshot, or empty for a new group or learner
  * @param commitIndex the log is known to be committed up to this index, and up to the snapshot
  * @param termEnds the {@link TermHistory#termEnds} of the snapshot
+ * @param supersededPartitionIds the partitions of which the group was a second owner. If there are
+ *     any, the replica stays closed until a recovery replaces it.
  */
 record Manifest(
     int groupId,
@@ -26,7 +28,8 @@ record Manifest(
     Map<SegmentId, Long> openSegmentBytes,
     byte[] snapshot,
     @Since(2) long commitIndex,
-    @Since(2) List<EntryId> termEnds) {
+    @Since(2) List<EntryId> termEnds,
+    @Since(3) List<Integer> supersededPartitionIds) {
 
   Manifest(
       int groupId,
@@ -35,6 +38,15 @@ record Manifest(
       long walSequence,
       Map<SegmentId, Long> openSegmentBytes,
       byte[] snapshot) {
-    this(groupId, member, raftState, walSequence, openSegmentBytes, snapshot, 0, List.of());
+    this(
+        groupId,
+        member,
+        raftState,
+        walSequence,
+        openSegmentBytes,
+        snapshot,
+        0,
+        List.of(),
+        List.of());
   }
 }

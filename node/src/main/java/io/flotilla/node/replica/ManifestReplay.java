@@ -41,7 +41,8 @@ final class ManifestReplay implements Wal.RecordConsumer {
           manifest.openSegmentBytes(),
           manifest.snapshot(),
           commitIndex <= builder.getLastIndex() ? commitIndex : manifest.commitIndex(),
-          manifest.termEnds());
+          manifest.termEnds(),
+          manifest.supersededPartitionIds());
     }
   }
 

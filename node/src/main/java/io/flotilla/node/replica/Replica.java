@@ -48,6 +48,7 @@ public final class Replica implements ReplicatedLog {
   private final RaftReplica raft;
   private final CommitRecorder commits;
   private final ReserveAdmission admission;
+  private final boolean startedUnverified;
 
   /** A learner must verify the copies that are older than this sequence of the store. */
   private final long startSequence;
@@ -59,6 +60,8 @@ public final class Replica implements ReplicatedLog {
   private long term;
   private @Nullable Member leader;
   private long announcedTerm;
+  private long firstAnnouncedTerm;
+  private List<Integer> supersededPartitionIds;
   private boolean leading;
   private boolean applyEnabled;
   private boolean closed;
@@ -74,6 +77,8 @@ public final class Replica implements ReplicatedLog {
     this.host = host;
     groupId = manifest.groupId();
     member = manifest.member();
+    startedUnverified = diskStatus != DiskStatus.CURRENT;
+    supersededPartitionIds = manifest.supersededPartitionIds();
     RaftState state = manifest.raftState();
     appliedEntry = state.getSnapshotEntry();
     appliedConfiguration = state.configuration();
@@ -142,6 +147,11 @@ public final class Replica implements ReplicatedLog {
   @Override
   public long getTerm() {
     return term;
+  }
+
+  @Override
+  public boolean isFirstTermAfterUnverifiedStart() {
+    return startedUnverified && term == firstAnnouncedTerm;
   }
 
   public GroupResponse createRedirect() {
@@ -361,6 +371,15 @@ public final class Replica implements ReplicatedLog {
     return result;
   }
 
+  /** See {@link Manifest#supersededPartitionIds}. */
+  List<Integer> getSupersededPartitionIds() {
+    return supersededPartitionIds;
+  }
+
+  void setSupersededPartitionIds(List<Integer> partitionIds) {
+    supersededPartitionIds = partitionIds;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -388,6 +407,9 @@ public final class Replica implements ReplicatedLog {
   private void announceLeader() {
     if (leader == null || appliedEntry.term() != term || announcedTerm == term) {
       return;
+    }
+    if (announcedTerm == 0) {
+      firstAnnouncedTerm = term;
     }
     announcedTerm = term;
     if (leader.equals(member)) {

@@ -311,6 +311,9 @@ public final class ReplicaHost {
     replicas.put(manifest.groupId(), replica);
     restoreGroup(replica, manifest);
     checkpointer.trackReplica(replica, manifest);
+    if (!manifest.supersededPartitionIds().isEmpty()) {
+      replica.close();
+    }
     return replica;
   }
 

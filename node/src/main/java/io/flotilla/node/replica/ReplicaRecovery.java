@@ -125,6 +125,10 @@ public final class ReplicaRecovery {
           replica.getMember());
       host.cancelCatchUp(request.groupId());
       replica.close();
+      if (!request.supersededPartitionIds().isEmpty()) {
+        replica.setSupersededPartitionIds(request.supersededPartitionIds());
+        host.getDivergedReplicas().exportSupersededPartitions(replica);
+      }
     }
     return new GroupResponse.Accepted();
   }
@@ -281,9 +285,8 @@ public final class ReplicaRecovery {
                 Map.of(),
                 snapshot,
                 /* commitIndex= */ 0,
-                request.groupId() == CATALOG_GROUP_ID
-                    ? List.of()
-                    : listTermEnds(survivor, entries)));
+                request.groupId() == CATALOG_GROUP_ID ? List.of() : listTermEnds(survivor, entries),
+                /* supersededPartitionIds= */ List.of()));
     listFirstCommands(request)
         .forEach(command -> recovered.getGroup().applyCommand(index, term, command));
     return recovered;

@@ -8,12 +8,16 @@ import io.flotilla.node.replica.ExportFiles.LogFile;
 import io.flotilla.storage.segment.SegmentRange;
 import java.util.List;
 
-/** Copies the batches of one stored segment to {@code logFile}, and then runs {@code callback}. */
+/**
+ * Copies the batches of one stored segment to {@code logFile}, and then runs {@code callback}. With
+ * {@code keepsSegment} no space is freed afterwards, so the copy does not use the reserve.
+ */
 record SegmentExport(
     NodeContext context,
     ExportFiles files,
     IoExecutor executor,
     LogFile logFile,
+    boolean keepsSegment,
     Runnable callback) {
   /** Bounds the dirty pages of one fsync, which those of the WAL have to wait for. */
   private static final int CHUNK_BYTES = 1 << 20;
@@ -29,7 +33,7 @@ record SegmentExport(
     int lengthBytes = (int) Math.min(CHUNK_BYTES, logFile.sizeBytes() - position);
     if (lengthBytes == 0) {
       callback.run();
-    } else if (context.isReserveExhausted()) {
+    } else if (keepsSegment ? context.isDiskFull() : context.isReserveExhausted()) {
       context.getScheduler().schedule(FULL_DISK_RETRY_NANOS, () -> copyChunk(position));
     } else {
       context

@@ -224,20 +224,108 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
 
   @Test
   void sourceThatHasLostItsSealServesOnlyAfterRecovery() {
-    List<SimulatedNode> nodes =
-        Stream.of(CATALOG, SOURCE).flatMap(id -> cluster.listVoters(id).stream()).toList();
-    List<SimulatedDisk> backups = copyDisks(nodes);
-    movePartition(DESTINATION);
-    client.appendBatches(5);
-
-    restoreDisks(nodes, backups);
-    cluster.runFor(ofSeconds(5));
+    loseMoveInCatalogAndSource(/* stoppedNodes= */ List.of());
 
     assertThat(cluster.findLeader(SOURCE)).isNull();
     client.appendBatches(5);
     recoverGroups(SOURCE);
     resumePartitions();
     assertThat(findPartition(SOURCE)).isNull();
+  }
+
+  @Test
+  void secondOwnerStaysClosedAfterRestartAndExportsItsRecords() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    List<SimulatedNode> destinationVoters = cluster.listVoters(DESTINATION);
+    loseMoveInCatalogAndSource(/* stoppedNodes= */ List.of());
+
+    crashNodes(destinationVoters);
+    crashNodes(voters);
+    voters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+    SimulatedNode leader = cluster.findLeader(SOURCE);
+    destinationVoters.forEach(cluster::startNode);
+
+    assertThat(leader).isNull();
+    assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).exportDirectories())
+        .hasSize(voters.size());
+    recoverGroups(SOURCE);
+    resumePartitions();
+    waitForVoters(SOURCE);
+    assertThat(voters)
+        .allSatisfy(
+            voter ->
+                assertThat(cluster.getDisk(voter.getNodeId()).listAllFiles())
+                    .anyMatch(path -> path.matches("diverged/.*-superseded/.*/0+[.]log")));
+  }
+
+  @Test
+  void restoredCatalogMovesNothingBesideSilentGroupEvenAfterElection() {
+    List<SimulatedNode> silentVoters = cluster.listVoters(DESTINATION);
+    loseMoveInCatalogAndSource(silentVoters);
+    restartCatalog();
+
+    submitMove(THIRD_GROUP);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(findPartition(THIRD_GROUP)).isNull();
+    silentVoters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+    recoverGroups(SOURCE);
+    resumePartitions();
+  }
+
+  @Test
+  void restoredCatalogThatHasComparedAllGroupsMovesBesideSilentGroup() {
+    List<SimulatedNode> catalogVoters = cluster.listVoters(CATALOG);
+    List<SimulatedDisk> backups = copyDisks(catalogVoters);
+    restartCatalog();
+    restoreDisks(catalogVoters, backups);
+    crashNodes(cluster.listVoters(DESTINATION));
+    restartCatalog();
+
+    movePartition(THIRD_GROUP);
+  }
+
+  @Test
+  void epochThatUndetectedRollbackHasReissuedLeavesOneOwner() {
+    List<SimulatedNode> silentVoters = cluster.listVoters(DESTINATION);
+    cluster.runFor(ofSeconds(3));
+    var snapshots = new MemorySnapshots(listVotersOfCatalogAndSource());
+    movePartition(DESTINATION);
+    client.appendBatches(5);
+    crashNodes(silentVoters);
+    snapshots.restoreNodes(cluster, frames);
+    cluster.runFor(ofSeconds(5));
+    movePartition(THIRD_GROUP);
+
+    silentVoters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.findLeader(THIRD_GROUP)).isNull();
+    recoverGroups(THIRD_GROUP);
+    resumePartitions();
+  }
+
+  private List<SimulatedNode> listVotersOfCatalogAndSource() {
+    return Stream.of(CATALOG, SOURCE).flatMap(id -> cluster.listVoters(id).stream()).toList();
+  }
+
+  private void restartCatalog() {
+    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
+    crashNodes(voters);
+    voters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+  }
+
+  private void loseMoveInCatalogAndSource(List<SimulatedNode> stoppedNodes) {
+    List<SimulatedNode> nodes = listVotersOfCatalogAndSource();
+    List<SimulatedDisk> backups = copyDisks(nodes);
+    movePartition(DESTINATION);
+    client.appendBatches(5);
+    stoppedNodes.forEach(node -> node.getMachine().crashProcess());
+    restoreDisks(nodes, backups);
+    cluster.runFor(ofSeconds(5));
   }
 
   private List<SimulatedDisk> copyDisks(List<SimulatedNode> nodes) {
