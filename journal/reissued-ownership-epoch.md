@@ -18,8 +18,11 @@ records. That part came with that fix.
 - A group that has a partition's latest epoch, although the catalog names another owner, is evidence of a loss too.
 - A reconciliation closes one of two owners with equal epochs, the older group. A closed group [exports its records](restart-of-second-owner.md).
 
+The first version left the partition unreachable in 39 of 40 seeds of the test with equal epochs, also after the recovery: the routes kept the closed
+owner, whose leader epoch was not lower. So the step `RaiseLeaderEpochs` now precedes every closure of a second owner.
+
 **Cost.** A reboot looks like the restore of a block-level snapshot. So after a power loss of the catalog's voters, one group without a majority blocks
-all moves, as it [blocks new topics](ids-beside-lost-group.md). The command needs format version 3. At version 2, only the first leader waits.
+all moves, as it [blocks new topics](ids-beside-lost-group.md). The command and the step need format version 3. At version 2, only the first leader waits.
 
 **Still open.** The catalog cannot wait for a group whose creation it has lost, and resumed memory snapshots have no start. Either way it issues the
 epoch again. If the intact owner then has the lower epoch, or an equal one in the older group, it is the one that is closed, and its records remain only in

@@ -47,9 +47,9 @@ public final class OwnedPartition {
       @Since(2) @Nullable Long unvalidatedEndOffset) {}
 
   private final PartitionEpoch ownership;
-  private final long leaderEpochBase;
   private final long clockBaseMillis;
   private final ProducerTable producers;
+  private long leaderEpochBase;
   private long startOffset;
   private long endOffset;
 
@@ -142,6 +142,10 @@ public final class OwnedPartition {
   /** Returns the leader epoch in {@code term}, which must be the term of an applied entry. */
   public int getLeaderEpoch(long term) {
     return Math.toIntExact(leaderEpochBase + term);
+  }
+
+  void raiseLeaderEpoch(int minLeaderEpoch, long term) {
+    leaderEpochBase = Math.max(leaderEpochBase, minLeaderEpoch - term);
   }
 
   public long getStartOffset() {
@@ -480,10 +484,11 @@ public final class OwnedPartition {
     List<HistoryRange> remote = remoteHistory;
     List<SegmentInfo> closed = closedSegments;
     ActiveSegment.State active = activeSegment == null ? null : activeSegment.capture();
+    long epochBase = leaderEpochBase;
     return () ->
         new State(
             ownership,
-            leaderEpochBase,
+            epochBase,
             clockBaseMillis,
             start,
             end,

@@ -181,6 +181,8 @@ public final class RecoveryLedger {
         closedEpoch = fenceEpoch;
         target.ledger.bases.values().removeIf(base -> base.move().epoch() <= closedEpoch);
       }
+      case RecoveryStep.RaiseLeaderEpochs raise ->
+          raise.minLeaderEpochs().forEach((id, epoch) -> raiseLeaderEpoch(id, epoch, target));
       case RecoveryStep.Relinquish relinquish -> {
         for (int partitionId : relinquish.partitionIds()) {
           OwnedPartition partition = target.partitions.get(partitionId);
@@ -214,6 +216,14 @@ public final class RecoveryLedger {
                 new GroupCommand.Expiry(partition.getOwnership(), lostBelowOffset, false),
                 target.store));
       }
+    }
+  }
+
+  private static void raiseLeaderEpoch(int partitionId, int minLeaderEpoch, Target target) {
+    OwnedPartition partition = target.partitions.get(partitionId);
+    if (partition != null) {
+      partition.raiseLeaderEpoch(minLeaderEpoch, target.term);
+      target.listener.handleOwnershipChange(partitionId);
     }
   }
 

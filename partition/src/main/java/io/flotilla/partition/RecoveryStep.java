@@ -14,6 +14,11 @@ public sealed interface RecoveryStep {
   @Tag(0xfaf147ca)
   record CloseMoves() implements RecoveryStep {}
 
+  /** Raises the leader epochs of owned partitions to {@code minLeaderEpochs}, by partition ID. */
+  @Tag(2)
+  @Since(3)
+  record RaiseLeaderEpochs(Map<Integer, Integer> minLeaderEpochs) implements RecoveryStep {}
+
   /**
    * Ends an outdated ownership. Its segments become a held copy, the open one only for {@code
    * continuedIds}.

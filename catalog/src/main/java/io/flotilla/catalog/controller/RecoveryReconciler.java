@@ -199,6 +199,8 @@ final class RecoveryReconciler {
               finishRound(
                   fenceEpoch,
                   inventories,
+                  plannedSteps.values().stream()
+                      .anyMatch(Recovery.Step.RaiseLeaderEpochs.class::isInstance),
                   new SegmentSurvey(context, messenger, searchTimeout),
                   onComplete);
             }
@@ -209,6 +211,7 @@ final class RecoveryReconciler {
   private void finishRound(
       int fenceEpoch,
       SortedMap<Integer, Recovery.Inventory> inventories,
+      boolean leaderEpochsRaised,
       SegmentSurvey survey,
       Runnable onComplete) {
     if (steps.isStopped()
@@ -220,16 +223,20 @@ final class RecoveryReconciler {
       return;
     }
     var planner = new OwnershipPlanner(context.state(), inventories, survey);
-    if (closeOutdatedOwners(planner)) {
+    Map<Integer, Recovery.Step> raises =
+        messenger.getFormatVersion() >= 3 && !leaderEpochsRaised
+            ? planner.planLeaderEpochRaises()
+            : Map.of();
+    if (raises.isEmpty() && closeOutdatedOwners(planner)) {
       onComplete.run();
       return;
     }
-    Map<Integer, Recovery.Step> plannedSteps = planner.planSteps();
+    Map<Integer, Recovery.Step> plannedSteps = raises.isEmpty() ? planner.planSteps() : raises;
     if (survey.hasUnsentQueries()) {
       survey.sendQueries(
           complete -> {
             if (complete) {
-              finishRound(fenceEpoch, inventories, survey, onComplete);
+              finishRound(fenceEpoch, inventories, leaderEpochsRaised, survey, onComplete);
             } else {
               onComplete.run();
             }

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class OwnershipPlanner {
       Comparator.<Claim>comparingInt(claim -> claim.ownership.epoch())
           .thenComparing(claim -> !claim.suspended)
           .thenComparingInt(Claim::groupId);
+
+  /** Exceeds the elections of a second owner between its inventory and its closure. */
+  private static final int LEADER_EPOCH_MARGIN = 1000;
 
   private final CatalogState state;
   private final SortedMap<Integer, Recovery.Inventory> inventories;
@@ -97,22 +101,51 @@ public final class OwnershipPlanner {
    * has.
    */
   public Map<Integer, List<Integer>> findSupersededPartitionIds() {
+    return listSupersededClaims().stream()
+        .collect(
+            Collectors.groupingBy(
+                Claim::groupId,
+                TreeMap::new,
+                Collectors.mapping(claim -> claim.ownership.partitionId(), Collectors.toList())));
+  }
+
+  /**
+   * Returns the steps by group ID that must precede the closure of second owners, whose routes
+   * would otherwise keep the highest leader epoch.
+   */
+  public Map<Integer, Recovery.Step> planLeaderEpochRaises() {
+    Map<Integer, Map<Integer, Integer>> epochsByGroup = new TreeMap<>();
+    for (Claim superseded : listSupersededClaims()) {
+      int partitionId = superseded.ownership.partitionId();
+      Claim latest = requireNonNull(latestClaims.get(partitionId));
+      int minEpoch = superseded.ownership.leaderEpoch() + LEADER_EPOCH_MARGIN;
+      if (latest.ownership.leaderEpoch() < minEpoch) {
+        epochsByGroup
+            .computeIfAbsent(latest.groupId, _ -> new TreeMap<>())
+            .merge(partitionId, minEpoch, Math::max);
+      }
+    }
+    Map<Integer, Recovery.Step> steps = new TreeMap<>();
+    epochsByGroup.forEach(
+        (groupId, epochs) -> steps.put(groupId, new Recovery.Step.RaiseLeaderEpochs(epochs)));
+    return steps;
+  }
+
+  private List<Claim> listSupersededClaims() {
     // Until then, a partition can move between the inventories of two groups.
     if (!areMovesClosed()) {
-      return Map.of();
+      return List.of();
     }
-    Map<Integer, List<Integer>> idsByGroup = new TreeMap<>();
+    List<Claim> claims = new ArrayList<>();
     inventories.forEach(
         (groupId, inventory) -> {
           for (Recovery.Ownership ownership : inventory.ownerships()) {
             if (!inventory.suspended() && hasLaterClaim(groupId, ownership)) {
-              idsByGroup
-                  .computeIfAbsent(groupId, _ -> new ArrayList<>())
-                  .add(ownership.partitionId());
+              claims.add(new Claim(groupId, ownership, /* suspended= */ false));
             }
           }
         });
-    return idsByGroup;
+    return claims;
   }
 
   private boolean areMovesClosed() {

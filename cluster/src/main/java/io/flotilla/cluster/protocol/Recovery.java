@@ -203,7 +203,8 @@ public final class Recovery {
       int epoch,
       long endOffset,
       List<Copy> remoteHistory,
-      @Nullable Long lostBelowOffset) {}
+      @Nullable Long lostBelowOffset,
+      @Since(3) int leaderEpoch) {}
 
   /** The segments that a group has sealed at the end of its ownership in {@code epoch}. */
   public record Copy(int partitionId, int holderGroupId, int epoch, List<SegmentInfo> segments) {}
@@ -217,6 +218,11 @@ public final class Recovery {
     /** Refuses further activations too. */
     @Tag(0xfaf147ca)
     record CloseMoves() implements Step {}
+
+    /** Lets the routes of owned partitions replace those of a second owner. By partition ID. */
+    @Tag(2)
+    @Since(3)
+    record RaiseLeaderEpochs(Map<Integer, Integer> minLeaderEpochs) implements Step {}
 
     /**
      * Turns outdated ownerships into held copies. The open segments of {@code continuedIds} are

@@ -30,6 +30,8 @@ final class RecoveryTranslation {
         switch (request.step()) {
           case Recovery.Step.Fence _ -> new RecoveryStep.Fence();
           case Recovery.Step.CloseMoves _ -> new RecoveryStep.CloseMoves();
+          case Recovery.Step.RaiseLeaderEpochs raise ->
+              new RecoveryStep.RaiseLeaderEpochs(raise.minLeaderEpochs());
           case Recovery.Step.Relinquish relinquish ->
               new RecoveryStep.Relinquish(relinquish.partitionIds(), relinquish.continuedIds());
           case Recovery.Step.Restore restore ->
@@ -86,7 +88,10 @@ final class RecoveryTranslation {
                               range.holderEpoch(),
                               range.segments()))
                   .toList(),
-              recovery.findLostBelowOffset(partitionId)));
+              recovery.findLostBelowOffset(partitionId),
+              group.getContext().getMessenger().getFormatVersion() >= 3
+                  ? partition.getLeaderEpoch(group.getReplica().getAppliedTerm())
+                  : 0));
     }
     List<Recovery.Copy> copies = new ArrayList<>();
     state
