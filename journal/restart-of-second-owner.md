@@ -16,7 +16,8 @@ export. `status` and the dry run name the directories.
 
 **Cost and limits.** The manifest has a new component in format version 3. No node knows where the two logs begin to differ, so each voter copies the
 whole partition, also if the group took no append. On a full disk the copy, and with it the recovery, waits for space. `status` is unhealthy until the
-directories are moved away. Entries that a voter had not applied are only in the export's manifest. Former members and a
+directories are moved away. Entries that a voter had not applied are only in the export's manifest. A voter that misses the closure, or loses power
+before it has stored it, exports nothing. Nor does a group that is recovered before a reconciliation has closed it. Former members and a
 [group behind its last term](appends-to-rolled-back-group.md) are still closed only in memory.
 
 **Tests.** `AbsentReplicaScenarioTest.secondOwnerStaysClosedAfterRestartAndExportsItsRecords` and the case `rollbacks.two_owners_after_restart` failed
