@@ -7,14 +7,13 @@ error for another partition. It sent the batch again under a new epoch, and the 
 
 **Cause.** `DuplicateFilter` compared the first batch of a new epoch with the applied batches only.
 
-**Fix.** The comparison waits until the appends that were enqueued before it are applied. If their outcome stays unknown, the batch gets a retriable error.
+**Fix.** That batch gets a retriable error while its producer has an unapplied batch of an earlier epoch for the partition, or while an expired proposal can still commit.
 
-**Not built.** Searching the queue for the original. That takes linear time per batch, just when an overload has made the queue long and many producers raise their epochs.
+**Failed attempt.** Waiting until all enqueued appends are applied, which needs no search. The first batch of each epoch then took two commits. In a model-made test
+with fsyncs of 300 ms, producers with delivery timeouts of up to 3 s timed out again, raised their epochs again, and never recovered.
 
-**Cost.** On a busy group, the first batch of a new epoch takes two commits, and the producer's later batches of that partition get a retriable error during the first.
-The wait can add a log entry without batches, which every release reads.
+**Cost.** The first batch of a new epoch searches the group's queue, in linear time.
 
 **Not traced.** One run of 0.2 [under a surge](recovery-after-surge.md) stored an append twice that it had acknowledged in time. That history was not kept. A renumbered batch is the likely cause.
 
 **Tests.** `ProducerScenarioTest.renumberedBatchIsRefusedIfItsOriginalIsUncommitted` and the case `duplicates.oversized_record_during_slow_commit` failed before the fix.
-`newEpochCanBeRetriedIfLeaderIsDeposedDuringItsCheck` checks that a failed wait does not block the producer.

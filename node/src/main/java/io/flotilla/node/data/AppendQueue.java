@@ -1,5 +1,7 @@
 package io.flotilla.node.data;
 
+import static io.flotilla.common.log.RecordBatches.getProducerEpoch;
+import static io.flotilla.common.log.RecordBatches.getProducerId;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
@@ -11,7 +13,6 @@ import io.flotilla.partition.OwnedPartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,6 @@ final class AppendQueue {
   private static final class Burst {
     final AppendCommand command = new AppendCommand();
     final List<LogService.AppendCallback> callbacks = new ArrayList<>();
-    final ArrayDeque<Consumer<Boolean>> barriers = new ArrayDeque<>(0);
     int newProducerCount;
     long precedingBytes;
     long createdNanos;
@@ -45,10 +45,16 @@ final class AppendQueue {
           : callbacks.size();
     }
 
-    void completeBarriers(boolean applied) {
-      while (!barriers.isEmpty()) {
-        barriers.removeFirst().accept(applied);
+    boolean hasFormerEpoch(int partitionId, byte[] batch) {
+      for (int batchIndex = 0; batchIndex < command.getBatchCount(); batchIndex++) {
+        byte[] other = command.getBatch(batchIndex);
+        if (command.getPartitionId(batchIndex) == partitionId
+            && getProducerId(other, 0) == getProducerId(batch, 0)
+            && getProducerEpoch(other, 0) < getProducerEpoch(batch, 0)) {
+          return true;
+        }
       }
+      return false;
     }
 
     boolean isExpired(long nowNanos) {
@@ -72,8 +78,10 @@ final class AppendQueue {
   /** The total size so far of the batches whose timeout is short enough for a refusal. */
   private long enqueuedBytes;
 
-  /** A burst that has expired from {@link #proposed} can still be applied. */
-  private long lastProposedIndex;
+  /** The entry of the last burst that expired from {@link #proposed}, which can still commit. */
+  private long expiredIndex;
+
+  private long expiredTerm;
 
   AppendQueue(
       NodeContext context,
@@ -94,25 +102,6 @@ final class AppendQueue {
       callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
       return;
     }
-    Burst burst = getOrCreateBurst();
-    burst.command.addBatch(partitionId, batch);
-    burst.callbacks.add(callback);
-    if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
-      enqueuedBytes += batch.length;
-    }
-    burst.newProducerCount += newProducer ? 1 : 0;
-  }
-
-  /** See {@link DataGroup#awaitEnqueuedAppends}. The barrier's entry can have no batch. */
-  void enqueueBarrier(Consumer<Boolean> callback) {
-    if (unproposed.isEmpty() && replica.getAppliedIndex() >= lastProposedIndex) {
-      callback.accept(true);
-    } else {
-      getOrCreateBurst().barriers.add(callback);
-    }
-  }
-
-  private Burst getOrCreateBurst() {
     Burst burst = unproposed.peekLast();
     if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
       burst = new Burst();
@@ -122,7 +111,12 @@ final class AppendQueue {
       unproposed.add(burst);
       replica.requestFlush();
     }
-    return burst;
+    burst.command.addBatch(partitionId, batch);
+    burst.callbacks.add(callback);
+    if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
+      enqueuedBytes += batch.length;
+    }
+    burst.newProducerCount += newProducer ? 1 : 0;
   }
 
   /**
@@ -144,6 +138,13 @@ final class AppendQueue {
         .sum();
   }
 
+  /** See {@link DataGroup#mayApplyFormerEpoch}. */
+  boolean mayApplyFormerEpoch(int partitionId, byte[] batch) {
+    return (expiredTerm == replica.getTerm() && expiredIndex > replica.getAppliedIndex())
+        || Stream.concat(unproposed.stream(), proposed.stream())
+            .anyMatch(burst -> burst.hasFormerEpoch(partitionId, batch));
+  }
+
   /** Proposes queued bursts while the log has room. The rest hold their clients' sockets back. */
   void proposeBursts() {
     while (!unproposed.isEmpty() && replica.hasRoomForAppends()) {
@@ -158,7 +159,6 @@ final class AppendQueue {
           replica.proposeEntry(
               burst.command.encode(
                   context.getSteadyClockMillis(), context.getTuning().segmentBytes()));
-      lastProposedIndex = burst.index;
       while (!proposed.isEmpty() && proposed.getLast().index >= burst.index) {
         failBurst(proposed.removeLast(), LogError.OUTCOME_UNKNOWN);
       }
@@ -203,9 +203,6 @@ final class AppendQueue {
 
   /** Releases the applied entry, which an idle group would otherwise keep in memory. */
   void endEntry() {
-    if (applying != null) {
-      applying.completeBarriers(true);
-    }
     applying = null;
   }
 
@@ -248,7 +245,6 @@ final class AppendQueue {
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         redirectAppend(burst, batchIndex);
       }
-      burst.completeBarriers(false);
     }
   }
 
@@ -260,6 +256,8 @@ final class AppendQueue {
         .toList()
         .forEach(this::failDirectAppends);
     while (!proposed.isEmpty() && proposed.getFirst().isExpired(nowNanos)) {
+      expiredIndex = proposed.getFirst().index;
+      expiredTerm = proposed.getFirst().term;
       failBurst(proposed.removeFirst(), LogError.OUTCOME_UNKNOWN);
     }
     while (!unproposed.isEmpty() && unproposed.getFirst().deadlineNanos - nowNanos <= 0) {
@@ -288,7 +286,6 @@ final class AppendQueue {
       return;
     }
     burst.directAppendsFailed = true;
-    burst.completeBarriers(false);
     for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
       LogService.AppendCallback callback = burst.callbacks.get(batchIndex);
       if (!(callback instanceof ForwardedAppendCallback)) {
@@ -302,6 +299,5 @@ final class AppendQueue {
   private void failBurst(Burst burst, LogError error) {
     context.getMetrics().recordAppendErrors(error, burst.countOpenAppends());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
-    burst.completeBarriers(false);
   }
 }

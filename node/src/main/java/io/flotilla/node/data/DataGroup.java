@@ -27,7 +27,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,11 +101,11 @@ public final class DataGroup implements HostedGroup, GroupListener {
   }
 
   /**
-   * On the leader: calls back with true when every append that has been enqueued so far is applied
-   * or refused, or with false if that is unknown.
+   * On the leader: returns whether the producer of {@code batch} can have an unapplied append of an
+   * earlier epoch. Takes linear time in the number of unapplied appends.
    */
-  public void awaitEnqueuedAppends(Consumer<Boolean> callback) {
-    appends.enqueueBarrier(callback);
+  public boolean mayApplyFormerEpoch(int partitionId, byte[] batch) {
+    return appends.mayApplyFormerEpoch(partitionId, batch);
   }
 
   /** On the leader: returns the route of an owned partition. */

@@ -65,7 +65,13 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
       return true;
     }
     if (RecordBatches.getBaseSequence(batch, 0) == 0 && partition.hasNewEpoch(batch)) {
-      group.awaitEnqueuedAppends(new Check(group, partition, batch, callback)::compareFormerEpoch);
+      if (group.mayApplyFormerEpoch(partitionId, batch)) {
+        // That append can be the original, which the comparison would miss.
+        refuseAppend(callback, LogError.UNAVAILABLE);
+        return true;
+      }
+      new Check(group, partition, batch, callback)
+          .compareBatches(partition.findBatchesOfFormerEpoch(batch).iterator());
       return true;
     }
     return false;
@@ -122,16 +128,6 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
     @Override
     public void compareRecords(byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
       callback.compareRecords(retry, storedBatch, resultHandler);
-    }
-
-    /** The original of a renumbered batch can have been among the enqueued appends. */
-    void compareFormerEpoch(boolean enqueuedAppendsApplied) {
-      if (enqueuedAppendsApplied
-          && partition.equals(group.getState().findPartition(key.partitionId))) {
-        compareBatches(partition.findBatchesOfFormerEpoch(batch).iterator());
-      } else {
-        failAppend(LogError.UNAVAILABLE);
-      }
     }
 
     /**

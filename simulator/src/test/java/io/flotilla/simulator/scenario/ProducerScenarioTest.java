@@ -117,29 +117,23 @@ final class ProducerScenarioTest extends ScenarioBase {
     ProducedBatch batch = client.createBatch();
 
     var original = client.sendAppend(leader, batch);
-    var renumbered = client.tryAppend(leader, batch.withEpoch(1, 0));
+    ProducedBatch renumbered = batch.withEpoch(1, 0);
 
-    assertThat(renumbered.error()).isEqualTo(LogError.POSSIBLE_DUPLICATE);
-    assertThat(original.resultNow().error()).isEqualTo(LogError.NONE);
+    assertThat(client.tryAppend(leader, renumbered).error()).isEqualTo(LogError.UNAVAILABLE);
+    assertThat(cluster.waitForResult(original).error()).isEqualTo(LogError.NONE);
+    assertThat(client.tryAppend(leader, renumbered).error()).isEqualTo(LogError.POSSIBLE_DUPLICATE);
   }
 
   @Test
-  void newEpochCanBeRetriedIfLeaderIsDeposedDuringItsCheck() {
+  void newEpochIsNotRefusedForAppendsOfOtherProducers() {
     ScenarioClient other = cluster.createTopic("other", 1).getFirst();
     other.appendBatches(1);
     SimulatedNode leader = other.findLeader();
-    int groupId = leader.findNode().getClusterView().findRoute(other.getPartitionId()).groupId();
-    cluster.isolateNode(leader);
-    var _ = other.sendAppend(leader, other.createBatch());
-    ProducedBatch batch = other.createBatch().withEpoch(1, 0);
 
-    assertThat(other.tryAppend(leader, batch).error()).isEqualTo(LogError.UNAVAILABLE);
-
-    cluster.getNetwork().heal();
-    cluster.waitForFullReplication();
-    cluster.transferLeadership(groupId, leader);
     var _ = other.sendAppend(leader, other.createFillerBatch());
-    assertThat(other.tryAppend(leader, batch).error()).isEqualTo(LogError.NONE);
+
+    assertThat(other.tryAppend(leader, other.createBatch().withEpoch(1, 0)).error())
+        .isEqualTo(LogError.NONE);
   }
 
   @Test
