@@ -35,6 +35,7 @@ public final class AdminConnection {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
   private static final long FIRST_LIVENESS_CHECK_MILLIS = 400;
 
   private final AdminCredentials credentials;
@@ -85,12 +86,14 @@ public final class AdminConnection {
       AdminRequest request, Class<T> responseType, Function<T, @Nullable String> findPendingWork)
       throws InterruptedException {
     T response = execute(request, responseType);
+    long intervalMillis = RETRY_DELAY.toMillis();
     try (var progress = new Progress()) {
       for (String work = findPendingWork.apply(response);
           work != null;
           work = findPendingWork.apply(response)) {
         progress.showStatus("Waiting: " + work);
-        Thread.sleep(RETRY_DELAY);
+        Thread.sleep(intervalMillis);
+        intervalMillis = Math.min(2 * intervalMillis, MAX_POLL_INTERVAL_MILLIS);
         response = executeUntilTimeout(request, responseType, REQUEST_TIMEOUT, progress);
       }
     }
