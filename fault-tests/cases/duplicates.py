@@ -170,6 +170,27 @@ def test_oversized_record_during_slow_commit(cluster):
     check_equal(values, [b"first", b"second", b"third"])
 
 
+@mark_slow
+def test_partly_expired_batch(cluster):
+    """The response to a batch is lost until its first record has expired, but not its second."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    producer = create_producer(cluster, {"linger.ms": 10_000, "message.timeout.ms": 15_000})
+    producer.produce("auth", "first")
+    producer.flush(30)
+    errors = []
+    for value in ("second", "third"):
+        producer.produce("auth", value, on_delivery=lambda error, _: errors.append(error))
+        time.sleep(9 if value == "second" else 0)
+    if not cluster.is_control:
+        drop_responses(cluster.nodes[1], HAS_PAYLOAD)
+    wait_until("the second record has a result", lambda: producer.poll(0.1) or errors, 30)
+    network.set_rules([])
+    producer.flush(30)
+    log_event(f"{errors=}")
+    check_equal(list(wire.read_values(cluster, 0).values()), [b"first", b"second", b"third"])
+
+
 def add_producers(node, producer_count):
     """Each new producer appends to partitions 0 and 1."""
     with wire.KafkaConnection(node) as connection:

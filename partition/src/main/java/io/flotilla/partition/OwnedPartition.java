@@ -274,7 +274,6 @@ public final class OwnedPartition {
     return producers.findBatchesOfFormerEpoch(
         producers.findRow(RecordBatches.getProducerId(batch, 0)),
         RecordBatches.getProducerEpoch(batch, 0),
-        RecordBatches.getRecordCount(batch, 0),
         endOffset);
   }
 

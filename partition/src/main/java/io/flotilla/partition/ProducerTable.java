@@ -137,16 +137,13 @@ final class ProducerTable {
         : -1;
   }
 
-  /**
-   * Returns the base offsets of the retained batches with {@code recordCount} records, if {@code
-   * epoch} closely follows theirs.
-   */
-  LongList findBatchesOfFormerEpoch(int row, short epoch, int recordCount, long endOffset) {
+  /** Returns the base offsets of the retained batches, if {@code epoch} closely follows theirs. */
+  LongList findBatchesOfFormerEpoch(int row, short epoch, long endOffset) {
     LongList offsets = new LongArrayList();
     if (row != NO_ROW && epoch > getEpoch(row) && epoch - getEpoch(row) <= MAX_EPOCH_DISTANCE) {
       for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
         long batch = words[row * ROW_WORDS + word];
-        if ((batch & RecordBatches.MAX_RECORD_COUNT) == recordCount) {
+        if (batch != 0) {
           offsets.add(getBaseOffset(batch, endOffset));
         }
       }

@@ -30,6 +30,14 @@ public interface LogService {
       callback.accept(false);
     }
 
+    /**
+     * Called if {@code batch} begins a producer epoch. Tells {@code callback}, on the node thread,
+     * whether {@code storedBatch} has its first record, with the same timestamp.
+     */
+    default void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+      callback.accept(false);
+    }
+
     /** Returns how long the client waits for the outcome before it sends the batch again. */
     default long getTimeoutNanos() {
       return Long.MAX_VALUE;

@@ -94,4 +94,9 @@ final class PartitionAppend implements LogService.AppendCallback {
   public void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
     operation.compareRecords(batch, storedBatch, callback);
   }
+
+  @Override
+  public void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    operation.findFirstRecord(batch, storedBatch, callback);
+  }
 }

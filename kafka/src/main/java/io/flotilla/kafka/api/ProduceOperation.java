@@ -104,6 +104,12 @@ final class ProduceOperation extends PipelinedResponse {
         first, second, equal -> backend.nodeThread().execute(() -> callback.accept(equal)));
   }
 
+  /** Called on the node thread, which also runs {@code callback}. */
+  void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    validator.findFirstRecord(
+        batch, storedBatch, found -> backend.nodeThread().execute(() -> callback.accept(found)));
+  }
+
   private void completeResponse() {
     for (int i = 0; i < appends.size(); i++) {
       PartitionAppend append = appends.get(i);

@@ -26,6 +26,10 @@ final class ProduceValidator {
   private static final ThreadLocal<BatchValidator> BACKGROUND_VALIDATORS =
       ThreadLocal.withInitial(BatchValidator::new);
 
+  private interface Comparison {
+    boolean compareBatches(BatchValidator validator) throws InvalidBatchException;
+  }
+
   private final BatchValidator inlineValidator = new BatchValidator();
   private final Executor validationExecutor;
   private final int maxDecompressedBatchBytes;
@@ -48,20 +52,33 @@ final class ProduceValidator {
 
   /** Tells {@code callback}, on any thread, whether two valid batches have the same records. */
   void compareRecords(byte[] first, byte[] second, Consumer<Boolean> callback) {
+    submitComparison(
+        validator ->
+            Arrays.equals(
+                validator.digestRecords(first, maxDecompressedBatchBytes),
+                validator.digestRecords(second, maxDecompressedBatchBytes)),
+        callback);
+  }
+
+  /** Passes {@code callback}, on any thread, {@link BatchValidator#containsFirstRecord}. */
+  void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    submitComparison(
+        validator -> validator.containsFirstRecord(storedBatch, batch, maxDecompressedBatchBytes),
+        callback);
+  }
+
+  private void submitComparison(Comparison comparison, Consumer<Boolean> callback) {
     try {
-      validationExecutor.execute(() -> callback.accept(haveEqualRecords(first, second)));
+      validationExecutor.execute(() -> callback.accept(runComparison(comparison)));
     } catch (RejectedExecutionException _) {
       // The server has closed its connections, so no client gets this result.
       callback.accept(false);
     }
   }
 
-  private boolean haveEqualRecords(byte[] first, byte[] second) {
-    BatchValidator validator = BACKGROUND_VALIDATORS.get();
+  private static boolean runComparison(Comparison comparison) {
     try {
-      return Arrays.equals(
-          validator.digestRecords(first, maxDecompressedBatchBytes),
-          validator.digestRecords(second, maxDecompressedBatchBytes));
+      return comparison.compareBatches(BACKGROUND_VALIDATORS.get());
     } catch (InvalidBatchException _) {
       // A batch that was stored under a higher size limit differs from every batch within this one.
       return false;

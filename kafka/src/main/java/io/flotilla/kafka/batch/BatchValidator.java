@@ -6,6 +6,11 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +45,7 @@ public final class BatchValidator {
   public long validateBatch(byte[] batch, long maxDecompressedBytes) throws InvalidBatchException {
     checkEnvelope(batch);
     checkHeader(batch);
-    long decompressedBytes = parseRecords(batch, maxDecompressedBytes, null);
+    long decompressedBytes = parseRecords(batch, maxDecompressedBytes, null, _ -> {});
     if (RecordBatches.getMaxTimestamp(batch, 0) != maxTimestamp) {
       RecordBatches.setMaxTimestamp(batch, maxTimestamp);
     }
@@ -49,34 +54,71 @@ public final class BatchValidator {
 
   /** Returns the highest timestamp of the records of a stored batch. */
   public long computeMaxTimestamp(byte[] batch) throws InvalidBatchException {
-    long _ = parseRecords(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE, null);
+    long _ = parseRecords(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE, null, _ -> {});
     return maxTimestamp;
   }
 
   /** Returns a digest of the keys, values and headers of a valid batch, without its timestamps. */
   public byte[] digestRecords(byte[] batch, long maxDecompressedBytes)
       throws InvalidBatchException {
+    MessageDigest digest = createDigest();
+    long _ = parseRecords(batch, maxDecompressedBytes, digest, _ -> {});
+    return digest.digest();
+  }
+
+  /**
+   * Returns whether {@code storedBatch} has the first record of {@code batch}, with its timestamp.
+   */
+  public boolean containsFirstRecord(byte[] storedBatch, byte[] batch, long maxDecompressedBytes)
+      throws InvalidBatchException {
+    var firstDigest = new AtomicReference<byte @Nullable []>();
+    digestEachRecord(
+        batch, maxDecompressedBytes, digest -> firstDigest.compareAndSet(null, digest));
+    var found = new AtomicBoolean();
+    digestEachRecord(
+        storedBatch,
+        maxDecompressedBytes,
+        digest -> found.compareAndSet(false, Arrays.equals(digest, firstDigest.get())));
+    return found.get();
+  }
+
+  private void digestEachRecord(byte[] batch, long maxDecompressedBytes, Consumer<byte[]> consumer)
+      throws InvalidBatchException {
+    MessageDigest digest = createDigest();
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES);
+    long _ =
+        parseRecords(
+            batch,
+            maxDecompressedBytes,
+            digest,
+            timestamp -> consumer.accept(digest.digest(buffer.putLong(0, timestamp).array())));
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      long _ = parseRecords(batch, maxDecompressedBytes, digest);
-      return digest.digest();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
   }
 
   /** Sets {@link #maxTimestamp}, and returns the number of bytes decompressed. */
-  private long parseRecords(byte[] batch, long maxDecompressedBytes, @Nullable MessageDigest digest)
+  private long parseRecords(
+      byte[] batch,
+      long maxDecompressedBytes,
+      @Nullable MessageDigest digest,
+      LongConsumer timestampConsumer)
       throws InvalidBatchException {
     try {
       if (Codecs.getCodec(batch, 0) == Codecs.NONE) {
-        checkRecords(new RecordCursor(batch, RecordBatches.HEADER_BYTES), batch, digest);
+        checkRecords(
+            new RecordCursor(batch, RecordBatches.HEADER_BYTES), batch, digest, timestampConsumer);
         return 0;
       }
       try (InputStream stream =
           Codecs.openRecordStream(batch, decompressionBuffers, this::getZstdDecoder)) {
         var cursor = new RecordCursor(stream, window, maxDecompressedBytes);
-        checkRecords(cursor, batch, digest);
+        checkRecords(cursor, batch, digest, timestampConsumer);
         return cursor.getPosition();
       }
     } catch (IOException | RuntimeException e) {
@@ -153,7 +195,11 @@ public final class BatchValidator {
     }
   }
 
-  private void checkRecords(RecordCursor cursor, byte[] batch, @Nullable MessageDigest digest)
+  private void checkRecords(
+      RecordCursor cursor,
+      byte[] batch,
+      @Nullable MessageDigest digest,
+      LongConsumer timestampConsumer)
       throws IOException, InvalidBatchException {
     int recordCount = RecordBatches.getRecordCount(batch, 0);
     long baseTimestamp = RecordBatches.getBaseTimestamp(batch, 0);
@@ -166,6 +212,7 @@ public final class BatchValidator {
       }
       long timestampDelta = checkRecord(cursor, recordIndex);
       maxTimestamp = Math.max(maxTimestamp, baseTimestamp + timestampDelta);
+      timestampConsumer.accept(baseTimestamp + timestampDelta);
     }
     if (!cursor.isAtEnd()) {
       throw new InvalidBatchException(

@@ -10,6 +10,7 @@ import io.flotilla.kafka.TestBatches;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -58,6 +59,23 @@ class BatchValidatorTest {
         createBatch(codec, new byte[2 * MAX_DECOMPRESSED_BYTES]),
         Errors.MESSAGE_TOO_LARGE,
         "maxDecompressedBatchBytes=" + MAX_DECOMPRESSED_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "zstd"})
+  void firstRecordIsFoundOnlyWithItsValueAndTimestamp(String codec) throws InvalidBatchException {
+    var first = new SimpleRecord(10, new byte[] {1});
+    var second = new SimpleRecord(20, new byte[] {2});
+    var otherValue = new SimpleRecord(20, new byte[] {3});
+    var otherTimestamp = new SimpleRecord(15, new byte[] {2});
+    Compression compression = Compression.of(codec).build();
+    byte[] stored = TestBatches.copyBytes(MemoryRecords.withRecords(compression, first, second));
+
+    for (SimpleRecord leading : List.of(first, second, otherValue, otherTimestamp)) {
+      byte[] batch = TestBatches.copyBytes(MemoryRecords.withRecords(compression, leading, second));
+      assertThat(validator.containsFirstRecord(stored, batch, MAX_DECOMPRESSED_BYTES))
+          .isEqualTo(leading.equals(first) || leading.equals(second));
+    }
   }
 
   @Test

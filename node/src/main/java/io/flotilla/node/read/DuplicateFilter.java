@@ -131,8 +131,8 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
     }
 
     /**
-     * Refuses the batch if it equals one at {@code offsets}. It is never acknowledged in its place,
-     * because an application can send equal records with equal timestamps.
+     * Refuses the batch if it overlaps one at {@code offsets}. It is never acknowledged in its
+     * place, because an application can send equal records with equal timestamps.
      */
     void compareBatches(LongIterator offsets) {
       long offset = offsets.hasNext() ? offsets.nextLong() : -1;
@@ -150,12 +150,30 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
           stored -> {
             if (stored.status() != ReadResult.Status.DATA) {
               failAppend(LogError.UNAVAILABLE);
-            } else if (RecordBatches.haveEqualRecordBytes(batch, stored.batches())) {
-              failAppend(LogError.POSSIBLE_DUPLICATE);
             } else {
-              compareBatches(offsets);
+              checkOverlap(
+                  stored.batches(),
+                  overlapping -> {
+                    if (overlapping) {
+                      failAppend(LogError.POSSIBLE_DUPLICATE);
+                    } else {
+                      compareBatches(offsets);
+                    }
+                  });
             }
           });
+    }
+
+    /** librdkafka forms another batch if the leading records of the original have expired. */
+    private void checkOverlap(byte[] storedBatch, Consumer<Boolean> resultHandler) {
+      if (RecordBatches.haveEqualRecordBytes(batch, storedBatch)) {
+        resultHandler.accept(true);
+      } else if (RecordBatches.getBaseTimestamp(batch, 0)
+          > RecordBatches.getMaxTimestamp(storedBatch, 0)) {
+        resultHandler.accept(false);
+      } else {
+        callback.findFirstRecord(batch, storedBatch, resultHandler);
+      }
     }
 
     private void failAppend(LogError error) {

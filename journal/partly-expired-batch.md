@@ -1,0 +1,17 @@
+# librdkafka stored the rest of a partly expired batch twice
+
+**Found by** a model-made test of [the fix for renumbered batches](renumbered-batch-behind-its-original.md), on real processes.
+
+**Symptom.** A batch was stored, and its response was lost until its first record had reached `message.timeout.ms`. Its second record was then stored
+again, and acknowledged within its own timeout.
+
+**Cause.** After a timeout, librdkafka raises its epoch and puts the unexpired records into a new batch. `DuplicateFilter` recognized only equal batches.
+
+**Fix.** It also refuses the first batch of a new epoch if one of the producer's five latest has its first record, with the same timestamp. Stored records precede
+all others in the client's queue, so the first record decides.
+
+**Cost.** The whole batch fails with `UNKNOWN_SERVER_ERROR`, including its records that are not stored. So does a new batch whose first record really equals a stored one.
+A new epoch reads all five batches, and parses those whose timestamps overlap.
+
+**Tests.** The case `duplicates.partly_expired_batch` failed before the fix. `BatchValidatorTest.firstRecordIsFoundOnlyWithItsValueAndTimestamp` checks the comparison,
+and the cases of `producer_epochs` check that producers recover from timeouts.
