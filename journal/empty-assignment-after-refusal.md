@@ -11,6 +11,7 @@ had no reason for another refresh.
 
 **Not built.** The stored count, because producers would hash keys by an outdated one. A disconnection, because it fails the connection's open appends.
 
-**Cost.** A client that uses those versions, and knows only the cut-off node, learns no other from that answer.
+**Cost.** A client that uses those versions, and knows only the cut-off node, learns no other from that answer
+(`refused_metadata`, expected failures). A node cannot tell its request from that of a client with a cache, on a new connection.
 
 **Tests.** `ControlApiTest.refusalOfKnownTopicHasNoBrokersForKafkaPython` and the cases `stalled_consumers.cut_off_node` and `short_cuts` failed before the fix.

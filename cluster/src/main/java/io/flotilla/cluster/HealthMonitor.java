@@ -186,7 +186,8 @@ final class HealthMonitor {
         new Connectivity(
             isolatedRoundCount >= MIN_ROUND_COUNT,
             silentNodeIds,
-            disconnectedRoundCount >= POLICY_EXPIRY_ROUND_COUNT));
+            disconnectedRoundCount >= POLICY_EXPIRY_ROUND_COUNT,
+            isolated && table.getView().getConnectivity().contactPending()));
   }
 
   private static boolean hasMajority(

@@ -52,7 +52,7 @@ final class ImmutableClusterView implements ClusterView {
           TopicIndex.create(Topologies.EMPTY),
           RouteArray.EMPTY,
           Map.of(),
-          Connectivity.COMPLETE,
+          Connectivity.INITIAL,
           new byte[0],
           () -> false);
 

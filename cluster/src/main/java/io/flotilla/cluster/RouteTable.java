@@ -139,7 +139,8 @@ public final class RouteTable {
             connectivity.offlineNodeIds().stream()
                 .filter(nodeId -> routeCountsByLeader.get(nodeId.intValue()) == 0)
                 .collect(Collectors.toUnmodifiableSet()),
-            connectivity.accessPolicyExpired());
+            connectivity.accessPolicyExpired(),
+            connectivity.contactPending());
     return filtered.equals(base.getConnectivity()) ? base : base.withConnectivity(filtered);
   }
 

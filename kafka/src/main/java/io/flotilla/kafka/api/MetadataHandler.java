@@ -58,7 +58,9 @@ final class MetadataHandler implements ApiHandler {
 
   private Stream<Topic> findTopicsToConfirm(Request request, MetadataRequestData body) {
     ClusterView view = backend.getView();
-    if (!view.getConnectivity().isolated() || !view.isRecent() || !canRefuseTopics(request, body)) {
+    if (!view.getConnectivity().mayBeIsolated()
+        || !view.isRecent()
+        || !canRefuseTopics(request, body)) {
       return Stream.empty();
     }
     var lookup = new TopicLookup(view, /* confirmed= */ false);
