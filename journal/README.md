@@ -60,6 +60,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A recovered group gained a fourth voter](fourth-voter.md)
 - [An abandoned cancellation ended a resumed operation](late-cancellation.md)
 - [Nodes applied a retention limit that the catalog had lost](lost-retention-with-equal-version.md)
+- [A merge after a rollback can restore outdated users and retention (open)](outdated-users-after-merge.md)
 - [Two nodes that started cut off reported an old partition count](partition-count-after-cut-off-start.md)
 - [librdkafka stored the rest of a partly expired batch twice](partly-expired-batch.md)
 - [Suspected losses that were tried on real processes](suspected-losses.md)
