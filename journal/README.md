@@ -51,6 +51,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A consumer committed its position in a deleted topic for the successor](commit-for-recreated-topic.md)
 - [A slow backup lost committed offsets](committed-offsets-in-backups.md)
 - [Concurrent grants and moves got status 503](concurrent-admin-changes.md)
+- [A waiting maintenance command undoes a later one (open)](concurrent-maintenance-commands.md)
 - [A comment or a no-break space became part of a setting](configuration-as-typed.md)
 - [Replacements blocked each other](conflicting-replacements.md)
 - [Consumers keep calling a failed coordinator (open)](consumers-of-failed-coordinator.md)

@@ -9,6 +9,6 @@
 **Fix.** Such a request is committed too. Recording it only in memory would miss an abandoned command that is proposed and not yet applied.
 
 **Cost.** Each poll of `--wait` adds an entry to the catalog's log, and a line to its leader's log. A model-made test counted 8 per second, so the
-command now backs off to one poll per second.
+command now backs off to one poll per second. It fails if the catalog cannot commit for 30 s, as with frozen disks.
 
 **Test.** `LateRequestScenarioTest.delayedMaintenanceDoesNotUndoRequestThatChangedNothing` and the case `abandoned_requests.maintenance_without_retry` failed before the fix.

@@ -21,4 +21,7 @@ within 45 s, and the present one all four in 22 to 36 s.
 voter, so after another voter's failure that one must catch up before the group commits again. A [slow remaining voter](slow-disk-beside-outgoing-voter.md)
 can delay appends during it.
 
+**Still open.** In a model-made test, a replacement did not finish within 70 s at 92% of the link, nor at 75% while the remaining follower's fsyncs took 250 ms. By the code,
+that follower then never keeps up, so the learner gets no bandwidth. `outgoing_voters` has both as expected failures.
+
 **Tests.** `FullLinkTest`, and the case `overload.replacement_on_busy_link`.
