@@ -5,7 +5,7 @@ import time
 from harness import releases
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
-from harness.promise import check_equal, check_no_exit, check_promise, mark_slow
+from harness.promise import check_equal, check_no_exit, mark_slow
 from harness.support import log_event
 
 
