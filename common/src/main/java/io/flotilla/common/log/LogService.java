@@ -32,9 +32,9 @@ public interface LogService {
 
     /**
      * Called if {@code batch} begins a producer epoch. Tells {@code callback}, on the node thread,
-     * whether {@code storedBatch} has its first record, with the same timestamp.
+     * whether it can begin with a suffix of {@code storedBatch}.
      */
-    default void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    default void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
       callback.accept(false);
     }
 

@@ -96,7 +96,7 @@ final class PartitionAppend implements LogService.AppendCallback {
   }
 
   @Override
-  public void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
-    operation.findFirstRecord(batch, storedBatch, callback);
+  public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    operation.detectOverlap(batch, storedBatch, callback);
   }
 }

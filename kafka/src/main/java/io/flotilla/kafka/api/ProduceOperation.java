@@ -105,8 +105,8 @@ final class ProduceOperation extends PipelinedResponse {
   }
 
   /** Called on the node thread, which also runs {@code callback}. */
-  void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
-    validator.findFirstRecord(
+  void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    validator.detectOverlap(
         batch, storedBatch, found -> backend.nodeThread().execute(() -> callback.accept(found)));
   }
 

@@ -60,11 +60,10 @@ final class ProduceValidator {
         callback);
   }
 
-  /** Passes {@code callback}, on any thread, {@link BatchValidator#containsFirstRecord}. */
-  void findFirstRecord(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+  /** Passes {@code callback}, on any thread, {@link BatchValidator#hasOverlap}. */
+  void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
     submitComparison(
-        validator -> validator.containsFirstRecord(storedBatch, batch, maxDecompressedBatchBytes),
-        callback);
+        validator -> validator.hasOverlap(storedBatch, batch, maxDecompressedBatchBytes), callback);
   }
 
   private void submitComparison(Comparison comparison, Consumer<Boolean> callback) {

@@ -67,18 +67,28 @@ public final class BatchValidator {
   }
 
   /**
-   * Returns whether {@code storedBatch} has the first record of {@code batch}, with its timestamp.
+   * Returns whether {@code batch} can begin with a suffix of {@code storedBatch}: its first record
+   * and the last stored one are in both, with equal timestamps.
    */
-  public boolean containsFirstRecord(byte[] storedBatch, byte[] batch, long maxDecompressedBytes)
+  public boolean hasOverlap(byte[] storedBatch, byte[] batch, long maxDecompressedBytes)
       throws InvalidBatchException {
     var firstDigest = new AtomicReference<byte @Nullable []>();
     digestEachRecord(
         batch, maxDecompressedBytes, digest -> firstDigest.compareAndSet(null, digest));
+    var lastStoredDigest = new AtomicReference<byte @Nullable []>();
+    digestEachRecord(storedBatch, maxDecompressedBytes, lastStoredDigest::set);
+    return containsRecord(storedBatch, maxDecompressedBytes, firstDigest.get())
+        && containsRecord(batch, maxDecompressedBytes, lastStoredDigest.get());
+  }
+
+  private boolean containsRecord(
+      byte[] batch, long maxDecompressedBytes, byte @Nullable [] recordDigest)
+      throws InvalidBatchException {
     var found = new AtomicBoolean();
     digestEachRecord(
-        storedBatch,
+        batch,
         maxDecompressedBytes,
-        digest -> found.compareAndSet(false, Arrays.equals(digest, firstDigest.get())));
+        digest -> found.compareAndSet(false, Arrays.equals(digest, recordDigest)));
     return found.get();
   }
 

@@ -63,7 +63,7 @@ class BatchValidatorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "zstd"})
-  void firstRecordIsFoundOnlyWithItsValueAndTimestamp(String codec) throws InvalidBatchException {
+  void overlapNeedsEqualValuesAndTimestamps(String codec) throws InvalidBatchException {
     var first = new SimpleRecord(10, new byte[] {1});
     var second = new SimpleRecord(20, new byte[] {2});
     var otherValue = new SimpleRecord(20, new byte[] {3});
@@ -73,9 +73,12 @@ class BatchValidatorTest {
 
     for (SimpleRecord leading : List.of(first, second, otherValue, otherTimestamp)) {
       byte[] batch = TestBatches.copyBytes(MemoryRecords.withRecords(compression, leading, second));
-      assertThat(validator.containsFirstRecord(stored, batch, MAX_DECOMPRESSED_BYTES))
+      assertThat(validator.hasOverlap(stored, batch, MAX_DECOMPRESSED_BYTES))
           .isEqualTo(leading.equals(first) || leading.equals(second));
     }
+    byte[] otherEnd =
+        TestBatches.copyBytes(MemoryRecords.withRecords(compression, first, otherValue));
+    assertThat(validator.hasOverlap(stored, otherEnd, MAX_DECOMPRESSED_BYTES)).isFalse();
   }
 
   @Test

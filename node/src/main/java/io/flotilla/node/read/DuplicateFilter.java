@@ -172,7 +172,7 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
           > RecordBatches.getMaxTimestamp(storedBatch, 0)) {
         resultHandler.accept(false);
       } else {
-        callback.findFirstRecord(batch, storedBatch, resultHandler);
+        callback.detectOverlap(batch, storedBatch, resultHandler);
       }
     }
 
