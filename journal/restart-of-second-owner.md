@@ -23,3 +23,6 @@ before it has stored it, exports nothing. Nor does a group that is recovered bef
 **Tests.** `AbsentReplicaScenarioTest.secondOwnerStaysClosedAfterRestartAndExportsItsRecords` and the case `rollbacks.two_owners_after_restart` failed
 before the fix. `reconciliations.export_of_second_owner` looks for each record in the export. `rollbacks.two_owners` now moves the exports away before
 it demands a healthy cluster.
+
+**Not tried.** A model-made review noted that a node skips the export, and the checkpoint of the closure, if the export's directory exists. That could matter after
+a second rollback that keeps `diverged/`.

@@ -111,9 +111,10 @@ def move_in_restored_groups(cluster, destination_ids, loses_resize=False):
     restore_nodes(cluster, restored_ids, "state")
     time.sleep(8)
     for group_id in [] if cluster.is_control else destination_ids:
-        cluster.try_command(
+        exit_status = cluster.try_command(
             f"move auth:{partition} --to-group {group_id} --wait", timeout_seconds=20
-        )
+        ).returncode
+        check_condition(exit_status in (0, 124), f"The move has failed: {exit_status=}")
     cluster.start_nodes(intact_ids)
     time.sleep(12)
     cluster.try_command("status --problems")
