@@ -15,9 +15,11 @@ from harness.librdkafka import create_consumer, create_producer
 from harness.promise import check_equal, check_no_exit, mark_slow
 from harness.support import check_condition, poll_until
 
+MAX_USER_COUNT = 10_000
+
 
 @mark_slow
-def test_many_users(cluster):
+def test_many_users(cluster, load_factor=1):
     """2,000 users get five grants each. Nodes 4 and 5 are outside the catalog."""
 
     def create_user(index):
@@ -31,16 +33,17 @@ def test_many_users(cluster):
     cluster.enable_tls()
     cluster.initialize(5, 1)
     leader = cluster.nodes[cluster.get_status()["catalog"]["leader"]]
-    user_count = 100 if cluster.is_control else 2000
-    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+    user_count = 100 if cluster.is_control else 2000 * load_factor
+    available_count = MAX_USER_COUNT - len(cluster.require_admin("/v1/users")["users"])
+    with concurrent.futures.ThreadPoolExecutor(8 * load_factor) as executor:
         created_count = sum(executor.map(create_user, range(user_count)))
     time.sleep(3)
     check_no_exit(cluster)
-    check_equal(created_count, user_count)
+    check_equal(created_count, min(user_count, available_count))
 
 
 @mark_slow
-def test_topics_after_many_grants(cluster):
+def test_topics_after_many_grants(cluster, load_factor=1):
     """48,000 grants are stored, and 300 topics are then created through a node without replicas."""
     cluster.heap_mb = 1024
     cluster.enable_tls()
@@ -49,13 +52,22 @@ def test_topics_after_many_grants(cluster):
     for user in (f"service-{index}" for index in range(0 if cluster.is_control else 12)):
         cluster.require_admin("/v1/users", users.encode_creation(user))
         cluster.require_admin("/v1/users", users.encode_grants(user, "read", patterns))
-    topic_count, deadline = 0, time.monotonic() + 300
-    while topic_count < 300 and not cluster.list_exited_ids() and time.monotonic() < deadline:
+    # These exceed the cluster's limit of 50,000 grants.
+    for user in (f"service-{index}" for index in range(12, 12 * load_factor)):
+        cluster.require_admin("/v1/users", users.encode_creation(user))
+        cluster.call_admin("/v1/users", users.encode_grants(user, "read", patterns))
+    topic_count, expected_count = 0, 300 * load_factor
+    deadline = time.monotonic() + 300
+    while (
+        topic_count < expected_count
+        and not cluster.list_exited_ids()
+        and time.monotonic() < deadline
+    ):
         cluster.nodes[4].call_admin("/v1/topics", {"names": [f"topic-{topic_count}"]})
         topic_count += 1
     time.sleep(3)
     check_no_exit(cluster)
-    check_equal(topic_count, 300)
+    check_equal(topic_count, expected_count)
 
 
 def test_timestamp_lookups(cluster, load_factor=1):

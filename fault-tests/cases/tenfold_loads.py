@@ -1,14 +1,17 @@
 """The cases of crashes at ten times their load and on the same heap, beside another producer."""
 
+import contextlib
 import time
 
 from cases import memory_limits, restarts
-from harness import users
+from harness import users, wire
+from harness.drivers import JavaAdmin
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, check_no_exit, check_promise, mark_slow
-from harness.support import poll_until
+from harness.support import log_event, poll_until
 
 LOAD_FACTOR = 10
+INVALID_COMMIT_OFFSET_SIZE = 28
 
 
 def get_tls_settings(cluster):
@@ -81,6 +84,51 @@ def create_sector_case(find_sectors):
     return create_case(check_sectors)
 
 
+def commit_group_offsets(cluster, group):
+    """Returns {0} or {INVALID_COMMIT_OFFSET_SIZE}, or None if the commit must be repeated."""
+    with contextlib.suppress(OSError):
+        with wire.KafkaConnection(cluster.nodes[1], 30) as connection:
+            node_id = connection.find_coordinator(group)
+        if node_id is not None:
+            with wire.KafkaConnection(cluster.nodes[node_id], 30) as connection:
+                error_codes = connection.call_offset_commit(group, "auth", 4000)
+            if error_codes in ({0}, {INVALID_COMMIT_OFFSET_SIZE}):
+                return error_codes
+    return None
+
+
+def check_offsets_of_all_groups(cluster, load_factor):
+    """The commits exceed the limit of all coordinators. A control run has a heap of 1 GiB."""
+    cluster.heap_mb = 1024 if cluster.is_control else 256
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth", 4000)
+    group_count, results, deadline = 800 * load_factor, [], time.monotonic() + 300
+    while len(results) < group_count and time.monotonic() < deadline:
+        if error_codes := commit_group_offsets(cluster, f"group-{len(results)}"):
+            results.append(error_codes)
+        else:
+            time.sleep(0.1)
+    stored_count = results.count({0})
+    log_event(f"stored_count={stored_count}")
+    check_no_exit(cluster)
+    check_equal(f"answered_count={len(results)}", f"answered_count={group_count}")
+    # One call for all groups exhausts the heap of the client.
+    result = JavaAdmin(cluster).try_command("count-offsets 800")
+    check_no_exit(cluster)
+    check_equal(result, str(stored_count * 4000))
+
+
+def check_timestamp_lookups(cluster, load_factor):
+    """The consumers exceed the connection limit of one address, which a control run raises."""
+    if cluster.is_control:
+        for node in map(cluster.get_node, (1, 2, 3)):
+            node.flags["max-connections"] = 4000
+    memory_limits.test_timestamp_lookups(cluster, load_factor)
+
+
+test_offset_fetch_for_all_groups = create_case(check_offsets_of_all_groups)
+test_many_users = create_case(memory_limits.test_many_users)
+test_topics_after_many_grants = create_case(memory_limits.test_topics_after_many_grants)
 test_unreadable_segments = create_sector_case(find_segment_sectors)
 test_unreadable_inventory = create_sector_case(find_segment_and_inventory_sectors)
 test_wal_header_in_record = create_case(restarts.test_wal_header_in_record)
@@ -90,7 +138,7 @@ test_replay_of_large_records = create_case(
 )
 test_many_repairs = create_case(restarts.test_many_repairs)
 test_open_file_limit = create_case(restarts.test_open_file_limit)
-test_timestamp_lookups = create_case(memory_limits.test_timestamp_lookups)
+test_timestamp_lookups = create_case(check_timestamp_lookups)
 test_waiting_fetches = create_case(memory_limits.test_waiting_fetches)
 test_authorizer_cache = create_case(memory_limits.test_authorizer_cache)
 test_unread_metadata = create_case(memory_limits.test_unread_metadata)

@@ -120,10 +120,14 @@ class KafkaConnection:
 
     def commit_offsets(self, group, topic, partition_count):
         """Commits offset 0 for each partition, and returns whether all succeeded."""
+        return not any(self.call_offset_commit(group, topic, partition_count))
+
+    def call_offset_commit(self, group, topic, partition_count):
+        """Returns the set of the partitions' error codes."""
         partitions = [struct.pack(">iqih", index, 0, -1, 0) for index in range(partition_count)]
         body = encode_string(group) + struct.pack(">ihh", -1, 0, -1)
         response = self.call_api(OFFSET_COMMIT, 7, body + encode_topic(topic, partitions))
-        return not any(error for _, error in struct.iter_unpack(">ih", response[14 + len(topic) :]))
+        return {error for _, error in struct.iter_unpack(">ih", response[14 + len(topic) :])}
 
 
 def try_nodes(cluster, node_ids, timeout_seconds, use_connection):
