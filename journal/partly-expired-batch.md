@@ -13,7 +13,8 @@ Comparing the records in between would need a digest of each in memory.
 **First version.** It compared only the first record. In a model-made test, each batch began with an equal record and timestamp, and 32 batches failed after one timeout.
 
 **Cost.** The whole batch fails with `UNKNOWN_SERVER_ERROR`, including its records that are not stored. So does a new batch that really repeats those two records, up to 32 times in a row.
-A new epoch reads all five batches, and parses those whose timestamps overlap.
+A new epoch reads all five batches, and parses those whose timestamps overlap. It waits while one is unreadable.
+`renumbered_batches` has the failed batch and that wait as expected failures.
 
 **Tests.** The case `duplicates.partly_expired_batch` failed before the fix. `BatchValidatorTest.overlapNeedsEqualValuesAndTimestamps` checks the comparison,
 and the cases of `producer_epochs` check that producers recover from timeouts.
