@@ -125,6 +125,29 @@ final class ProducerScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void newEpochIsAcceptedByLeaderWhoseEarlierProposalHasExpired() {
+    ScenarioClient other = cluster.createTopic("other", 1).getFirst();
+    other.appendBatches(1);
+    SimulatedNode leader = other.findLeader();
+    int groupId = leader.findNode().getClusterView().findRoute(other.getPartitionId()).groupId();
+    cluster.isolateNode(leader);
+    // The last index of these entries exceeds that of the log which replaces them.
+    for (int i = 0; i < 10; i++) {
+      var _ = other.sendAppend(leader, other.createBatch());
+      cluster.runFor(ofMillis(2));
+    }
+    assertThat(other.tryAppend(leader, other.createBatch()).error())
+        .isEqualTo(LogError.OUTCOME_UNKNOWN);
+
+    cluster.getNetwork().heal();
+    cluster.waitForFullReplication();
+    cluster.transferLeadership(groupId, leader);
+
+    assertThat(other.tryAppend(leader, other.createBatch().withEpoch(1, 0)).error())
+        .isEqualTo(LogError.NONE);
+  }
+
+  @Test
   void newEpochIsNotRefusedForAppendsOfOtherProducers() {
     ScenarioClient other = cluster.createTopic("other", 1).getFirst();
     other.appendBatches(1);
