@@ -34,6 +34,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [A group that was restored behind its last term acknowledged appends at used offsets](appends-to-rolled-back-group.md)
 - [The audit failed in CI beside other suites](audit-beside-other-suites.md)
 - [The authorizer's cache exhausted the heap](authorizer-cache.md)
+- [A node does not start from files of both sides of a rollback (open)](backup-across-a-rollback.md)
 - [A backup by root left a node that could not start](backup-by-root.md)
 - [A restored witness suspended an intact disk](backup-of-a-witness.md)
 - [Deleting a segment destroyed its hard links](backup-of-hard-links.md)

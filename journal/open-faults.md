@@ -64,6 +64,7 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 | 7847dc4 | 9,400,000 | 16,000 | 8 |
 | 0ffae82 | 9,420,000 | 4,000 | 1 |
 | 0d8f14b | 9,500,000 | 30,000 | 5 |
+| 6e7a54a | 9,600,000 | 30,000 | 2 |
 
 | Seeds | State | Cause |
 | --- | --- | --- |
@@ -72,8 +73,9 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 | 9403513, 9414740 | Fixed | [A backup's manifest preceded a snapshot](manifest-older-than-snapshot.md) |
 | 9415111 | Fixed | [A recovered group gained a fourth voter](fourth-voter.md) |
 | 9404912 | Open | [A retirement ended at format version 1](retirement-at-first-format-version.md) |
-| 9415270, 9513563, 9517162, 9520316 | Open | [A new leader of the catalog forgot an accepted loss](accepted-loss-after-election.md) |
+| 9415270, 9513563, 9517162, 9520316, 9627157 | Open | [A new leader of the catalog forgot an accepted loss](accepted-loss-after-election.md) |
 | 9412105, 9504648, 9511711 | Open | A resize was refused below format version 3, where requests between nodes have no fence. Its duplicate started it under a new leader |
+| 9626387 | Open | [A backup mixed both sides of a rollback](backup-across-a-rollback.md) |
 | 9423656 | Check corrected | A queued move failed as documented, because its destination had lost its majority. `OperationRun` accepts that reason only if it names two nodes of the injected loss |
 
 Only the first seed of each row was traced. The others have the same failure after the same events.

@@ -22,6 +22,6 @@ voter, so after another voter's failure that one must catch up before the group 
 can delay appends during it.
 
 **Still open.** In a model-made test, a replacement did not finish within 70 s at 92% of the link, nor at 75% while the remaining follower's fsyncs took 250 ms. By the code,
-that follower then never keeps up, so the learner gets no bandwidth. `outgoing_voters` has both as expected failures.
+that follower then never keeps up, so the learner gets no bandwidth. `outgoing_voters` has both as expected failures, and a variant with 100 ms that fails in some runs.
 
 **Tests.** `FullLinkTest`, and the case `overload.replacement_on_busy_link`.

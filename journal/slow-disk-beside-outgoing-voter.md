@@ -10,6 +10,7 @@
 
 **Failed attempt.** Beginning a suspension only at a lag of at most 300 ms. At 82% of the link, two of four replacements then did not finish in 60 s. With the fix, all six finished in 22 to 27 s.
 
-**Cost.** None was measured. A voter whose lag keeps returning below 300 ms still sets the latency during a suspension.
+**Cost.** At 75% of the link beside fsyncs of 100 ms, three of five replacements did not finish in 70 s, against one of three before.
+A voter whose lag keeps returning below 300 ms still sets the latency during a suspension.
 
 **Test.** The case `suspended_learners.slow_disk_beside_outgoing_voter`.

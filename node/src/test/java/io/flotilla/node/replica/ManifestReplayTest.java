@@ -1,11 +1,14 @@
 package io.flotilla.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
+import io.flotilla.raft.RaftInvariantError;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.wal.LostWritesException;
 import java.lang.ref.WeakReference;
@@ -52,6 +55,17 @@ class ManifestReplayTest {
     assertThat(entries.subList(49, entries.size()))
         .hasSize(10)
         .allSatisfy(ManifestReplayTest::assertCommand);
+  }
+
+  /** Expected failure: asserts the failed start of a known issue in the README. */
+  @Test
+  void failsOnEntryThatSnapshotCovers() {
+    Throwable thrown = catchThrowable(() -> addEntries(1, 1, 1));
+
+    assumeFalse(thrown instanceof LostWritesException, "Unexpected pass of a known issue");
+    assertThat(thrown)
+        .isInstanceOf(RaftInvariantError.class)
+        .hasMessageContaining("does not connect");
   }
 
   private void addEntries(long term, long firstIndex, long lastIndex) throws LostWritesException {
