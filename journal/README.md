@@ -66,6 +66,7 @@ Each entry has how the bug showed, its cause, the fix, its cost and its test.
 - [Two nodes that started cut off reported an old partition count](partition-count-after-cut-off-start.md)
 - [librdkafka stored the rest of a partly expired batch twice](partly-expired-batch.md)
 - [A retry after more than 32 epochs is stored again (open)](retry-after-many-epochs.md)
+- [A stale status shows a voter as retired (open)](stale-status-of-retired-voter.md)
 - [Suspected losses that were tried on real processes](suspected-losses.md)
 - [An abandoned maintenance request overwrote a later one](late-maintenance-request.md)
 - [Concurrent calls of kafkajs are reordered after a move (open)](order-of-kafkajs-calls.md)
