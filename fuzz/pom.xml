@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.flotilla</groupId>
     <artifactId>flotilla-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>flotilla-fuzz</artifactId>
   <description>Fuzz targets for the parsers, in a module of their own because Jazzer instruments its whole JVM</description>

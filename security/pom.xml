@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.flotilla</groupId>
     <artifactId>flotilla-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>flotilla-security</artifactId>
   <description>TLS, certificates, password verifiers and the audit log of a node</description>

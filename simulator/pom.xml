@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.flotilla</groupId>
     <artifactId>flotilla-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>flotilla-simulator</artifactId>
   <description>Deterministic simulation of a whole cluster</description>

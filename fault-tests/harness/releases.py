@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
 
-COMMITS_BY_FORMAT_VERSION = {1: "bc162b8", 2: "a974465"}
+COMMITS_BY_FORMAT_VERSION = {1: "bc162b8", 2: "a974465", 3: "e3194d2"}
 
 
 def get_launcher(format_version):

@@ -3,7 +3,7 @@ package io.flotilla.schema;
 /** The range of format versions that this release reads and writes. */
 public final class FormatVersion {
   public static final int FIRST = 1;
-  public static final int LATEST = 3;
+  public static final int LATEST = 4;
 
   private FormatVersion() {}
 

@@ -36,7 +36,7 @@ class FormatFixtureIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
     cluster.startCluster(NODE_IDS.size(), 2);

@@ -27,7 +27,7 @@ class UpgradeIT {
   @AutoClose TestCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void upgradesNodeByNodeWithRollbacks(int previousVersion) throws Exception {
     String previousLauncher = buildRelease(previousVersion);
     cluster = new TestCluster(directory);
