@@ -17,25 +17,25 @@
   </licenses>
 
   <modules>
-    <module>schema</module>
-    <module>common</module>
-    <module>simulated-runtime</module>
-    <module>raft</module>
-    <module>storage</module>
-    <module>transfer</module>
-    <module>partition</module>
-    <module>cluster</module>
-    <module>catalog</module>
-    <module>coordinator</module>
-    <module>node</module>
-    <module>security</module>
-    <module>kafka</module>
-    <module>server</module>
-    <module>client</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulator</module>
-    <module>fuzz</module>
+    <module>core/schema</module>
+    <module>core/common</module>
+    <module>core/raft</module>
+    <module>core/storage</module>
+    <module>core/transfer</module>
+    <module>core/partition</module>
+    <module>core/cluster</module>
+    <module>core/catalog</module>
+    <module>core/coordinator</module>
+    <module>core/node</module>
+    <module>service/security</module>
+    <module>service/kafka</module>
+    <module>service/server</module>
+    <module>tools/client</module>
+    <module>tools/bench</module>
+    <module>tools/cli</module>
+    <module>testing/simulated-runtime</module>
+    <module>testing/simulator</module>
+    <module>testing/fuzz</module>
   </modules>
 
   <properties>

@@ -11,7 +11,7 @@ source "$root/bin/jdk.sh"
 
 # Prints the build's inputs, relative to the current directory and NUL-terminated.
 list_sources() {
-  find pom.xml ./*/pom.xml ./*/src/main -type f -print0 | sort -z
+  find pom.xml {core,service,tools,testing}/*/{pom.xml,src/main} -type f -print0 | sort -z
 }
 
 # A running process holds a shared lock on the "complete" file of its build.
@@ -30,13 +30,13 @@ create_build() {
   mkdir "$workspace"
   (cd "$root" && list_sources | xargs -0 cp --parents --target-directory "$workspace")
   if ! (cd "$workspace" && run_maven --quiet --threads 1C -Dquick -DskipTests \
-    --projects cli --also-make package) >&2 </dev/null; then
+    --projects tools/cli --also-make package) >&2 </dev/null; then
     echo "error: the build failed; Maven's output is above." >&2
     exit 1
   fi
   mkdir "$build"
-  mv "$workspace/cli/target/lib" "$build/lib"
-  mv "$workspace"/cli/target/flotilla-cli-*.jar "$build/flotilla-cli.jar"
+  mv "$workspace/tools/cli/target/lib" "$build/lib"
+  mv "$workspace"/tools/cli/target/flotilla-cli-*.jar "$build/flotilla-cli.jar"
   create_caches
   rm -rf "$workspace"
   touch "$build/complete"

@@ -90,5 +90,5 @@ resize had deleted. The three failed node replacements were not inspected.
   The committed entries really were lost, so this limit of the product remains, for up to one marker sync interval (1 s); `docs/guarantees.md` excludes it.
 - The fault now erases the marker of a node that is down. That is broader than needed, since a process crash keeps the marker, but it changed only 1 of
   278 disk losses in 600 seeds (all passed), and a running victim still covers the rollback under an intact marker. No check was relaxed for this seed.
-- All five seeds fail with the old checks and pass with the new ones, also without that commit's product change. `simulator/defects/run --threads 8`
+- All five seeds fail with the old checks and pass with the new ones, also without that commit's product change. `testing/simulator/defects/run --threads 8`
   catches all 31 defects on 6a6a0e7; the largest seed count is 71 (`ignore-fsync-error`). The four defects that `CommitIsDurable` catches need 1 or 2.

@@ -10,4 +10,4 @@ cause a refresh. A `socket.timeout.ms` below the session timeout avoids the reba
 **kafkajs** uses up its retries at the dead coordinator, and then joins as a new member. The group waits for the session of its former member to end.
 The request does not name that member, and removing a silent one early could give a partition to two running consumers. This was not built.
 
-**Tests.** `consumer_groups.silent_coordinator` is expected to fail. `compatibility/run clients` reports the stall of kafkajs.
+**Tests.** `consumer_groups.silent_coordinator` is expected to fail. `system-tests/compatibility/run clients` reports the stall of kafkajs.

@@ -12,7 +12,7 @@ of different groups, left no group with a leader. And the reserve was a threshol
 | WAL file removed from a running node | `WalTest#losesNothingIfFilesAreRemovedBeforeTheirRelease` | The node stopped |
 | No free byte, running or restarting | `DiskSpaceTest#keepsRunningAndAppliesRetentionOnDisksWithoutAnyFreeByte` | 0 of 3 nodes ran |
 | A full voter needs a snapshot | `#voterWithoutAnyFreeByteInstallsSnapshot` | Still behind after 60 s |
-| `noexec` temporary directory | `fault-tests/environments` | `UnsatisfiedLinkError` |
+| `noexec` temporary directory | `system-tests/fault-tests/environments` | `UnsatisfiedLinkError` |
 | `-XX:+UseG1GC` | The same | "Multiple garbage collectors selected" |
 | XFS with 16 KiB blocks | The same | "not a multiple of the block size (16384)" |
 | No `O_DIRECT` | The same | "Invalid argument" |
@@ -85,7 +85,7 @@ only write of unbounded size.
 
 `DiskSpaceTest#waitsForSpaceWithoutReserveAndLosesNothing` lost nodes in 6 of 6 seeds before, and
 `#restartsRepeatedlyWhileCheckpointExceedsReserve` stopped at an inventory of 56 KB. 400 ordinary seeds repeat only 31 tasks, so 600
-were run once with a more frequent fault that leaves at most 64 KiB: 3,428 repetitions, no failure. `fault-tests/environments`
+were run once with a more frequent fault that leaves at most 64 KiB: 3,428 repetitions, no failure. `system-tests/fault-tests/environments`
 checks a real process.
 
 **Not covered.** A program that takes released space before the retry can drain the reserve. A deletion needs a checkpoint, so a

@@ -3,7 +3,7 @@
 ## Problem
 
 Passing seeds mean little unless the simulator fails when the product is wrong. So each patch in
-`simulator/defects/` breaks one safety rule, and `simulator/defects/run` counts the seeds, from 0,
+`testing/simulator/defects/` breaks one safety rule, and `testing/simulator/defects/run` counts the seeds, from 0,
 until one fails that passes without the patch. The patches are not switches in the product.
 
 ## First result

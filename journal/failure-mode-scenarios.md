@@ -4,7 +4,7 @@
 one unreachable. We listed 45 ways in which replicated logs have failed elsewhere and read the existing tests against
 that list. Raft and the WAL were covered. `node`, which joins all the parts, had no directed test.
 
-**Choice.** The gaps became scenarios in `simulator/src/test/.../scenario`. Each runs nine production nodes, with the
+**Choice.** The gaps became scenarios in `testing/simulator/src/test/.../scenario`. Each runs nine production nodes, with the
 catalog, a source group and a destination group on three each, so that a fault hits one role. A scenario stops a
 protocol at a chosen step by dropping that step's frames, and can replay them later. The product has no test hooks.
 Every scenario ends by reading the partition back. The build runs two seeds; `-Dscenario.seedCount=N` runs more.
@@ -82,7 +82,7 @@ second interval, so the others go first: 0 of 60.
 
 ## Do the tests fail when a rule is disabled?
 
-We disabled 24 rules, one at a time, and ran the scenarios on two seeds: 15 patches from `simulator/defects`, and edits
+We disabled 24 rules, one at a time, and ran the scenarios on two seeds: 15 patches from `testing/simulator/defects`, and edits
 for the tombstone, the learner's missing bytes, the fence in snapshots, the epoch check of `Activate`, seal delivery by
 followers, the unknown outcome, remote reads, the manifest after a snapshot and the limit on clock steps. Twenty were
 caught at once. The other four showed weak tests, and are caught now:

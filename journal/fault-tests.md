@@ -11,9 +11,9 @@ Nine servers of 2 cores and one client of 4, round trip at least 2 ms, one node 
 data and state directory on one disk. The faults were injected from outside, while this ran:
 
 ```sh
-fault-tests/external_faults.py --admin ... --bootstrap ... --directory run1 --duration 1800 \
+system-tests/fault-tests/external_faults.py --admin ... --bootstrap ... --directory run1 --duration 1800 \
   --stop-file stop1 --seed 1 --rate 2000 --clients 50
-fault-tests/external_faults.py --admin ... --bootstrap ... --directory run2 --duration 1500 \
+system-tests/fault-tests/external_faults.py --admin ... --bootstrap ... --directory run2 --duration 1500 \
   --stop-file stop2 --seed 2 --rate 1500 --partitions 200 --clients 50
 ```
 
@@ -42,7 +42,7 @@ and not the WAL's fsync. Only the simulator tests that.
 
 ## Namespaces on one machine
 
-`fault-tests/random_faults.py --seed N`, six nodes plus successors. No run failed.
+`system-tests/fault-tests/random_faults.py --seed N`, six nodes plus successors. No run failed.
 
 | Seed | Commit | Cores | Flags | Faults | Operations succeeded | Appends | Longest stall |
 | --- | --- | --- | --- | --- | --- | --- | --- |

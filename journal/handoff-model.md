@@ -5,7 +5,7 @@
 A move spans three logs (catalog, source, destination), and every message between them can be late or repeated. The
 dangerous cases need a rare order: a release from a partition's first visit to a group arriving after its second, or a
 promotion between the voters' reports and the `AdoptRange` that relies on them. Random simulation reaches few of these
-orders. `models/handoff.pml` enumerates all of them within small bounds. It was written from the code, by a model that
+orders. `testing/models/handoff.pml` enumerates all of them within small bounds. It was written from the code, by a model that
 had not written that code.
 
 ## What is checked
@@ -22,18 +22,18 @@ had not written that code.
 
 Spin 6.5.2, one partition, three groups, one core of the 32-core machine. No run found a violation.
 
-| Moves | Replacements | Expiries | States | Time | Run by `models/check` |
+| Moves | Replacements | Expiries | States | Time | Run by `testing/models/check` |
 | --- | --- | --- | --- | --- | --- |
 | 3 | 0 | 1 | 1,075,757 | 15 s on two cores for these two rows and all defects | yes |
 | 2 | 1 | 0 | 778,581 | | yes |
 | 3 | 1 | 0 | 31,216,253 | 165 s, 7.9 GB | no: too large for CI |
 
-`models/check` also verifies 3 moves with a deletion of the topic (979,997 states). At its end no group owns or holds anything.
+`testing/models/check` also verifies 3 moves with a deletion of the topic (979,997 states). At its end no group owns or holds anything.
 
 A search for cycles (`-DNP -DNOSTUTTER`, `pan -l`) with 2 moves, 1 replacement and 1 expiry found none in 4,209,953
 states. So at those bounds every execution ends, and it ends in a valid state.
 
-Each defect removes one rule, and `models/check` requires the named assertion to fail.
+Each defect removes one rule, and `testing/models/check` requires the named assertion to fail.
 
 | Defect | Moves | Violation |
 | --- | --- | --- |

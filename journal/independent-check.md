@@ -5,7 +5,7 @@ A model that wrote none of the product made this check. It did not read the modu
 **Problem.** `flotilla verify`, its client and the server have the same origin, so one misunderstanding can be in all
 three. And no page listed what the product promises.
 
-**Promises.** P1 to P5 and the statements of the README and `docs/` became the 21 checks of `audit/checker.py`.
+**Promises.** P1 to P5 and the statements of the README and `docs/` became the 21 checks of `system-tests/audit/checker.py`.
 [docs/guarantees.md](../docs/guarantees.md) lists them with their conditions.
 
 ## Design
@@ -136,6 +136,6 @@ The load average was 15 to 48 on 32 cores. The last three runs took 6:18, 5:29 a
 disks, recoveries, size limits of retention, a joint configuration without a majority, and the limits table of
 `docs/clients.md`.
 
-On 2f68dc7, `audit/run --seed 2 --duration 0 --clock-jump-duration 620` held each wrong clock through the search for unused
+On 2f68dc7, `system-tests/audit/run --seed 2 --duration 0 --clock-jump-duration 620` held each wrong clock through the search for unused
 groups. All 32 checks held, over 3,811,851 acknowledged appends, and again with `--seed 3` on be4af24, over 3,699,304.
-On d5531ce, `audit/run --seed 1 --duration 0` passed with 805,870.
+On d5531ce, `system-tests/audit/run --seed 1 --duration 0` passed with 805,870.

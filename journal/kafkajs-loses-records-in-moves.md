@@ -39,7 +39,7 @@ before its retry is Metadata. No answer to that is safe:
 | A permanent error after a failover | The request does not show that a call is open, so it would fail unaffected calls and other clients |
 
 **Tests.** `ForwardingScenarioTest` (`NOT_LEADER` without the forwarding), `ProduceTest.onlyAppendsThatCanBeFromKafkajsAreForwarded`,
-and `compatibility/run clients`, whose driver now sends all partitions in one call and repeats nothing until the kill.
+and `system-tests/compatibility/run clients`, whose driver now sends all partitions in one call and repeats nothing until the kill.
 
 **Cases on real processes:** `false_results.kafkajs_send_in_move` and `kafkajs_send_in_restart` (in `ProduceTest`:
 `stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection`). `kafkajs_send_in_kill` is expected to fail.

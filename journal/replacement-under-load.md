@@ -5,7 +5,7 @@ separate virtual machines of two cores, whose p99 differs by a factor of two fro
 
 ## A capped newcomer and a slow voter
 
-`fault-tests/slow_newcomer.py --rate 1000 --preload-mb 4500`. Each server has 8 GiB, half of it a pre-touched heap, so
+`system-tests/fault-tests/slow_newcomer.py --rate 1000 --preload-mb 4500`. Each server has 8 GiB, half of it a pre-touched heap, so
 4.8 GB of data exceed its cache. Machines with one core and 4 GiB were saturated by this load alone. The newcomer's disk
 does 25 MiB/s, and node 2's does 200 operations per second. All runs are verified; p99 is in ms.
 
@@ -43,7 +43,7 @@ latency. A condition relative to the current commit latency would prevent that, 
 
 ## One slow disk
 
-`fault-tests/slow_disk.py --rate 2000`, 200 operations per second for 60 s, three verified runs. p99 is in ms.
+`system-tests/fault-tests/slow_disk.py --rate 2000`, 200 operations per second for 60 s, three verified runs. p99 is in ms.
 
 | Run | Before | Slow follower | Before | Slow leader | Longest stall |
 | --- | --- | --- | --- | --- | --- |

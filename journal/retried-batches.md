@@ -54,7 +54,7 @@ without the field, and then answered a lookup in the last batch with offset -1. 
 
 | Fault | Test | Before the fix |
 | --- | --- | --- |
-| Sarama 1.22.1, six leader kills, 7 to 9 records per batch | `compatibility/run sarama` | Of 359,426 acknowledged records, 9,812 lost and 156 with a wrong offset. Now 0 and 0 of 338,479 |
+| Sarama 1.22.1, six leader kills, 7 to 9 records per batch | `system-tests/compatibility/run sarama` | Of 359,426 acknowledged records, 9,812 lost and 156 with a wrong offset. Now 0 and 0 of 338,479 |
 | Overlapping retry | `ProduceTest.overlappingRetryAndItsSuccessorsAreRefusedPermanently` | `DUPLICATE_SEQUENCE_NUMBER` |
 | Other records under equal sequences | `ProducerScenarioTest.otherRecordsUnderStoredSequencesAreRefused` | Acknowledged at offset 40 |
 | The same after retention | `ProducerScenarioTest.retryOfBatchThatRetentionDeletedHasUnknownOutcome` | Acknowledged at offset 0 |

@@ -10,7 +10,7 @@ the connection, which Sarama does not report by default. Kafka's generated class
 **Fix.** `OffsetCommitV1` converts the request to version 2, from which it differs by a timestamp per partition and the missing
 retention. Flotilla uses neither. The responses are equal. It costs one copy of the request, and no format changes.
 
-**Tests.** `GroupVersionsTest.commitOfVersionOneIsStored` (a closed connection before the fix), and `compatibility/run clients`, whose
+**Tests.** `GroupVersionsTest.commitOfVersionOneIsStored` (a closed connection before the fix), and `system-tests/compatibility/run clients`, whose
 driver no longer sets a retention.
 
 **Case on real processes:** `false_results.sarama_commits`.

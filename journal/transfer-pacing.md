@@ -47,7 +47,7 @@ bounds the size of an fsync; the noise hides what that gains by itself. And the 
 
 ## Separate machines
 
-Method: `fault-tests/parallel_rebuild.py --rate 1000 --preload-mb 2400 --link-mbit 100`. Seven virtual
+Method: `system-tests/fault-tests/parallel_rebuild.py --rate 1000 --preload-mb 2400 --link-mbit 100`. Seven virtual
 machines of two cores, each link capped at 12.5 MB/s each way. Three receivers copy from four sources
 that all lead groups, so 37.5 MB/s are spare, and 30.1 MB/s during the surge. The network is a tunnel that
 uses the machines' cores: without any copy, round trips were 2 to 18 ms and p99 differed by a factor of
@@ -103,7 +103,7 @@ jitter. Priority for foreground packets in the network would remove the conflict
 
 ### Without a cap
 
-`fault-tests/slow_newcomer.py --rate 1000 --preload-mb 2000`, with nothing capped: 61, 82 and 68 MB/s over the whole
+`system-tests/fault-tests/slow_newcomer.py --rate 1000 --preload-mb 2000`, with nothing capped: 61, 82 and 68 MB/s over the whole
 replacement, from two sources on machines of two cores. That misses 100 MB/s. An earlier probe gave one TCP stream
 46 MB/s on such machines; I did not measure it again. The median signal reached 52 MB/s in one run.
 

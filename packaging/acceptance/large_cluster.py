@@ -8,7 +8,7 @@ import threading
 from pathlib import Path
 
 PAGE_DIRECTORY = (
-    Path(__file__).resolve().parents[2] / "server/src/main/resources/io/flotilla/server/monitoring"
+    Path(__file__).resolve().parents[2] / "service/server/src/main/resources/io/flotilla/server/monitoring"
 )
 NODE_COUNT = 180
 GROUP_COUNT = 60
