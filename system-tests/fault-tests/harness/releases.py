@@ -12,7 +12,9 @@ COMMITS_BY_FORMAT_VERSION = {1: "bc162b8", 2: "a974465", 3: "e3194d2"}
 def get_launcher(format_version):
     commit = COMMITS_BY_FORMAT_VERSION[format_version]
     launcher = ROOT_DIRECTORY / f"system-tests/compatibility/target/{commit}/bin/flotilla"
-    check_condition(launcher.exists(), f"Run `system-tests/compatibility/build-previous {format_version}` first")
+    check_condition(
+        launcher.exists(), f"Run `system-tests/compatibility/build-previous {format_version}` first"
+    )
     return launcher
 
 

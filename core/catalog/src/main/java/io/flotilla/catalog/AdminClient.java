@@ -97,7 +97,7 @@ public final class AdminClient implements TopicService {
     if (request instanceof AdminRequest.Init init) {
       createCaller().runIfSenderWaits(() -> initCluster(init, callback), callback);
     } else if (!cluster.isJoined()) {
-      callback.accept(cluster.findFounding() == null ? NOT_INITIALIZED : NO_CATALOG);
+      callback.accept(cluster.findBootstrapRecord() == null ? NOT_INITIALIZED : NO_CATALOG);
     } else if (request instanceof AdminRequest.CreateTopics create) {
       topics.createAtomically(create, createCaller(), callback);
     } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
@@ -334,7 +334,7 @@ public final class AdminClient implements TopicService {
   private void initCluster(AdminRequest.Init request, Consumer<AdminResponse> callback) {
     try {
       SpecChecks.checkGroupCount(request.groups());
-      HeapLimits.checkFounding(
+      HeapLimits.checkBootstrapRecord(
           (long) request.groups() * request.replicationFactor(),
           request.expectedNodes(),
           maxHeapBytes);

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.catalog.controller.Controller;
 import io.flotilla.catalog.controller.ControllerEnvironment;
 import io.flotilla.catalog.controller.RecentChanges;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.cluster.Cluster;
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.StateMachine;
@@ -78,7 +78,7 @@ public final class CatalogService implements StateMachine {
   public void startLeading() {
     leading = true;
     runController();
-    environment.scheduler().execute(this::proposeFounding);
+    environment.scheduler().execute(this::proposeBootstrapRecord);
   }
 
   @Override
@@ -122,16 +122,17 @@ public final class CatalogService implements StateMachine {
     }
   }
 
-  private void proposeFounding() {
+  private void proposeBootstrapRecord() {
     if (leading && !state.isFounded()) {
-      Founding founding =
-          requireNonNull(cluster.findFounding(), "A catalog replica leads before init");
+      BootstrapRecord bootstrapRecord =
+          requireNonNull(cluster.findBootstrapRecord(), "A catalog replica leads before init");
       log.propose(
-          CatalogCommand.CODEC.encode(Planner.planFounding(founding)),
+          CatalogCommand.CODEC.encode(Planner.planBootstrap(bootstrapRecord)),
           _ ->
               environment
                   .scheduler()
-                  .schedule(environment.tuning().reconcileIntervalNanos(), this::proposeFounding));
+                  .schedule(
+                      environment.tuning().reconcileIntervalNanos(), this::proposeBootstrapRecord));
     }
   }
 
@@ -155,7 +156,7 @@ public final class CatalogService implements StateMachine {
   private static void logCommand(CatalogCommand command) {
     switch (command) {
       case CatalogCommand.SubmitOperation submit ->
-          LOGGER.info("Operation submitted: {}", Names.formatSpec(submit.spec()));
+          LOGGER.info("Operation submitted: {}", NameFormatter.formatSpec(submit.spec()));
       case CatalogCommand.StartOperation(long operationId, Plan plan) ->
           LOGGER.info(
               "Operation planned: operationId={} partitionCount={} replicaCount={} bytesTotal={}",

@@ -4,7 +4,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.AdminResponse.NodeState;
 import io.flotilla.catalog.admin.AdminResponse.NodeStatus;
 import io.flotilla.catalog.controller.ReplicaSurvey;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.FormatUpgrade;
@@ -67,7 +67,7 @@ final class UpgradeClient {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "Nodes %s are running, so without_nodes must not name them"
-              .formatted(Names.formatList(runningIds)));
+              .formatted(NameFormatter.formatList(runningIds)));
     }
   }
 
@@ -85,7 +85,8 @@ final class UpgradeClient {
                         : new AdminResponse.Failure(
                             AdminResponse.FailureKind.REFUSED,
                             "Nodes %s are down or do not support format version %d. Start them with the new release, retire them, or name lost ones with --without-nodes"
-                                .formatted(Names.formatList(failedIds), FormatVersion.LATEST))));
+                                .formatted(
+                                    NameFormatter.formatList(failedIds), FormatVersion.LATEST))));
   }
 
   /** Adds the versions to a status, and an unfinished upgrade to a list of problems. */

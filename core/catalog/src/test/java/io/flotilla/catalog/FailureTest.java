@@ -25,7 +25,7 @@ class FailureTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void seasonFinishesWhenAnyNodeDiesForGood(int seed) throws IOException {
+  void seasonFinishesWhenAnyNodeDiesPermanently(int seed) throws IOException {
     FakeCluster cluster = FakeCluster.create(seed, 6, 2);
     cluster.addNodes(4);
     cluster

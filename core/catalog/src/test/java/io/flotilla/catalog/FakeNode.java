@@ -7,8 +7,8 @@ import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.ClusterOptions;
 import io.flotilla.cluster.ClusterTuning;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.ControlEndpoints;
-import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
@@ -119,11 +119,11 @@ final class FakeNode implements Cluster.Listener {
   }
 
   @Override
-  public void handleJoined(Founding founding, Member catalogMember) {
+  public void handleJoined(BootstrapRecord bootstrapRecord, Member catalogMember) {
     if (catalogMember != null) {
       createReplica(
           new ControlEndpoints.CreateReplica(
-              CATALOG_GROUP_ID, catalogMember, founding.catalogVoters()));
+              CATALOG_GROUP_ID, catalogMember, bootstrapRecord.catalogVoters()));
     }
   }
 

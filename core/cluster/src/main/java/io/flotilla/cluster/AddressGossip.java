@@ -18,13 +18,13 @@ final class AddressGossip {
   private static final Endpoint<Gossip, Gossip> EXCHANGE =
       Endpoint.create("exchange-addresses", Lane.CONTROL, Gossip.class, Gossip.class);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final AddressStore addresses;
   private final Supplier<PeerStatus> localStatus;
   private final Consumer<PeerStatus> statusListener;
 
   AddressGossip(
-      NodeContext context,
+      ClusterContext context,
       AddressStore addresses,
       Supplier<PeerStatus> localStatus,
       Consumer<PeerStatus> statusListener) {

@@ -3,7 +3,7 @@ package io.flotilla.cluster;
 import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 import static java.util.Objects.requireNonNull;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.InvariantViolationError;
@@ -37,15 +37,15 @@ public final class Cluster {
      *
      * @param catalogMember non-null if this node, with its current directory ID, is a founding
      *     voter of the catalog. Unless that replica exists or was deleted, the node creates it with
-     *     {@code founding.catalogVoters()}.
+     *     {@code bootstrapRecord.catalogVoters()}.
      */
-    void handleJoined(Founding founding, @Nullable Member catalogMember);
+    void handleJoined(BootstrapRecord bootstrapRecord, @Nullable Member catalogMember);
 
     /** The node must exit with {@code message}. It no longer takes part in the cluster. */
     void handleFatalError(String message);
   }
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final IdentityStore identity;
   private final TopologyStore topologies;
   private final AddressStore addresses;
@@ -56,7 +56,7 @@ public final class Cluster {
   private @Nullable InitProposer initProposer;
 
   private Cluster(
-      NodeContext context,
+      ClusterContext context,
       IdentityStore identity,
       TopologyStore topologies,
       AddressStore addresses) {
@@ -83,7 +83,7 @@ public final class Cluster {
   public static Cluster recover(ClusterOptions options, NodeRuntime runtime, Messenger messenger)
       throws IOException {
     var context =
-        new NodeContext(
+        new ClusterContext(
             options,
             messenger,
             runtime.getScheduler(),
@@ -148,8 +148,8 @@ public final class Cluster {
   }
 
   /** Returns the outcome of init, which every member keeps, or null before the first join. */
-  public @Nullable Founding findFounding() {
-    return identity.findFounding();
+  public @Nullable BootstrapRecord findBootstrapRecord() {
+    return identity.findBootstrapRecord();
   }
 
   public NodeInfo getLocalNode() {
@@ -236,11 +236,11 @@ public final class Cluster {
 
   /** Directory IDs are random. Every member keeps the founding ones, at any format version. */
   private byte[] deriveSecret() {
-    Founding founding = identity.findFounding();
+    BootstrapRecord bootstrapRecord = identity.findBootstrapRecord();
     List<Long> directoryIds =
-        founding == null
+        bootstrapRecord == null
             ? List.of(identity.getDirectoryId())
-            : founding.catalogVoters().stream().map(Member::directoryId).toList();
+            : bootstrapRecord.catalogVoters().stream().map(Member::directoryId).toList();
     ByteBuffer secret = ByteBuffer.allocate(Long.BYTES * directoryIds.size());
     directoryIds.forEach(secret::putLong);
     return secret.array();

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.isEqual;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
@@ -63,7 +63,7 @@ final class Discovery {
     FAILED
   }
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final Messenger messenger;
   private final ClusterTuning tuning;
   private final IdentityStore identity;
@@ -86,7 +86,7 @@ final class Discovery {
   private boolean clusterConfirmedBySeed;
 
   Discovery(
-      NodeContext context,
+      ClusterContext context,
       IdentityStore identity,
       TopologyStore topologies,
       AddressStore addresses,
@@ -109,17 +109,19 @@ final class Discovery {
     messenger.serveDiscovery(ANNOUNCE, (_, peer, _) -> handleAnnouncement(peer));
     messenger.serveDiscovery(SURVEY, (_, _, responder) -> handleSurvey(responder));
     JoinCall.serve(messenger, this::findClusterState);
-    Founding founding = identity.findFounding();
+    BootstrapRecord bootstrapRecord = identity.findBootstrapRecord();
     if (addresses.findPreviousAddress() != null) {
       context.scheduler().execute(this::handleAddressChange);
-    } else if (founding != null) {
+    } else if (bootstrapRecord != null) {
       phase = Phase.JOINING;
       context
           .scheduler()
           .execute(
               () ->
                   checkNodeIdFree(
-                      topologies.getTopology(), DUPLICATE_PROBE_COUNT, () -> activate(founding)));
+                      topologies.getTopology(),
+                      DUPLICATE_PROBE_COUNT,
+                      () -> activate(bootstrapRecord)));
     }
     context.scheduler().execute(this::probeSeeds);
     context.scheduler().scheduleRepeatedly(tuning.discoveryIntervalNanos(), this::searchCluster);
@@ -132,20 +134,20 @@ final class Discovery {
   }
 
   /** Returns the founding record once the node has joined. */
-  @Nullable Founding findJoinedFounding() {
-    return phase == Phase.JOINED ? identity.findFounding() : null;
+  @Nullable BootstrapRecord findJoinedBootstrapRecord() {
+    return phase == Phase.JOINED ? identity.findBootstrapRecord() : null;
   }
 
   /** Joins the cluster that the local init has chosen, and tells the other founding nodes. */
-  void joinFoundedCluster(Founding founding) {
+  void joinFoundedCluster(BootstrapRecord bootstrapRecord) {
     if (canTakePartInInit()) {
       phase = Phase.JOINING;
       join(
-          founding,
-          EncodedTopology.encode(Topologies.createInitial(founding)),
+          bootstrapRecord,
+          EncodedTopology.encode(Topologies.createInitial(bootstrapRecord)),
           List.of(),
           /* copyId= */ 0,
-          () -> announceTo(founding.nodes()));
+          () -> announceTo(bootstrapRecord.nodes()));
     }
   }
 
@@ -176,10 +178,10 @@ final class Discovery {
   private boolean checkListedAddress(JoinCall.ClusterState state) {
     String listedAddress = findOtherListedAddress(state.topology().decode());
     if (listedAddress != null) {
-      foreignClusterIds.add(state.founding().clusterId());
+      foreignClusterIds.add(state.bootstrapRecord().clusterId());
       LOGGER.warn(
           "Ignoring a cluster that --join does not name, and that has this node ID at another address: clusterId={} address={}",
-          Long.toHexString(state.founding().clusterId()),
+          Long.toHexString(state.bootstrapRecord().clusterId()),
           listedAddress);
     }
     return listedAddress == null;
@@ -207,11 +209,11 @@ final class Discovery {
   }
 
   private JoinCall.@Nullable ClusterState findClusterState() {
-    Founding founding = findJoinedFounding();
-    return founding == null
+    BootstrapRecord bootstrapRecord = findJoinedBootstrapRecord();
+    return bootstrapRecord == null
         ? null
         : new JoinCall.ClusterState(
-            founding,
+            bootstrapRecord,
             topologies.getEncoded(),
             addresses.listAllowedAddresses(),
             addresses.getCopyId());
@@ -287,7 +289,7 @@ final class Discovery {
         AddressStore.ISOLATION_PATH);
     phase = Phase.JOINING;
     join(
-        requireNonNull(identity.findFounding()),
+        requireNonNull(identity.findBootstrapRecord()),
         topologies.getEncoded(),
         List.of(context.options().peerAddress()),
         messenger.getFormatVersion() < 3 ? 0 : deriveCopyId(),
@@ -377,12 +379,12 @@ final class Discovery {
             return;
           }
           if (state == null
-              || state.founding().clusterId() != member.clusterId()
+              || state.bootstrapRecord().clusterId() != member.clusterId()
               || !acceptable.test(state)) {
             phase = Phase.SEARCHING;
           } else {
             join(
-                state.founding(),
+                state.bootstrapRecord(),
                 state.topology(),
                 state.allowedAddresses(),
                 state.copyId(),
@@ -392,7 +394,7 @@ final class Discovery {
   }
 
   private void join(
-      Founding founding,
+      BootstrapRecord bootstrapRecord,
       EncodedTopology encoded,
       List<String> allowedAddresses,
       long copyId,
@@ -401,7 +403,7 @@ final class Discovery {
     Runnable onDurable =
         () -> {
           topologies.install(topology, encoded);
-          activate(founding);
+          activate(bootstrapRecord);
           onJoined.run();
         };
     boolean mayProbe =
@@ -412,7 +414,7 @@ final class Discovery {
         mayProbe ? DUPLICATE_PROBE_COUNT : 0,
         () -> {
           addresses.recordJoin(allowedAddresses, copyId);
-          identity.saveFounding(founding, onDurable);
+          identity.saveBootstrapRecord(bootstrapRecord, onDurable);
         });
   }
 
@@ -446,30 +448,30 @@ final class Discovery {
         : listed.peerAddress();
   }
 
-  private void activate(Founding founding) {
+  private void activate(BootstrapRecord bootstrapRecord) {
     if (phase != Phase.JOINING) {
       return;
     }
     phase = Phase.JOINED;
-    messenger.setClusterId(founding.clusterId());
-    messenger.raiseFormatVersion(founding.formatVersion());
+    messenger.setClusterId(bootstrapRecord.clusterId());
+    messenger.raiseFormatVersion(bootstrapRecord.formatVersion());
     if (addresses.isIsolated()) {
       gossip.start();
     }
     routeDistribution.start();
     LOGGER.info(
         "Joined: clusterId={} nodeId={}",
-        Long.toHexString(founding.clusterId()),
+        Long.toHexString(bootstrapRecord.clusterId()),
         context.getNodeId());
     Member catalogMember =
-        founding.catalogVoters().stream()
+        bootstrapRecord.catalogVoters().stream()
             .filter(
                 voter ->
                     voter.nodeId() == context.getNodeId()
                         && voter.directoryId() == identity.getDirectoryId())
             .findFirst()
             .orElse(null);
-    listener.handleJoined(founding, catalogMember);
+    listener.handleJoined(bootstrapRecord, catalogMember);
     announce();
   }
 

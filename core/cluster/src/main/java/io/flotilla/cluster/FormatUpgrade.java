@@ -30,10 +30,10 @@ public final class FormatUpgrade {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrade.class);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final IdentityStore identity;
 
-  FormatUpgrade(NodeContext context, IdentityStore identity) {
+  FormatUpgrade(ClusterContext context, IdentityStore identity) {
     this.context = context;
     this.identity = identity;
     Messenger messenger = context.messenger();

@@ -51,7 +51,7 @@ final class HealthMonitor {
     }
   }
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final Supplier<Map<Integer, RaftStatus>> voterStatuses;
@@ -70,7 +70,7 @@ final class HealthMonitor {
   private Map<Integer, GroupHealth> publishedHealth = Map.of();
 
   HealthMonitor(
-      NodeContext context,
+      ClusterContext context,
       RouteTable table,
       TopologyStore topologies,
       Supplier<Map<Integer, RaftStatus>> voterStatuses) {

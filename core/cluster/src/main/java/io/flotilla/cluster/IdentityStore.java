@@ -2,7 +2,7 @@ package io.flotilla.cluster;
 
 import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.IoExecutor;
@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 final class IdentityStore {
   private record DataIdentity(
-      int nodeId, long directoryId, @Nullable Founding founding, @Since(2) int formatVersion) {}
+      int nodeId,
+      long directoryId,
+      @Nullable BootstrapRecord bootstrapRecord,
+      @Since(2) int formatVersion) {}
 
   private record StateIdentity(int nodeId, InitAcceptor.State initState) {}
 
@@ -50,7 +53,7 @@ final class IdentityStore {
   private long directoryId;
   private int formatVersion = FormatVersion.FIRST;
   private int requiredFormatVersion = FormatVersion.FIRST;
-  private @Nullable Founding founding;
+  private @Nullable BootstrapRecord bootstrapRecord;
   private InitAcceptor.State initState = InitAcceptor.State.INITIAL;
 
   private IdentityStore(int nodeId, NodeRuntime runtime, IoExecutor executor) {
@@ -76,8 +79,8 @@ final class IdentityStore {
     return directoryId;
   }
 
-  @Nullable Founding findFounding() {
-    return founding;
+  @Nullable BootstrapRecord findBootstrapRecord() {
+    return bootstrapRecord;
   }
 
   InitAcceptor.State getInitState() {
@@ -97,9 +100,9 @@ final class IdentityStore {
   }
 
   /** Takes effect at once; {@code onDurable} follows. */
-  void saveFounding(Founding newFounding, Runnable onDurable) {
-    clusterId = newFounding.clusterId();
-    founding = newFounding;
+  void saveBootstrapRecord(BootstrapRecord newBootstrapRecord, Runnable onDurable) {
+    clusterId = newBootstrapRecord.clusterId();
+    bootstrapRecord = newBootstrapRecord;
     writeDataFile(() -> {});
     saveInitState(InitAcceptor.State.INITIAL, onDurable);
   }
@@ -135,7 +138,7 @@ final class IdentityStore {
 
   private DataIdentity createDataIdentity() {
     return new DataIdentity(
-        nodeId, directoryId, founding, FormatVersion.toComponent(formatVersion));
+        nodeId, directoryId, bootstrapRecord, FormatVersion.toComponent(formatVersion));
   }
 
   private <T> void write(MirroredFile file, Codec<T> codec, T value, Runnable onDurable) {
@@ -168,7 +171,7 @@ final class IdentityStore {
     checkCorruption("--state-directory", state.corruption);
     if (data.value != null && data.clusterId == clusterId) {
       directoryId = data.value.directoryId;
-      founding = data.value.founding;
+      bootstrapRecord = data.value.bootstrapRecord;
       formatVersion = Math.max(formatVersion, data.value.formatVersion);
       requiredFormatVersion = data.version;
     } else {

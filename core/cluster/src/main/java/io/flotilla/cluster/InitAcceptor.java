@@ -1,13 +1,13 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The acceptor of the single-decree Paxos instance that chooses the {@link Founding}. */
+/** The acceptor of the single-decree Paxos instance that chooses the {@link BootstrapRecord}. */
 final class InitAcceptor {
   /** {@code tiebreaker} is random, so that no two attempts share a ballot. */
   record Ballot(long round, long tiebreaker) implements Comparable<Ballot> {
@@ -19,7 +19,7 @@ final class InitAcceptor {
     }
   }
 
-  record Proposal(Ballot ballot, Founding founding) {}
+  record Proposal(Ballot ballot, BootstrapRecord bootstrapRecord) {}
 
   record State(Ballot promised, @Nullable Proposal accepted) {
     static final State INITIAL = new State(new Ballot(0, 0), null);

@@ -1,6 +1,6 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import io.flotilla.schema.FormatVersion;
@@ -51,7 +51,7 @@ record InitParameters(
   }
 
   /** Each catalog voter is the lowest node on an unused host in a zone with the fewest voters. */
-  Founding createFounding(long clusterId, List<NodeInfo> nodes, int formatVersion) {
+  BootstrapRecord createBootstrapRecord(long clusterId, List<NodeInfo> nodes, int formatVersion) {
     List<NodeInfo> candidates = new ArrayList<>(nodes);
     Map<String, Integer> voterCountsByZone = new HashMap<>();
     List<Member> voters = new ArrayList<>();
@@ -66,7 +66,7 @@ record InitParameters(
       voterCountsByZone.merge(chosen.zone(), 1, Integer::sum);
       voters.add(new Member(voters.size() + 1, chosen.nodeId(), chosen.directoryId()));
     }
-    return new Founding(
+    return new BootstrapRecord(
         clusterId,
         nodes,
         List.copyOf(voters),
@@ -76,9 +76,9 @@ record InitParameters(
         formatVersion >= 2 ? requestId : "");
   }
 
-  boolean matchesFounding(Founding founding) {
-    return requestId.equals(founding.requestId())
-        && groupCount == founding.groupCount()
-        && replicationFactor == founding.replicationFactor();
+  boolean matchesBootstrapRecord(BootstrapRecord bootstrapRecord) {
+    return requestId.equals(bootstrapRecord.requestId())
+        && groupCount == bootstrapRecord.groupCount()
+        && replicationFactor == bootstrapRecord.replicationFactor();
   }
 }

@@ -5,7 +5,7 @@ import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 import io.flotilla.cluster.InitAcceptor.Ballot;
 import io.flotilla.cluster.InitAcceptor.Proposal;
 import io.flotilla.cluster.InitAcceptor.Vote;
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.messaging.Endpoint;
 import java.util.Comparator;
@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class InitProposer {
   private static final int COMPLETION_CHECKS_PER_INTERVAL = 20;
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final Discovery discovery;
 
   private long highestRound;
 
-  InitProposer(NodeContext context, Discovery discovery) {
+  InitProposer(ClusterContext context, Discovery discovery) {
     this.context = context;
     this.discovery = discovery;
   }
@@ -64,13 +64,13 @@ final class InitProposer {
       if (completed) {
         return;
       }
-      Founding founding = discovery.findJoinedFounding();
+      BootstrapRecord bootstrapRecord = discovery.findJoinedBootstrapRecord();
       long remainingNanos = deadlineNanos - context.scheduler().getNanoTime();
-      if (founding != null) {
+      if (bootstrapRecord != null) {
         complete(
-            parameters.matchesFounding(founding)
-                ? new InitResult.Founded(founding)
-                : new InitResult.AlreadyInitialized(founding));
+            parameters.matchesBootstrapRecord(bootstrapRecord)
+                ? new InitResult.Founded(bootstrapRecord)
+                : new InitResult.AlreadyInitialized(bootstrapRecord));
       } else if (remainingNanos <= 0) {
         complete(new InitResult.Waiting(waitReason));
       } else {
@@ -129,22 +129,23 @@ final class InitProposer {
     }
 
     private void propose(List<NodeInfo> nodes, Ballot ballot, List<Vote> promises) {
-      Founding founding =
+      BootstrapRecord bootstrapRecord =
           promises.stream()
               .flatMap(vote -> Stream.ofNullable(vote.accepted()))
               .max(Comparator.comparing(Proposal::ballot))
-              .map(Proposal::founding)
-              .orElseGet(() -> createFounding(nodes));
+              .map(Proposal::bootstrapRecord)
+              .orElseGet(() -> createBootstrapRecord(nodes));
       collectVotes(
           nodes,
           InitAcceptor.ACCEPT,
-          new Proposal(ballot, founding),
-          _ -> discovery.joinFoundedCluster(founding));
+          new Proposal(ballot, bootstrapRecord),
+          _ -> discovery.joinFoundedCluster(bootstrapRecord));
     }
 
-    private Founding createFounding(List<NodeInfo> nodes) {
+    private BootstrapRecord createBootstrapRecord(List<NodeInfo> nodes) {
       long clusterId = context.random().nextLong(1, Long.MAX_VALUE);
-      return parameters.createFounding(clusterId, nodes, context.tuning().initialFormatVersion());
+      return parameters.createBootstrapRecord(
+          clusterId, nodes, context.tuning().initialFormatVersion());
     }
 
     private <Q> void collectVotes(

@@ -1,14 +1,17 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 
 /** The outcome of {@link Cluster#init}. */
 public sealed interface InitResult {
   /** This call, or another one with the same request ID and parameters, created the cluster. */
-  record Founded(Founding founding) implements InitResult {}
+  record Founded(BootstrapRecord bootstrapRecord) implements InitResult {}
 
-  /** An earlier or concurrent call chose {@code founding}; this call's parameters are ignored. */
-  record AlreadyInitialized(Founding founding) implements InitResult {}
+  /**
+   * An earlier or concurrent call chose {@code bootstrapRecord}; this call's parameters are
+   * ignored.
+   */
+  record AlreadyInitialized(BootstrapRecord bootstrapRecord) implements InitResult {}
 
   /** The timeout passed, usually because nodes are missing. The call can be repeated. */
   record Waiting(String reason) implements InitResult {}

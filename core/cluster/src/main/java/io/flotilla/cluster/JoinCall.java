@@ -1,6 +1,6 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Endpoint.Empty;
 import io.flotilla.common.messaging.Messenger;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class JoinCall {
   /** {@code allowedAddresses} is empty unless the cluster is isolated. */
   record ClusterState(
-      Founding founding,
+      BootstrapRecord bootstrapRecord,
       EncodedTopology topology,
       List<String> allowedAddresses,
       @Since(3) long copyId) {}
 
-  private record OpenClusterState(Founding founding, EncodedTopology topology) {}
+  private record OpenClusterState(BootstrapRecord bootstrapRecord, EncodedTopology topology) {}
 
   private static final Endpoint<Empty, OpenClusterState> JOIN =
       Endpoint.create("join", Lane.BULK, Empty.class, OpenClusterState.class);
@@ -43,7 +43,7 @@ final class JoinCall {
         (_, _, responder) -> {
           ClusterState state = stateSource.get();
           if (state != null && state.allowedAddresses.isEmpty()) {
-            responder.accept(new OpenClusterState(state.founding, state.topology));
+            responder.accept(new OpenClusterState(state.bootstrapRecord, state.topology));
           }
         });
     messenger.serveDiscovery(
@@ -56,7 +56,8 @@ final class JoinCall {
         });
   }
 
-  static void send(NodeContext context, String address, Messenger.Callback<ClusterState> callback) {
+  static void send(
+      ClusterContext context, String address, Messenger.Callback<ClusterState> callback) {
     var call = new JoinCall(callback);
     Messenger messenger = context.messenger();
     long timeoutNanos = context.tuning().bulkTimeoutNanos();
@@ -66,7 +67,9 @@ final class JoinCall {
 
   private void handleOpenState(@Nullable OpenClusterState state) {
     completeCall(
-        state == null ? null : new ClusterState(state.founding, state.topology, List.of(), 0));
+        state == null
+            ? null
+            : new ClusterState(state.bootstrapRecord, state.topology, List.of(), 0));
   }
 
   private void completeCall(@Nullable ClusterState state) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds all nodes that can be reached from the local one through seeds and contacts. */
 final class NodeSurvey {
-  private final NodeContext context;
+  private final ClusterContext context;
   private final Consumer<NodeSurvey> onComplete;
   private final Set<String> visitedAddresses = new HashSet<>();
   private final Set<String> answeredAddresses = new HashSet<>();
@@ -22,12 +22,12 @@ final class NodeSurvey {
 
   private int pendingCount;
 
-  private NodeSurvey(NodeContext context, Consumer<NodeSurvey> onComplete) {
+  private NodeSurvey(ClusterContext context, Consumer<NodeSurvey> onComplete) {
     this.context = context;
     this.onComplete = onComplete;
   }
 
-  static void run(NodeContext context, Consumer<NodeSurvey> onComplete) {
+  static void run(ClusterContext context, Consumer<NodeSurvey> onComplete) {
     new NodeSurvey(context, onComplete).visit(context.options().peerAddress());
   }
 

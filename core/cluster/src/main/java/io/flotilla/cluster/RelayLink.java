@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The local node's exchange with one relay: a continuous watch, and the delivery of its routes. */
 final class RelayLink {
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final TopologyRecency recency;
@@ -25,7 +25,7 @@ final class RelayLink {
   private long suppliedProcessId;
 
   RelayLink(
-      NodeContext context,
+      ClusterContext context,
       RouteTable table,
       TopologyStore topologies,
       TopologyRecency recency,

@@ -17,14 +17,14 @@ final class RouteDistribution {
   /** Exceeds the timeout of a poll, so that two nodes do not keep answering a poll with a poll. */
   private static final long FORWARD_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final TopologyRecency recency;
   private final Map<Integer, RelayLink> linksByNode = new TreeMap<>();
   private final Map<Integer, Long> forwardNanosByNode = new TreeMap<>();
 
-  RouteDistribution(NodeContext context, RouteTable table, TopologyStore topologies) {
+  RouteDistribution(ClusterContext context, RouteTable table, TopologyStore topologies) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;

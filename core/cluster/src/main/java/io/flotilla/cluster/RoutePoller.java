@@ -27,7 +27,7 @@ final class RoutePoller {
   private static final Endpoint<Revision, Response> POLL =
       Endpoint.create("poll-routes", Lane.REPLICATION, Revision.class, Response.class);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final TopologyRecency recency;
@@ -38,7 +38,7 @@ final class RoutePoller {
   private int rotationIndex;
 
   RoutePoller(
-      NodeContext context, RouteTable table, TopologyStore topologies, TopologyRecency recency) {
+      ClusterContext context, RouteTable table, TopologyStore topologies, TopologyRecency recency) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;

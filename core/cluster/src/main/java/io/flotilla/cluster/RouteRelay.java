@@ -49,7 +49,7 @@ final class RouteRelay {
   /** Spaces the rounds of answers, so that constant change cannot occupy the node thread. */
   private static final long FLUSH_INTERVAL_NANOS_PER_WATCH = 50_000;
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private final Int2ObjectMap<HeldWatch> watchesByNode = new Int2ObjectLinkedOpenHashMap<>();
@@ -64,7 +64,7 @@ final class RouteRelay {
   private long earliestFlushNanos;
   private boolean flushScheduled;
 
-  private RouteRelay(NodeContext context, RouteTable table, TopologyStore topologies) {
+  private RouteRelay(ClusterContext context, RouteTable table, TopologyStore topologies) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
@@ -72,7 +72,7 @@ final class RouteRelay {
     this.earliestFlushNanos = context.scheduler().getNanoTime();
   }
 
-  static void serve(NodeContext context, RouteTable table, TopologyStore topologies) {
+  static void serve(ClusterContext context, RouteTable table, TopologyStore topologies) {
     RouteRelay relay = new RouteRelay(context, table, topologies);
     table.addListener(relay::logChanges);
     topologies.addEncodingListener(relay::scheduleFlush);

@@ -1,6 +1,6 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
@@ -20,11 +20,20 @@ public final class Topologies {
   private Topologies() {}
 
   /** Returns version 0: the founding nodes and the catalog group. */
-  public static Topology createInitial(Founding founding) {
-    List<Integer> voterNodeIds = founding.catalogVoters().stream().map(Member::nodeId).toList();
+  public static Topology createInitial(BootstrapRecord bootstrapRecord) {
+    List<Integer> voterNodeIds =
+        bootstrapRecord.catalogVoters().stream().map(Member::nodeId).toList();
     var catalog = new Topology.Group(Topology.CATALOG_GROUP_ID, voterNodeIds, List.of());
     return new Topology(
-        0, founding.nodes(), List.of(), List.of(catalog), 1, 0, AccessPolicy.EMPTY, 0, List.of());
+        0,
+        bootstrapRecord.nodes(),
+        List.of(),
+        List.of(catalog),
+        1,
+        0,
+        AccessPolicy.EMPTY,
+        0,
+        List.of());
   }
 
   public static @Nullable NodeInfo findNode(Topology topology, int nodeId) {

@@ -12,12 +12,12 @@ final class TopologyRecency {
   /** Each extension replaces the view, and with it the cached Metadata. */
   private static final long MIN_EXTENSION_NANOS = MILLISECONDS.toNanos(200);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
   private long expiryNanos;
 
-  TopologyRecency(NodeContext context, RouteTable table, TopologyStore topologies) {
+  TopologyRecency(ClusterContext context, RouteTable table, TopologyStore topologies) {
     this.table = table;
     this.context = context;
     this.topologies = topologies;

@@ -1,6 +1,6 @@
 package io.flotilla.cluster;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
@@ -43,7 +43,7 @@ final class TopologyStore {
   private static final Endpoint<FetchRequest, FetchResponse> FETCH =
       Endpoint.create("fetch-topology", Lane.BULK, FetchRequest.class, FetchResponse.class);
 
-  private final NodeContext context;
+  private final ClusterContext context;
   private final IdentityStore identity;
   private final AtomicFile file;
   private final IoExecutor fileExecutor;
@@ -68,7 +68,10 @@ final class TopologyStore {
   private boolean saving;
 
   private TopologyStore(
-      NodeContext context, IdentityStore identity, NodeRuntime runtime, IoExecutor fileExecutor) {
+      ClusterContext context,
+      IdentityStore identity,
+      NodeRuntime runtime,
+      IoExecutor fileExecutor) {
     this.context = context;
     this.identity = identity;
     this.file = new AtomicFile(runtime.getDataDisk(), "topology", FileFormat.create("FTOP", 1));
@@ -77,12 +80,12 @@ final class TopologyStore {
   }
 
   static TopologyStore recover(
-      NodeContext context, IdentityStore identity, NodeRuntime runtime, IoExecutor fileExecutor)
+      ClusterContext context, IdentityStore identity, NodeRuntime runtime, IoExecutor fileExecutor)
       throws IOException {
     TopologyStore store = new TopologyStore(context, identity, runtime, fileExecutor);
-    Founding founding = identity.findFounding();
-    if (founding != null) {
-      EncodedTopology encoded = store.load(founding);
+    BootstrapRecord bootstrapRecord = identity.findBootstrapRecord();
+    if (bootstrapRecord != null) {
+      EncodedTopology encoded = store.load(bootstrapRecord);
       store.savedVersion = encoded.version();
       store.install(encoded.decode(), encoded);
     }
@@ -308,16 +311,16 @@ final class TopologyStore {
         });
   }
 
-  private EncodedTopology load(Founding founding) throws IOException {
+  private EncodedTopology load(BootstrapRecord bootstrapRecord) throws IOException {
     AtomicFile.ReadResult result = file.read();
     if (result instanceof AtomicFile.Present present
-        && present.clusterId() == founding.clusterId()) {
+        && present.clusterId() == bootstrapRecord.clusterId()) {
       return FILE_CODEC.decode(present.contents());
     }
     if (result instanceof AtomicFile.Corrupt corrupt) {
       LOGGER.warn("Fetching the topology again: {}", corrupt.reason());
     }
-    return EncodedTopology.encode(Topologies.createInitial(founding));
+    return EncodedTopology.encode(Topologies.createInitial(bootstrapRecord));
   }
 
   private final class Waiter {

@@ -2,7 +2,7 @@ package io.flotilla.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.NetworkConditions;
@@ -26,19 +26,20 @@ class InitTest {
     assertThat(results).isEmpty();
 
     seed.start();
-    Founding founding = ((InitResult.Founded) test.waitForResult(results)).founding();
+    BootstrapRecord bootstrapRecord =
+        ((InitResult.Founded) test.waitForResult(results)).bootstrapRecord();
     test.waitForAllNodes(node -> node.cluster.isJoined());
 
-    assertThat(founding.nodes()).extracting(NodeInfo::nodeId).containsExactly(1, 2, 3, 4, 5);
+    assertThat(bootstrapRecord.nodes()).extracting(NodeInfo::nodeId).containsExactly(1, 2, 3, 4, 5);
     for (TestNode node : test.nodes) {
       assertThat(test.waitForResult(node.startInit(7, 3)))
-          .isEqualTo(new InitResult.AlreadyInitialized(founding));
-      assertThat(node.cluster.getView().getClusterId()).isEqualTo(founding.clusterId());
+          .isEqualTo(new InitResult.AlreadyInitialized(bootstrapRecord));
+      assertThat(node.cluster.getView().getClusterId()).isEqualTo(bootstrapRecord.clusterId());
       assertThat(node.cluster.getTopology().version()).isZero();
     }
     assertThat(test.nodes.subList(0, 3))
         .extracting(node -> node.catalogMember)
-        .isEqualTo(founding.catalogVoters());
+        .isEqualTo(bootstrapRecord.catalogVoters());
     assertThat(test.getNode(4).catalogMember).isNull();
   }
 
@@ -73,10 +74,12 @@ class InitTest {
 
     List<InitResult> results = calls.stream().map(test::waitForResult).toList();
 
-    Founding founding = test.getNode(1).cluster.findFounding();
+    BootstrapRecord bootstrapRecord = test.getNode(1).cluster.findBootstrapRecord();
     assertThat(results)
-        .containsOnly(new InitResult.Founded(founding), new InitResult.AlreadyInitialized(founding))
-        .containsOnlyOnce(new InitResult.Founded(founding));
+        .containsOnly(
+            new InitResult.Founded(bootstrapRecord),
+            new InitResult.AlreadyInitialized(bootstrapRecord))
+        .containsOnlyOnce(new InitResult.Founded(bootstrapRecord));
   }
 
   @Test
@@ -94,7 +97,8 @@ class InitTest {
     test.network.heal();
 
     assertThat(test.waitForResult(minorityResults))
-        .isEqualTo(new InitResult.AlreadyInitialized(test.getNode(4).cluster.findFounding()));
+        .isEqualTo(
+            new InitResult.AlreadyInitialized(test.getNode(4).cluster.findBootstrapRecord()));
   }
 
   /** The second init runs while the first initiator, which may have joined already, is down. */
@@ -121,8 +125,8 @@ class InitTest {
 
     assertThat(test.nodes).allMatch(TestNode::isRunning);
     assertThat(test.nodes)
-        .extracting(node -> node.cluster.findFounding())
-        .containsOnly(initiator.cluster.findFounding());
+        .extracting(node -> node.cluster.findBootstrapRecord())
+        .containsOnly(initiator.cluster.findBootstrapRecord());
   }
 
   @Test
@@ -155,12 +159,13 @@ class InitTest {
             createNode(3, "b", "east"),
             createNode(4, "c", "east"),
             createNode(5, "d", "west"));
-    assertThat(new InitParameters("r", 1, 5, 3).createFounding(9, nodes, 2).catalogVoters())
+    assertThat(new InitParameters("r", 1, 5, 3).createBootstrapRecord(9, nodes, 2).catalogVoters())
         .containsExactly(new Member(1, 1, 101), new Member(2, 5, 105), new Member(3, 3, 103));
 
     List<NodeInfo> manyNodes =
         IntStream.rangeClosed(1, 7).mapToObj(id -> createNode(id, "host" + id, "")).toList();
-    assertThat(new InitParameters("r", 1, 7, 7).createFounding(9, manyNodes, 2).catalogVoters())
+    assertThat(
+            new InitParameters("r", 1, 7, 7).createBootstrapRecord(9, manyNodes, 2).catalogVoters())
         .hasSize(5);
   }
 

@@ -39,7 +39,8 @@ class MembershipTest {
     test.waitUntil(
         () -> lateNode.cluster.isJoined() && lateNode.cluster.getTopology().version() == 5);
 
-    assertThat(lateNode.cluster.findFounding()).isEqualTo(test.getNode(1).cluster.findFounding());
+    assertThat(lateNode.cluster.findBootstrapRecord())
+        .isEqualTo(test.getNode(1).cluster.findBootstrapRecord());
     assertThat(lateNode.catalogMember).isNull();
   }
 
@@ -159,7 +160,7 @@ class MembershipTest {
 
     test.runForSeconds(30);
 
-    assertThat(newNode.cluster.findFounding()).isNull();
+    assertThat(newNode.cluster.findBootstrapRecord()).isNull();
     assertThat(newNode.fatalError).isNull();
   }
 

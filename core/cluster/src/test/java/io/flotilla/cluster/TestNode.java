@@ -2,7 +2,7 @@ package io.flotilla.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import io.flotilla.simulated.SimulatedMachine;
@@ -60,7 +60,7 @@ final class TestNode implements Cluster.Listener {
   }
 
   @Override
-  public void handleJoined(Founding founding, Member catalogMember) {
+  public void handleJoined(BootstrapRecord bootstrapRecord, Member catalogMember) {
     this.catalogMember = catalogMember;
   }
 

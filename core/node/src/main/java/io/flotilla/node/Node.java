@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.catalog.AdminClient;
 import io.flotilla.catalog.CatalogHost;
 import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.ControlEndpoints;
-import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Topology;
@@ -33,12 +33,12 @@ import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.DiskVerifier;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.MembershipHandler;
+import io.flotilla.node.replica.QuarantinedReplicas;
 import io.flotilla.node.replica.RebuildMonitor;
 import io.flotilla.node.replica.RecoveredStorage;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.node.replica.ReplicaRecovery;
-import io.flotilla.node.replica.SetAsideReplicas;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.reserve.ReservingRuntime;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -195,18 +195,20 @@ public final class Node {
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     host.getDiskVerifier().start(cluster, getTopicService());
-    SetAsideReplicas setAsideReplicas = SetAsideReplicas.readReplicas(context, host, storage);
-    new RebuildMonitor(context, host, cluster, getTopicService(), setAsideReplicas).start();
-    ReplicaRecovery.serveEndpoints(context, host, cluster, setAsideReplicas);
+    QuarantinedReplicas quarantinedReplicas =
+        QuarantinedReplicas.readReplicas(context, host, storage);
+    new RebuildMonitor(context, host, cluster, getTopicService(), quarantinedReplicas).start();
+    ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
     cluster.start(
         new Cluster.Listener() {
           @Override
-          public void handleJoined(Founding founding, @Nullable Member catalogMember) {
+          public void handleJoined(
+              BootstrapRecord bootstrapRecord, @Nullable Member catalogMember) {
             host.getDiskVerifier().handleJoin(cluster);
             if (catalogMember != null) {
               host.createReplica(
                   new ControlEndpoints.CreateReplica(
-                      Topology.CATALOG_GROUP_ID, catalogMember, founding.catalogVoters()),
+                      Topology.CATALOG_GROUP_ID, catalogMember, bootstrapRecord.catalogVoters()),
                   _ -> {});
             }
             reporter.start();

@@ -66,7 +66,7 @@ public sealed interface GroupCommand {
   record DiscardPrepared(List<PartitionEpoch> moves) implements GroupCommand {}
 
   /**
-   * In the source: ends the ownership for good, unless the move was cancelled earlier.
+   * In the source: ends the ownership permanently, unless the move was cancelled earlier.
    *
    * @param recordsBounds whether the source keeps a {@link SealedLog}
    */

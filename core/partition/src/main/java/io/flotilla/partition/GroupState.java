@@ -43,15 +43,15 @@ public final class GroupState {
       long lastWallClockMillis,
       long nextProducerNumber,
       List<OwnedPartition.State> partitions,
-      MoveLedger.State ledger,
-      RecoveryLedger.State recovery,
+      MoveTable.State moveTable,
+      GroupRecoveryState.State recovery,
       @Since(2) int firstLeaderEpoch) {}
 
   private final int groupId;
   private final SegmentStore store;
   private final Int2ObjectMap<OwnedPartition> partitions = new Int2ObjectLinkedOpenHashMap<>();
-  private final MoveLedger ledger;
-  private final RecoveryLedger recovery;
+  private final MoveTable moveTable;
+  private final GroupRecoveryState recovery;
   private long clockMillis;
   private long lastWallClockMillis;
   private long nextProducerNumber;
@@ -64,14 +64,14 @@ public final class GroupState {
     Snapshot state =
         snapshot.length == 0
             ? new Snapshot(
-                0, 0, 0, List.of(), MoveLedger.State.EMPTY, RecoveryLedger.State.EMPTY, 0)
+                0, 0, 0, List.of(), MoveTable.State.EMPTY, GroupRecoveryState.State.EMPTY, 0)
             : SNAPSHOT_CODEC.decode(snapshot);
     clockMillis = state.clockMillis;
     lastWallClockMillis = state.lastWallClockMillis;
     nextProducerNumber = state.nextProducerNumber;
     firstLeaderEpoch = state.firstLeaderEpoch;
-    ledger = new MoveLedger(state.ledger);
-    recovery = new RecoveryLedger(state.recovery);
+    moveTable = new MoveTable(state.moveTable);
+    recovery = new GroupRecoveryState(state.recovery);
     for (OwnedPartition.State partition : state.partitions) {
       partitions.put(partition.ownership().partitionId(), new OwnedPartition(partition));
     }
@@ -91,11 +91,11 @@ public final class GroupState {
     return Collections.unmodifiableCollection(partitions.values());
   }
 
-  public MoveLedger getLedger() {
-    return ledger;
+  public MoveTable getMoveTable() {
+    return moveTable;
   }
 
-  public RecoveryLedger getRecovery() {
+  public GroupRecoveryState getRecovery() {
     return recovery;
   }
 
@@ -105,7 +105,7 @@ public final class GroupState {
    */
   public int getHighestKnownEpoch(List<PartitionEpoch> copies) {
     return copies.stream()
-        .mapToInt(copy -> ledger.getHighestEpoch(copy.partitionId()))
+        .mapToInt(copy -> moveTable.getHighestEpoch(copy.partitionId()))
         .reduce(recovery.getFenceEpoch(), Math::max);
   }
 
@@ -141,9 +141,9 @@ public final class GroupState {
   /** Returns whether the group can be deleted without losing data or a step of a move. */
   public boolean isDrained() {
     return partitions.isEmpty()
-        && ledger.heldCopies.isEmpty()
-        && ledger.undeliveredHandoffs.isEmpty()
-        && ledger.undeliveredReleases.isEmpty();
+        && moveTable.heldCopies.isEmpty()
+        && moveTable.undeliveredHandoffs.isEmpty()
+        && moveTable.undeliveredReleases.isEmpty();
   }
 
   /**
@@ -161,7 +161,7 @@ public final class GroupState {
       case GroupCommand.CreatePartitions create -> {
         for (int partitionId : create.partitionIds()) {
           PartitionEpoch ownership = new PartitionEpoch(partitionId, 1);
-          if (ledger.isOpen(ownership)) {
+          if (moveTable.isOpen(ownership)) {
             addPartition(
                 OwnedPartition.createEmpty(
                     ownership, create.firstLeaderEpoch() - term, create.timestampsValidated()),
@@ -188,7 +188,7 @@ public final class GroupState {
       case GroupCommand.Prepare prepare -> prepare.bases().forEach(this::storeBase);
       case GroupCommand.DiscardPrepared discard -> {
         for (PartitionEpoch move : discard.moves()) {
-          ledger.consumeEpoch(move);
+          moveTable.consumeEpoch(move);
           listener.handleOwnershipChange(move.partitionId());
         }
       }
@@ -199,18 +199,18 @@ public final class GroupState {
       case GroupCommand.CancelMoves cancel ->
           cancel.moves().stream()
               .filter(move -> partitions.containsKey(move.partitionId()))
-              .forEach(ledger::consumeEpoch);
+              .forEach(moveTable::consumeEpoch);
       case GroupCommand.Activate activate ->
           activate.handoffs().forEach(handoff -> activatePartition(handoff, term, listener));
       case GroupCommand.ConfirmActivation confirm ->
-          confirm.moves().forEach(ledger.undeliveredHandoffs::remove);
+          confirm.moves().forEach(moveTable.undeliveredHandoffs::remove);
       case GroupCommand.AdoptRange adopt -> {
         if (adopt.configurationIndex() == configurationIndex
             && adopt.historyVersion() == recovery.getHistoryVersion()) {
           adopt.ownerships().forEach(this::adoptHistory);
         }
       }
-      case GroupCommand.Suspend _ -> recovery.suspendGroup(ledger);
+      case GroupCommand.Suspend _ -> recovery.suspendGroup(moveTable);
       case GroupCommand.Reconcile reconcile ->
           recovery.applyStep(reconcile, createRecoveryTarget(term, listener));
       case GroupCommand.ResumePartitions resume ->
@@ -222,11 +222,11 @@ public final class GroupState {
       }
       case GroupCommand.ReleaseRange release -> {
         if (recovery.permitsRelease(release)) {
-          release.copies().forEach(ledger.heldCopies::remove);
+          release.copies().forEach(moveTable.heldCopies::remove);
         }
       }
       case GroupCommand.ConfirmRelease confirm ->
-          confirm.releases().forEach(ledger.undeliveredReleases::remove);
+          confirm.releases().forEach(moveTable.undeliveredReleases::remove);
     }
   }
 
@@ -234,8 +234,8 @@ public final class GroupState {
   public Supplier<byte[]> captureSnapshot() {
     List<Supplier<OwnedPartition.State>> states =
         partitions.values().stream().map(OwnedPartition::captureState).toList();
-    MoveLedger.State ledgerState = ledger.captureState();
-    RecoveryLedger.State recoveryState = recovery.captureState();
+    MoveTable.State moveTableState = moveTable.captureState();
+    GroupRecoveryState.State recoveryState = recovery.captureState();
     long clock = clockMillis;
     long wallClock = lastWallClockMillis;
     long producerNumber = nextProducerNumber;
@@ -247,14 +247,14 @@ public final class GroupState {
                 wallClock,
                 producerNumber,
                 states.stream().map(Supplier::get).toList(),
-                ledgerState,
+                moveTableState,
                 recoveryState,
                 leaderEpoch));
   }
 
-  private RecoveryLedger.Target createRecoveryTarget(long term, GroupListener listener) {
-    return new RecoveryLedger.Target(
-        groupId, partitions, ledger, store, term, clockMillis, listener);
+  private GroupRecoveryState.Target createRecoveryTarget(long term, GroupListener listener) {
+    return new GroupRecoveryState.Target(
+        groupId, partitions, moveTable, store, term, clockMillis, listener);
   }
 
   private void applyAppends(byte[] payload, long term, GroupListener listener) {
@@ -299,15 +299,15 @@ public final class GroupState {
           "Partition is already owned: groupId=%d ownership=%s"
               .formatted(groupId, partition.getOwnership()));
     }
-    ledger.consumeEpoch(partition.getOwnership());
+    moveTable.consumeEpoch(partition.getOwnership());
     listener.handleOwnershipChange(partition.getPartitionId());
   }
 
   private void storeBase(ProducerBase base) {
     PartitionEpoch move = base.move();
-    ProducerBase stored = ledger.bases.get(move.partitionId());
-    if (ledger.isOpen(move) && (stored == null || stored.move().epoch() < move.epoch())) {
-      ledger.bases.put(move.partitionId(), base);
+    ProducerBase stored = moveTable.bases.get(move.partitionId());
+    if (moveTable.isOpen(move) && (stored == null || stored.move().epoch() < move.epoch())) {
+      moveTable.bases.put(move.partitionId(), base);
     }
   }
 
@@ -318,14 +318,14 @@ public final class GroupState {
       GroupListener listener) {
     PartitionEpoch move = prepared.move();
     OwnedPartition partition = partitions.get(move.partitionId());
-    if (partition == null || !ledger.isOpen(move)) {
+    if (partition == null || !moveTable.isOpen(move)) {
       return;
     }
     partitions.remove(move.partitionId());
-    ledger.consumeEpoch(move);
-    ledger.sealEpochs.put(move.partitionId(), move.epoch());
+    moveTable.consumeEpoch(move);
+    moveTable.sealEpochs.put(move.partitionId(), move.epoch());
     if (seal.recordsBounds()) {
-      ledger.sealedLogs.put(
+      moveTable.sealedLogs.put(
           move.partitionId(),
           new SealedLog(
               partition.getOwnership().epoch(),
@@ -333,7 +333,7 @@ public final class GroupState {
               partition.getEndOffset(),
               partition.getLeaderEpoch(term)));
     }
-    ledger.undeliveredHandoffs.put(
+    moveTable.undeliveredHandoffs.put(
         move,
         partition.seal(
             prepared,
@@ -344,17 +344,17 @@ public final class GroupState {
             clockMillis,
             store));
     if (!partition.getClosedSegments().isEmpty()) {
-      ledger.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
+      moveTable.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
     }
     listener.handleOwnershipChange(move.partitionId());
   }
 
   private void activatePartition(Handoff handoff, long term, GroupListener listener) {
-    if (!ledger.isOpen(handoff.move())
+    if (!moveTable.isOpen(handoff.move())
         || recovery.interceptActivation(handoff, createRecoveryTarget(term, listener))) {
       return;
     }
-    ProducerBase base = ledger.bases.get(handoff.move().partitionId());
+    ProducerBase base = moveTable.bases.get(handoff.move().partitionId());
     if (base == null) {
       throw new InvariantViolationError(
           "Seal without Prepare: groupId=%d move=%s".formatted(groupId, handoff.move()));
@@ -366,14 +366,14 @@ public final class GroupState {
   private void expireSegments(GroupCommand.Expiry expiry) {
     OwnedPartition partition = findPartition(expiry.ownership());
     if (partition != null) {
-      ledger.undeliveredReleases.addAll(partition.expireSegments(expiry, store));
+      moveTable.undeliveredReleases.addAll(partition.expireSegments(expiry, store));
     }
   }
 
   private void adoptHistory(PartitionEpoch ownership) {
     OwnedPartition partition = findPartition(ownership);
     if (partition != null) {
-      ledger.undeliveredReleases.addAll(partition.adoptHistory());
+      moveTable.undeliveredReleases.addAll(partition.adoptHistory());
     }
   }
 

@@ -62,7 +62,7 @@ public final class SurvivorReplay {
 
   /** Returns the branch of the replayed appends, and of the blocks that follow a damaged one. */
   public static long getBranchId(int fenceEpoch, int groupId) {
-    return RecoveryLedger.getReplayBranchId(fenceEpoch, groupId);
+    return GroupRecoveryState.getReplayBranchId(fenceEpoch, groupId);
   }
 
   /** {@code fenceEpoch} is 0 at format version 1, which has no branches. */
@@ -120,12 +120,12 @@ public final class SurvivorReplay {
   public void finishReplay() {
     state.skipProducerIds(PRODUCER_ID_MARGIN);
     // An adoption in the log may never have committed. The reconciliation drops redundant copies.
-    state.getLedger().undeliveredReleases.clear();
+    state.getMoveTable().undeliveredReleases.clear();
     if (branchId == 0) {
       state.getPartitions().forEach(this::adoptCompleteHistory);
       return;
     }
-    Map<PartitionEpoch, List<SegmentInfo>> heldCopies = state.getLedger().heldCopies;
+    Map<PartitionEpoch, List<SegmentInfo>> heldCopies = state.getMoveTable().heldCopies;
     heldCopies.replaceAll((_, segments) -> selectStored(segments));
     heldCopies.values().removeIf(List::isEmpty);
     state.getPartitions().forEach(this::holdStoredHistory);
@@ -141,7 +141,7 @@ public final class SurvivorReplay {
     }
     for (HistoryRange range : partition.getRemoteHistory()) {
       state
-          .getLedger()
+          .getMoveTable()
           .holdSegments(
               new PartitionEpoch(partition.getPartitionId(), range.holderEpoch()),
               selectStored(range.segments()));

@@ -97,7 +97,7 @@ class GroupStateTest {
   private static Seal prepareMove(Group source, Group destination, int epoch) {
     destination.apply(
         new Prepare(List.of(source.getPartition().createProducerBase(getEpoch(epoch)))));
-    long baseOffset = destination.state.getLedger().findBase(PARTITION_ID).baseOffset();
+    long baseOffset = destination.state.getMoveTable().findBase(PARTITION_ID).baseOffset();
     return new Seal(
         destination.groupId,
         List.of(new PreparedMove(getEpoch(epoch), baseOffset)),
@@ -108,7 +108,11 @@ class GroupStateTest {
     source.apply(seal);
     return new Activate(
         List.of(
-            source.state.getLedger().getUndeliveredHandoffs().get(seal.moves().getFirst().move())));
+            source
+                .state
+                .getMoveTable()
+                .getUndeliveredHandoffs()
+                .get(seal.moves().getFirst().move())));
   }
 
   private static void movePartition(Group source, Group destination, int epoch) {
@@ -147,7 +151,7 @@ class GroupStateTest {
 
     first.apply(prepareMove(first, second, 3));
     first.apply(new CancelMoves(List.of(getEpoch(3))));
-    assertThat(first.state.getLedger().isSealed(getEpoch(3))).isTrue();
+    assertThat(first.state.getMoveTable().isSealed(getEpoch(3))).isTrue();
     assertThat(first.getPartition()).isNull();
   }
 
@@ -173,7 +177,7 @@ class GroupStateTest {
     first.apply(new AdoptRange(1, List.of(getEpoch(3)), /* historyVersion= */ 0));
     movePartition(first, second, 4);
     first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2, /* fenceEpoch= */ 0));
-    assertThat(first.state.getLedger().getHeldCopies()).containsOnlyKeys(getEpoch(3));
+    assertThat(first.state.getMoveTable().getHeldCopies()).containsOnlyKeys(getEpoch(3));
     assertThat(first.state.isDrained()).isFalse();
   }
 
@@ -182,9 +186,9 @@ class GroupStateTest {
     movePartition(first, second, 2);
     second.apply(new AdoptRange(7, List.of(getEpoch(2)), /* historyVersion= */ 0));
     second.apply(new AdoptRange(1, List.of(getEpoch(1)), /* historyVersion= */ 0));
-    assertThat(second.state.getLedger().getUndeliveredReleases()).isEmpty();
+    assertThat(second.state.getMoveTable().getUndeliveredReleases()).isEmpty();
     second.apply(new AdoptRange(1, List.of(getEpoch(2)), /* historyVersion= */ 0));
-    assertThat(second.state.getLedger().getUndeliveredReleases())
+    assertThat(second.state.getMoveTable().getUndeliveredReleases())
         .containsExactly(new Release(1, getEpoch(1)));
     first.apply(new ReleaseRange(List.of(getEpoch(1)), /* senderEpoch= */ 2, /* fenceEpoch= */ 0));
     assertThat(first.state.isDrained()).isTrue();

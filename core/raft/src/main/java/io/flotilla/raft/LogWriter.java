@@ -85,7 +85,7 @@ final class LogWriter {
     return lastWriteNanos;
   }
 
-  /** Removes the entries after {@code index}. Pending writes no longer vouch for those indexes. */
+  /** Removes the entries after {@code index}. Pending writes no longer verify those indexes. */
   void truncateAfter(long index) {
     log.truncateAfter(index);
     writtenIndex = Math.min(writtenIndex, index);

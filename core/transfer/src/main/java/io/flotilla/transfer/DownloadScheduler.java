@@ -24,7 +24,7 @@ final class DownloadScheduler {
   private final Messenger messenger;
   private final TransferOptions options;
   private final DelayMonitor monitor;
-  private final Pacer pacer;
+  private final TransferRateLimiter rateLimiter;
   private final SourceHealth health;
   private final List<ArrayDeque<PacedDownload>> queues =
       Arrays.stream(Priority.values()).map(_ -> new ArrayDeque<PacedDownload>()).toList();
@@ -45,13 +45,13 @@ final class DownloadScheduler {
       Messenger messenger,
       TransferOptions options,
       DelayMonitor monitor,
-      Pacer pacer,
+      TransferRateLimiter rateLimiter,
       SourceHealth health) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.options = options;
     this.monitor = monitor;
-    this.pacer = pacer;
+    this.rateLimiter = rateLimiter;
     this.health = health;
   }
 
@@ -75,7 +75,7 @@ final class DownloadScheduler {
   }
 
   TransferStatus getStatus() {
-    return pacer.createStatus(receivedBytes, ticking);
+    return rateLimiter.createStatus(receivedBytes, ticking);
   }
 
   void addReceivedBytes(long byteCount) {
@@ -94,10 +94,10 @@ final class DownloadScheduler {
 
   /** The window is per source, so that a silent one does not block the downloads from others. */
   boolean isSourceReady(int nodeId) {
-    if (inFlightBytesByNode.get(nodeId) >= pacer.getWindowBytes(nodeId)) {
+    if (inFlightBytesByNode.get(nodeId) >= rateLimiter.getWindowBytes(nodeId)) {
       return false;
     }
-    long waitNanos = pacer.getSourceWaitNanos(nodeId);
+    long waitNanos = rateLimiter.getSourceWaitNanos(nodeId);
     if (waitNanos > 0) {
       sourceWaitNanos = Math.min(sourceWaitNanos, waitNanos);
     }
@@ -105,15 +105,15 @@ final class DownloadScheduler {
   }
 
   int getChunkBytes(int nodeId) {
-    return pacer.getChunkBytes(nodeId);
+    return rateLimiter.getChunkBytes(nodeId);
   }
 
   double getUsedBytesPerSecond(int nodeId) {
-    return pacer.getUsedBytesPerSecond(nodeId);
+    return rateLimiter.getUsedBytesPerSecond(nodeId);
   }
 
   double getSourceBytesPerSecond(int nodeId) {
-    return pacer.getSourceBytesPerSecond(nodeId);
+    return rateLimiter.getSourceBytesPerSecond(nodeId);
   }
 
   /** Sends a request whose response has about {@code responseBytes}. */
@@ -123,7 +123,7 @@ final class DownloadScheduler {
       Q request,
       int responseBytes,
       Messenger.Callback<R> callback) {
-    pacer.recordRequest(nodeId, responseBytes);
+    rateLimiter.recordRequest(nodeId, responseBytes);
     addInFlightBytes(nodeId, responseBytes);
     messenger.call(
         nodeId,
@@ -144,7 +144,7 @@ final class DownloadScheduler {
   /** Sends as many requests as rate and windows allow. */
   void sendRequests() {
     while (inFlightBytes < options.maxWindowBytes()) {
-      long waitNanos = pacer.getWaitNanos();
+      long waitNanos = rateLimiter.getWaitNanos();
       if (waitNanos > 0) {
         waitForRate(waitNanos);
         return;
@@ -194,7 +194,7 @@ final class DownloadScheduler {
   private void handleTick() {
     ticking = !queues.stream().allMatch(ArrayDeque::isEmpty);
     if (ticking) {
-      pacer.adjustRates();
+      rateLimiter.adjustRates();
       sendRequests();
       scheduler.schedule(options.probeIntervalNanos(), this::handleTick);
     }

@@ -32,7 +32,7 @@ public final class SegmentTransfer {
   private final SegmentStore store;
   private final TransferContext context;
   private final BlobServer blobServer;
-  private final Pacer pacer;
+  private final TransferRateLimiter rateLimiter;
   private final SyncBatcher urgentSyncs;
   private final SyncBatcher pacedSyncs;
   private final Map<SegmentId, Repair> repairs = new HashMap<>();
@@ -57,10 +57,10 @@ public final class SegmentTransfer {
     pacedSyncs = new SyncBatcher(store::sync);
     Scheduler scheduler = runtime.getScheduler();
     DelayMonitor monitor = new DelayMonitor(scheduler, messenger, options, fsyncLatencyNanos);
-    pacer = new Pacer(scheduler, options, monitor, liveBytesPerSecond);
+    rateLimiter = new TransferRateLimiter(scheduler, options, monitor, liveBytesPerSecond);
     SourceHealth health = new SourceHealth(scheduler, options);
     DownloadScheduler downloads =
-        new DownloadScheduler(scheduler, messenger, options, monitor, pacer, health);
+        new DownloadScheduler(scheduler, messenger, options, monitor, rateLimiter, health);
     context =
         new TransferContext(
             scheduler, messenger, runtime.createIoExecutor("transfer"), options, health, downloads);
@@ -203,12 +203,12 @@ public final class SegmentTransfer {
 
   /** Replaces {@link TransferOptions#maxBytesPerSecond}, also for the running downloads. */
   public void setMaxBytesPerSecond(long maxBytesPerSecond) {
-    pacer.setMaxBytesPerSecond(maxBytesPerSecond);
+    rateLimiter.setMaxBytesPerSecond(maxBytesPerSecond);
   }
 
   /** For {@code durationNanos}, paces downloads by the network's delay alone, without a cap. */
   public void expediteDownloads(long durationNanos) {
-    pacer.expediteDownloads(durationNanos);
+    rateLimiter.expediteDownloads(durationNanos);
   }
 
   /** Returns the bytes that downloads have received since the node started. */

@@ -262,8 +262,8 @@ class AuthorizationTest {
       assertThat(listTopics(user)).contains(TOPIC);
       try (var silent = new RawClient(port)) {
         Thread.sleep(2000);
-        try (RawClient newcomer = connectClient(port, true)) {
-          assertThat(listTopics(newcomer)).contains(TOPIC);
+        try (RawClient newClient = connectClient(port, true)) {
+          assertThat(listTopics(newClient)).contains(TOPIC);
         }
         var _ = silent.readUntilClosed();
       }

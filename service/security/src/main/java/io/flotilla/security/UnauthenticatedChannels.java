@@ -20,7 +20,7 @@ public final class UnauthenticatedChannels {
   private static final AttributeKey<Runnable> REMOVAL =
       AttributeKey.valueOf("unauthenticated-removal");
 
-  /** An address with this many more connections than a newcomer's gets no grace period. */
+  /** An address with this many more connections than a new channel's gets no grace period. */
   private static final int MAX_ADDRESS_LEAD = 16;
 
   private final long graceNanos;
@@ -60,10 +60,10 @@ public final class UnauthenticatedChannels {
 
   /**
    * Closes the oldest connection of the address that has the most or, with {@code sameAddress}, of
-   * that of {@code newcomer}. Returns false if there is none to close.
+   * that of {@code newChannel}. Returns false if there is none to close.
    */
-  public boolean tryMakeRoom(Channel newcomer, boolean sameAddress) {
-    Channel evicted = removeOldest(getAddress(newcomer), sameAddress);
+  public boolean tryMakeRoom(Channel newChannel, boolean sameAddress) {
+    Channel evicted = removeOldest(getAddress(newChannel), sameAddress);
     if (evicted != null) {
       var _ = evicted.close();
     }

@@ -22,7 +22,7 @@ import io.flotilla.cli.data.AppendCommand;
 import io.flotilla.cli.data.ReadCommand;
 import io.flotilla.cli.demo.DemoCommand;
 import io.flotilla.cli.local.LocalCommand;
-import io.flotilla.cli.server.FloorServerCommand;
+import io.flotilla.cli.server.NoOpServerCommand;
 import io.flotilla.cli.server.ServerCommand;
 import io.flotilla.cli.tls.TlsCommand;
 import io.flotilla.client.ClientException;
@@ -53,7 +53,7 @@ public final class Main {
           DemoCommand.class,
           LocalCommand.class,
           ServerCommand.class,
-          FloorServerCommand.class,
+          NoOpServerCommand.class,
           InitCommand.class,
           StatusCommand.class,
           TopicCommand.class,

@@ -142,7 +142,7 @@ public sealed interface AdminRequest {
   record ListBusiestPartitions(int limit) implements MaintenanceRequest {}
 
   /**
-   * Restarts a group that has lost its majority for good. Group 0 is the catalog. Answered with
+   * Restarts a group that has lost its majority permanently. Group 0 is the catalog. Answered with
    * {@link AdminResponse.RecoveryPlan} once the recovery has begun.
    *
    * @param generation from the plan of a dry run. The request has no effect once the group has

@@ -52,7 +52,7 @@ public final class Controller {
       RecentChanges recentChanges) {
     this.environment = environment;
     Scheduler scheduler = environment.scheduler();
-    Steps steps = new Steps(environment, state, log, this::requestPass);
+    StepExecutor steps = new StepExecutor(environment, state, log, this::requestPass);
     var nodes = new NodeMonitor(scheduler, environment.tuning().downTimeoutNanos());
     context =
         new ControllerContext(
@@ -161,7 +161,7 @@ public final class Controller {
       return;
     }
     int nodeId = report.node().nodeId();
-    CatalogNode known = context.getFleet().findNode(nodeId);
+    CatalogNode known = context.getNodeGroupTable().findNode(nodeId);
     if (known == null || !known.info().equals(report.node())) {
       context
           .steps()
@@ -183,7 +183,7 @@ public final class Controller {
 
   /** A lost member can return with an earlier release after the upgrade. */
   private void deleteRemovedReplica(NodeReport report, NodeReport.Replica replica) {
-    Steps steps = context.steps();
+    StepExecutor steps = context.steps();
     int nodeId = report.node().nodeId();
     var request =
         new ControlEndpoints.DeleteReplica(
@@ -276,7 +276,9 @@ public final class Controller {
   }
 
   private void alterTopic(
-      AdminRequest.AlterTopic request, Steps steps, Messenger.Callback<AdminResponse> callback)
+      AdminRequest.AlterTopic request,
+      StepExecutor steps,
+      Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     String name = request.name();
     Topic topic = SpecChecks.getTopic(context.state(), name);

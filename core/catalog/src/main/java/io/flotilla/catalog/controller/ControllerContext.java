@@ -5,8 +5,8 @@ import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.catalog.state.Fleet;
 import io.flotilla.catalog.state.MaintenanceTable;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.catalog.state.OperationTable;
 import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.Replacement;
@@ -29,7 +29,7 @@ record ControllerContext(
     StallMonitor stalls,
     LostEntryDetector lostEntries,
     PartitionMonitor descriptions,
-    Steps steps)
+    StepExecutor steps)
     implements Measurements {
 
   /** Returns the context of one request, which proposes only what {@code admitsCommand} accepts. */
@@ -42,11 +42,11 @@ record ControllerContext(
         stalls,
         lostEntries,
         descriptions,
-        new Steps(steps, admitsCommand));
+        new StepExecutor(steps, admitsCommand));
   }
 
-  Fleet getFleet() {
-    return state.getFleet();
+  NodeGroupTable getNodeGroupTable() {
+    return state.getNodeGroupTable();
   }
 
   PartitionTable getPartitions() {
@@ -68,7 +68,7 @@ record ControllerContext(
 
   /** Returns whether every node has reported to this leader or has had the time to. */
   boolean hasNodeStates() {
-    return getFleet().listNodes().stream()
+    return getNodeGroupTable().listNodes().stream()
         .allMatch(
             node ->
                 node.retired() || nodes.isUp(node.getNodeId()) || nodes.isDown(node.getNodeId()));
@@ -94,10 +94,10 @@ record ControllerContext(
    * confirm them. The lost members of a finished recovery are fenced without a leader.
    */
   boolean isRemoved(NodeReport.Replica replica) {
-    if (!getFleet().isRemoved(replica.groupId(), replica.replicaId())) {
+    if (!getNodeGroupTable().isRemoved(replica.groupId(), replica.replicaId())) {
       return false;
     }
-    CatalogGroup group = getFleet().findGroup(replica.groupId());
+    CatalogGroup group = getNodeGroupTable().findGroup(replica.groupId());
     if (group != null && hasRecordedLeader(group)) {
       return true;
     }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.RefusalException;
 import java.util.Collections;
 import java.util.List;
@@ -63,8 +63,8 @@ public final class KnownSurvivors {
           AdminResponse.FailureKind.UNAVAILABLE,
           "Nodes %s had a replica of %s in an earlier plan, but do not answer now. Start or resume them. If they are lost too, repeat the request in %d s"
               .formatted(
-                  Names.formatList(List.copyOf(outage.silentSinceNanos.keySet())),
-                  Names.formatGroup(groupId),
+                  NameFormatter.formatList(List.copyOf(outage.silentSinceNanos.keySet())),
+                  NameFormatter.formatGroup(groupId),
                   NANOSECONDS.toSeconds(remainingNanos) + 1));
     }
   }

@@ -41,7 +41,7 @@ final class LeaderBalancer {
 
   void reconcile() {
     long now = context.scheduler().getNanoTime();
-    context.getFleet().listGroups().forEach(group -> avoidFailedLink(group, now));
+    context.getNodeGroupTable().listGroups().forEach(group -> avoidFailedLink(group, now));
     if (now - lastRoundNanos >= context.tuning().leaderBalanceIntervalNanos()
         && context.getPartitions().listOpenMoves().isEmpty()) {
       lastRoundNanos = now;
@@ -95,7 +95,7 @@ final class LeaderBalancer {
 
   /** Returns whether a repair waits for the dead timeout, which a new controller would restart. */
   private boolean isAwaitingDeadTimeout() {
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       for (Member voter : group.configuration().voters()) {
         if (nodes.isDown(voter.nodeId())
             && !context.getMaintenance().isInMaintenance(voter.nodeId())
@@ -119,7 +119,7 @@ final class LeaderBalancer {
   }
 
   private void balanceDataLeaders() {
-    List<CatalogGroup> groups = context.getFleet().listDataGroups();
+    List<CatalogGroup> groups = context.getNodeGroupTable().listDataGroups();
     Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
     for (CatalogGroup group : groups) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
@@ -151,7 +151,7 @@ final class LeaderBalancer {
   }
 
   private void moveCatalogLeader() {
-    CatalogGroup catalog = context.getFleet().getGroup(CATALOG_GROUP_ID);
+    CatalogGroup catalog = context.getNodeGroupTable().getGroup(CATALOG_GROUP_ID);
     NodeMonitor.Leader leader = nodes.findLeader(CATALOG_GROUP_ID);
     if (leader != null && !context.state().acceptsReplicas(leader.nodeId())) {
       streamSuccessors(catalog, leader)

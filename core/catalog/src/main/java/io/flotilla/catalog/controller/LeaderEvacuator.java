@@ -21,7 +21,7 @@ final class LeaderEvacuator {
 
   void reconcile() {
     // The catalog goes last, because its transfer ends this controller.
-    for (CatalogGroup group : context.getFleet().listGroups().reversed()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups().reversed()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       if (leader != null && !context.getMaintenance().mayLead(leader.nodeId())) {
         evacuateLeader(group, leader);

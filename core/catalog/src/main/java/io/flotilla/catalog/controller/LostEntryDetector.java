@@ -2,7 +2,7 @@ package io.flotilla.catalog.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
@@ -42,7 +42,7 @@ final class LostEntryDetector {
   private final CatalogState state;
   private final ReplicatedLog log;
   private final NodeMonitor nodes;
-  private final Steps steps;
+  private final StepExecutor steps;
 
   /** By node ID, the latest reports that are ahead of the state. */
   private final SortedMap<Integer, NodeReport> withheldReports = new TreeMap<>();
@@ -54,7 +54,7 @@ final class LostEntryDetector {
   private TopologySummary summary;
   private boolean epochsUnverified;
 
-  LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, Steps steps) {
+  LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, StepExecutor steps) {
     this.state = state;
     this.log = log;
     this.nodes = nodes;
@@ -87,11 +87,11 @@ final class LostEntryDetector {
       return "Waiting for the topology of node %d, which is ahead of the catalog"
           .formatted(withheldReports.firstKey());
     }
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       if (group.isCreated()
           && !group.configuration().hasQuorum(voter -> nodes.hasReported(voter.nodeId()))) {
         return "Waiting for a majority of %s to report to the catalog's new leader; start its nodes or recover it"
-            .formatted(Names.formatGroup(group.groupId()));
+            .formatted(NameFormatter.formatGroup(group.groupId()));
       }
     }
     return hasPendingComparison()
@@ -105,10 +105,10 @@ final class LostEntryDetector {
    */
   @Nullable String findMoveBlocker() {
     if (epochsUnverified) {
-      for (CatalogGroup group : state.getFleet().listDataGroups()) {
+      for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
         if (group.isCreated() && !comparedGroupIds.contains(group.groupId())) {
           return "Waiting for %s to list its partitions, because the catalog can have been restored; start its nodes or recover it"
-              .formatted(Names.formatGroup(group.groupId()));
+              .formatted(NameFormatter.formatGroup(group.groupId()));
         }
       }
     }
@@ -117,7 +117,7 @@ final class LostEntryDetector {
 
   /** Returns whether a group with a leader has yet to list its partitions in this term. */
   boolean hasPendingComparison() {
-    return state.getFleet().listDataGroups().stream()
+    return state.getNodeGroupTable().listDataGroups().stream()
         .anyMatch(group -> needsComparison(group.groupId()));
   }
 
@@ -136,8 +136,11 @@ final class LostEntryDetector {
     }
     withheldReports.values().removeIf(report -> !isAhead(report));
     if (withheldReports.isEmpty()) {
-      state.getFleet().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
-    } else if (state.getFleet().listNodes().stream().allMatch(this::hasReportedOrIsDown)) {
+      state
+          .getNodeGroupTable()
+          .listDataGroups()
+          .forEach(group -> comparePartitions(group.groupId()));
+    } else if (state.getNodeGroupTable().listNodes().stream().allMatch(this::hasReportedOrIsDown)) {
       steps.runStep("merge-topology", this::fetchTopology);
     }
   }
@@ -151,7 +154,9 @@ final class LostEntryDetector {
         && (report.topology().isAheadOf(summary)
             || report.replicas().stream()
                 .map(NodeReport.Replica::replicaId)
-                .anyMatch(id -> id >= state.getFleet().getNextReplicaId() && isOfGeneration(id)));
+                .anyMatch(
+                    id ->
+                        id >= state.getNodeGroupTable().getNextReplicaId() && isOfGeneration(id)));
   }
 
   private boolean isAhead(int groupId, GroupResponse.Partitions owned) {
@@ -262,7 +267,7 @@ final class LostEntryDetector {
     boolean hasFormatVersion3 = steps.getMessenger().getFormatVersion() >= 3;
     return new CatalogCommand.MergeTopology(
         topology,
-        state.getFleet().listDataGroups().stream()
+        state.getNodeGroupTable().listDataGroups().stream()
             .filter(
                 group ->
                     group.configuration().listVoters().stream()

@@ -129,7 +129,7 @@ final class MaintenanceRequests {
           "limit must be between 1 and %d: limit=%d".formatted(MAX_PARTITION_LIMIT, limit));
     }
     List<Integer> groupIds =
-        context.getFleet().listDataGroups().stream()
+        context.getNodeGroupTable().listDataGroups().stream()
             .map(CatalogGroup::groupId)
             .filter(groupId -> context.nodes().findLeader(groupId) != null)
             .toList();

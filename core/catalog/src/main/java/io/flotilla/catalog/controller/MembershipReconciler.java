@@ -32,7 +32,7 @@ final class MembershipReconciler {
 
   private final ControllerContext context;
   private final NodeMonitor nodes;
-  private final Steps steps;
+  private final StepExecutor steps;
   private final ReplacementScheduler scheduler;
 
   /** Why the group's leader last refused each promotion. */
@@ -51,7 +51,7 @@ final class MembershipReconciler {
 
   void reconcile() {
     Set<Replacement> replacements = new HashSet<>();
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       replacements.addAll(scheduler.listEffectiveReplacements(group));
       createInitialReplicas(group);
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
@@ -81,7 +81,7 @@ final class MembershipReconciler {
   private void createReplica(CatalogGroup group, Member member, List<Member> initialVoters) {
     if (nodes.isUp(member.nodeId())
         && nodes.findReplica(group.groupId(), member) == null
-        && !context.getFleet().hasLostDirectory(member)) {
+        && !context.getNodeGroupTable().hasLostDirectory(member)) {
       steps.callNode(
           member.nodeId(),
           ControlEndpoints.CREATE_REPLICA,
@@ -99,7 +99,7 @@ final class MembershipReconciler {
             .allMatch(
                 voter ->
                     !context.hasTimedOut(voter.nodeId())
-                        && !context.getFleet().hasLostDirectory(voter))) {
+                        && !context.getNodeGroupTable().hasLostDirectory(voter))) {
       return;
     }
     try {
@@ -209,7 +209,7 @@ final class MembershipReconciler {
   private void deleteRegressedReplica(
       CatalogGroup group, NodeMonitor.Leader leader, Replacement replacement) {
     Member outgoing = replacement.outgoing();
-    if (context.getFleet().hasLostDirectory(replacement.incoming())
+    if (context.getNodeGroupTable().hasLostDirectory(replacement.incoming())
         || (replacement.operationId() == Replacement.REPAIR && !leader.isRegressed(outgoing))
         || !group
             .configuration()
@@ -232,7 +232,7 @@ final class MembershipReconciler {
         && (leader.isResponsive(replacement.outgoing())
             || mayReturn(leader, groupId, replacement.outgoing()))
         && (context.state().getRecovery().isRunning()
-            || context.getFleet().listDataGroups().stream()
+            || context.getNodeGroupTable().listDataGroups().stream()
                 .anyMatch(group -> group.isCreated() && nodes.findLeader(group.groupId()) == null));
   }
 
@@ -240,7 +240,7 @@ final class MembershipReconciler {
   private boolean mayReturn(NodeMonitor.Leader leader, int groupId, Member voter) {
     return (!nodes.isUp(voter.nodeId()) || nodes.findReplica(groupId, voter) != null)
         && !leader.isRegressed(voter)
-        && !context.getFleet().hasLostDirectory(voter)
+        && !context.getNodeGroupTable().hasLostDirectory(voter)
         && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.getOperations());
   }
 

@@ -2,7 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -35,7 +35,7 @@ final class NodeMaintenance {
     boolean repeated = hasState(nodeIds, enabled);
     if (enabled) {
       // A repetition polls during its own leadership transfers, so a lag keeps it pending.
-      for (CatalogGroup group : context.getFleet().listGroups()) {
+      for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
         checkQuorum(
             group,
             nodeIds,
@@ -76,7 +76,7 @@ final class NodeMaintenance {
     }
     SpecChecks.checkNodes(context.state(), request.nodes());
     List<Integer> nodeIds =
-        context.getFleet().listNodes().stream()
+        context.getNodeGroupTable().listNodes().stream()
             .filter(
                 node ->
                     request.zone().isEmpty()
@@ -110,7 +110,7 @@ final class NodeMaintenance {
     } else if (!maintainedIds.isEmpty()) {
       remedy =
           "another member is in maintenance; first run 'flotilla node maintenance stop %s --wait'"
-              .formatted(Names.formatList(maintainedIds));
+              .formatted(NameFormatter.formatList(maintainedIds));
     } else {
       remedy =
           "too few members remain; name fewer nodes, or move the replicas with 'flotilla node replace'";
@@ -119,9 +119,9 @@ final class NodeMaintenance {
         AdminResponse.FailureKind.REFUSED,
         "Maintenance of nodes %s would leave %s, on nodes %s, without a quorum: %s"
             .formatted(
-                Names.formatList(nodeIds),
-                Names.formatGroup(group.groupId()),
-                Names.formatList(CatalogState.listNodeIds(group.listMembers())),
+                NameFormatter.formatList(nodeIds),
+                NameFormatter.formatGroup(group.groupId()),
+                NameFormatter.formatList(CatalogState.listNodeIds(group.listMembers())),
                 remedy));
   }
 
@@ -135,7 +135,8 @@ final class NodeMaintenance {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "Maintenance of nodes %s would leave %s without a quorum that has disk space: first add space to the member that 'flotilla status --problems' lists as full"
-              .formatted(Names.formatList(nodeIds), Names.formatGroup(group.groupId())));
+              .formatted(
+                  NameFormatter.formatList(nodeIds), NameFormatter.formatGroup(group.groupId())));
     }
   }
 
@@ -153,7 +154,7 @@ final class NodeMaintenance {
   }
 
   private @Nullable CatalogGroup findGroupWithoutCurrentQuorum(List<Integer> nodeIds) {
-    return context.getFleet().listGroups().stream()
+    return context.getNodeGroupTable().listGroups().stream()
         .filter(
             group ->
                 !context
@@ -173,7 +174,7 @@ final class NodeMaintenance {
         return "node %d is down".formatted(nodeId);
       }
     }
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       for (Member voter : group.configuration().voters()) {
         boolean settled =
@@ -182,13 +183,14 @@ final class NodeMaintenance {
           return (enabled
                   ? "%s has no leader other than node %d"
                   : "the replica of %s on node %d is catching up")
-              .formatted(Names.formatGroup(group.groupId()), voter.nodeId());
+              .formatted(NameFormatter.formatGroup(group.groupId()), voter.nodeId());
         }
       }
     }
     CatalogGroup group = enabled ? findGroupWithoutCurrentQuorum(nodeIds) : null;
     return group == null
         ? null
-        : "another member of %s is catching up".formatted(Names.formatGroup(group.groupId()));
+        : "another member of %s is catching up"
+            .formatted(NameFormatter.formatGroup(group.groupId()));
   }
 }

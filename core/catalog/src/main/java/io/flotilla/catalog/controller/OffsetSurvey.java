@@ -92,7 +92,7 @@ final class OffsetSurvey {
       return;
     }
     List<Integer> nodeIds =
-        context.getFleet().listNodes().stream()
+        context.getNodeGroupTable().listNodes().stream()
             .map(CatalogNode::getNodeId)
             .filter(isSurveyed::test)
             .toList();

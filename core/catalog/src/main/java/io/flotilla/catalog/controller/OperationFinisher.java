@@ -4,7 +4,7 @@ import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogOperation;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Progress;
 import io.flotilla.cluster.protocol.GroupResponse;
@@ -79,7 +79,7 @@ final class OperationFinisher {
   /** Returns whether all dropped groups are deleted. */
   private boolean deleteDrainedGroups(Plan plan, long handoffIndex) {
     List<CatalogGroup> remaining =
-        context.getFleet().listDataGroups().stream()
+        context.getNodeGroupTable().listDataGroups().stream()
             .filter(group -> plan.droppedGroupIds().contains(group.groupId()))
             .toList();
     for (CatalogGroup group : remaining) {
@@ -95,12 +95,12 @@ final class OperationFinisher {
   }
 
   private boolean hasFinalMembers(Plan plan) {
-    Fleet fleet = context.getFleet();
-    return !fleet.hasMemberOn(plan.retiredNodeIds())
+    NodeGroupTable nodeGroupTable = context.getNodeGroupTable();
+    return !nodeGroupTable.hasMemberOn(plan.retiredNodeIds())
         && plan.replicaMoves().stream()
-            .allMatch(move -> fleet.isRemoved(move.groupId(), move.outgoing().replicaId()))
+            .allMatch(move -> nodeGroupTable.isRemoved(move.groupId(), move.outgoing().replicaId()))
         && plan.newGroups().stream()
-            .allMatch(group -> hasAllVoters(fleet.getGroup(group.groupId())));
+            .allMatch(group -> hasAllVoters(nodeGroupTable.getGroup(group.groupId())));
   }
 
   private boolean hasAllVoters(CatalogGroup group) {

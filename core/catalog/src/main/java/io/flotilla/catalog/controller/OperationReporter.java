@@ -3,7 +3,7 @@ package io.flotilla.catalog.controller;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.ExclusionReason;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.CatalogState;
@@ -53,7 +53,7 @@ final class OperationReporter {
     CatalogOperation.Handoff handoff = operation.handoff();
     return new AdminResponse.Operation(
         operation.operationId(),
-        Names.formatSpec(operation.spec()),
+        NameFormatter.formatSpec(operation.spec()),
         operation.state(),
         progress.partitionCount(),
         progress.partitionsMoved(),
@@ -97,7 +97,7 @@ final class OperationReporter {
   }
 
   private long measureCopiedBytes(Plan.ReplicaMove move, boolean copyStarted) {
-    CatalogGroup group = context.getFleet().findGroup(move.groupId());
+    CatalogGroup group = context.getNodeGroupTable().findGroup(move.groupId());
     if (group == null || !group.configuration().isVoter(move.outgoing())) {
       return move.sizeBytes();
     }
@@ -139,14 +139,14 @@ final class OperationReporter {
       groupIds.add(move.destinationGroupId());
       groupIds.add(context.getPartitions().getOwner(move.partitionId()));
     }
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       boolean involved =
           groupIds.contains(group.groupId())
               || group.configuration().voters().stream()
                   .anyMatch(voter -> plan.replacesVoter(group.groupId(), voter));
       String reason = involved ? findGroupReason(group, plan) : null;
       if (reason != null) {
-        return "Waiting for %s: %s".formatted(Names.formatGroup(group.groupId()), reason);
+        return "Waiting for %s: %s".formatted(NameFormatter.formatGroup(group.groupId()), reason);
       }
     }
     return plan.partitionMoves().stream().allMatch(context.getPartitions()::hasArrived)
@@ -159,7 +159,8 @@ final class OperationReporter {
     List<Member> downMembers =
         group.listMembers().stream().filter(m -> context.nodes().isDown(m.nodeId())).toList();
     String downText =
-        "nodes %s are down".formatted(Names.formatList(CatalogState.listNodeIds(downMembers)));
+        "nodes %s are down"
+            .formatted(NameFormatter.formatList(CatalogState.listNodeIds(downMembers)));
     if (leader == null) {
       return "it has no leader" + (downMembers.isEmpty() ? "" : "; " + downText);
     }
@@ -212,15 +213,15 @@ final class OperationReporter {
         stalled.adoptionBlockers().isEmpty()
             ? "an earlier owner has not confirmed the release of moved history"
             : "nodes %s have stopped copying moved history"
-                .formatted(Names.formatList(stalled.adoptionBlockers()));
+                .formatted(NameFormatter.formatList(stalled.adoptionBlockers()));
     List<Integer> leaderlessIds =
-        context.getFleet().listDataGroups().stream()
+        context.getNodeGroupTable().listDataGroups().stream()
             .map(CatalogGroup::groupId)
             .filter(groupId -> context.nodes().findLeader(groupId) == null)
             .toList();
     return leaderlessIds.isEmpty()
         ? reason
         : "%s; groups %s can hold it, and have no leader"
-            .formatted(reason, Names.formatList(leaderlessIds));
+            .formatted(reason, NameFormatter.formatList(leaderlessIds));
   }
 }

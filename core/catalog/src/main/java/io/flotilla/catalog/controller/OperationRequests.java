@@ -55,7 +55,9 @@ final class OperationRequests {
   }
 
   void submitOperation(
-      AdminRequest.SubmitOperation request, Steps steps, Messenger.Callback<AdminResponse> callback)
+      AdminRequest.SubmitOperation request,
+      StepExecutor steps,
+      Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     if (request.requestId().isEmpty() || request.requestId().length() > MAX_REQUEST_ID_LENGTH) {
       throw new RefusalException(
@@ -135,7 +137,7 @@ final class OperationRequests {
   private void commitSubmission(
       AdminRequest.SubmitOperation request,
       long atMillis,
-      Steps steps,
+      StepExecutor steps,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     if (context.getOperations().findByRequestId(request.requestId()) == null) {
@@ -185,7 +187,7 @@ final class OperationRequests {
 
   void controlOperation(
       AdminRequest.ControlOperation request,
-      Steps steps,
+      StepExecutor steps,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     long operationId = request.operationId();

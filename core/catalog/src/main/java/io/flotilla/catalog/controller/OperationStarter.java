@@ -99,7 +99,7 @@ final class OperationStarter {
     }
     return operation.state() == OperationState.PENDING
             && operation.spec() instanceof OperationSpec.Resize resize
-            && resize.groups() > context.getFleet().listDataGroups().size()
+            && resize.groups() > context.getNodeGroupTable().listDataGroups().size()
         ? context.lostEntries().findIdBlocker()
         : null;
   }
@@ -121,7 +121,7 @@ final class OperationStarter {
     if (spec instanceof OperationSpec.Move move) {
       return new OperationSpec.Move(
           SpecChecks.listExistingPartitions(context.state(), move),
-          context.getFleet().resolveSubstitute(move.toGroup()));
+          context.getNodeGroupTable().resolveSubstitute(move.toGroup()));
     }
     if (spec instanceof OperationSpec.ReplaceNode replace
         && context.hasTimedOut(replace.withNode())

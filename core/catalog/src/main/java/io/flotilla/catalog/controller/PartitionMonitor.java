@@ -32,11 +32,11 @@ final class PartitionMonitor {
 
   private final CatalogState state;
   private final ControllerEnvironment environment;
-  private final Steps steps;
+  private final StepExecutor steps;
   private final Int2ObjectMap<Description> descriptions = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, Long> lastProgressNanos = new HashMap<>();
 
-  PartitionMonitor(CatalogState state, ControllerEnvironment environment, Steps steps) {
+  PartitionMonitor(CatalogState state, ControllerEnvironment environment, StepExecutor steps) {
     this.state = state;
     this.environment = environment;
     this.steps = steps;
@@ -78,7 +78,7 @@ final class PartitionMonitor {
   /** Runs {@code onComplete} when every data group has a fresh description or has timed out. */
   void surveyGroups(Runnable onComplete) {
     describeGroups(
-        state.getFleet().listDataGroups().stream()
+        state.getNodeGroupTable().listDataGroups().stream()
             .map(CatalogGroup::groupId)
             .filter(groupId -> state.getPartitions().countOwnedBy(groupId) > 0 && !isFresh(groupId))
             .toList(),

@@ -32,7 +32,7 @@ final class PartitionReconciler {
   private static final double BUSY_APPENDS_PER_SECOND = 1000;
 
   private final ControllerContext context;
-  private final Steps steps;
+  private final StepExecutor steps;
   private final Map<Long, SlowStart> slowStartsByOperationId = new TreeMap<>();
 
   PartitionReconciler(ControllerContext context) {
@@ -125,7 +125,7 @@ final class PartitionReconciler {
                 Plan.PartitionMove::destinationGroupId, TreeMap::new, Collectors.toList()))
         .forEach(
             (groupId, moves) -> {
-              if (context.getFleet().getGroup(groupId).isCreated()) {
+              if (context.getNodeGroupTable().getGroup(groupId).isCreated()) {
                 released.addAll(
                     plan.createsGroup(groupId) || areSourcesBusy(groupId, moves)
                         ? slowStart.selectMoves(groupId, moves, context.scheduler().getNanoTime())

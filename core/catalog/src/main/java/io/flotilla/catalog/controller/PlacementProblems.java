@@ -1,9 +1,9 @@
 package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminResponse.ProblemKind;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.state.CatalogGroup;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -13,13 +13,14 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Finds the groups that one failure would stop, although all their voters are healthy. */
-record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersion) {
+record PlacementProblems(
+    NodeGroupTable nodeGroupTable, ProblemCollector problems, int formatVersion) {
   /** The fewest voters that keep a majority when one fails. */
   private static final int MIN_REPLICATION_FACTOR = 3;
 
   void addProblems() {
-    fleet.listGroups().forEach(this::addHostProblem);
-    int replicationFactor = fleet.getReplicationFactor();
+    nodeGroupTable.listGroups().forEach(this::addHostProblem);
+    int replicationFactor = nodeGroupTable.getReplicationFactor();
     if (replicationFactor < MIN_REPLICATION_FACTOR) {
       problems.addProblem(
           selectKind(ProblemKind.LOW_REPLICATION),
@@ -32,7 +33,7 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
       return;
     }
     List<String> zones =
-        fleet.listNodes().stream()
+        nodeGroupTable.listNodes().stream()
             .filter(node -> !node.retired())
             .map(node -> node.info().zone())
             .distinct()
@@ -48,13 +49,14 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
   private void addHostProblem(CatalogGroup group) {
     Map<String, Integer> nodeIdsByHost = new HashMap<>();
     for (Member voter : group.configuration().voters()) {
-      String host = fleet.getNode(voter.nodeId()).info().host();
+      String host = nodeGroupTable.getNode(voter.nodeId()).info().host();
       Integer otherNodeId = nodeIdsByHost.put(host, voter.nodeId());
       if (otherNodeId != null) {
         problems.addProblem(
             selectKind(ProblemKind.ZONE_DEPENDENCY),
             "The voters of %s on nodes %d and %d share host '%s', so they fail together. A rebalance separates them if another host has a node"
-                .formatted(Names.formatGroup(group.groupId()), otherNodeId, voter.nodeId(), host),
+                .formatted(
+                    NameFormatter.formatGroup(group.groupId()), otherNodeId, voter.nodeId(), host),
             problems.selectPartitionsOfGroup(group.groupId()),
             "flotilla rebalance --wait");
         return;
@@ -63,9 +65,10 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
   }
 
   private void addZoneProblem(String zone) {
-    Predicate<Member> isInZone = voter -> fleet.getNode(voter.nodeId()).info().zone().equals(zone);
+    Predicate<Member> isInZone =
+        voter -> nodeGroupTable.getNode(voter.nodeId()).info().zone().equals(zone);
     List<CatalogGroup> groups =
-        fleet.listGroups().stream()
+        nodeGroupTable.listGroups().stream()
             .filter(group -> !group.configuration().hasQuorum(isInZone.negate()))
             .toList();
     if (groups.isEmpty()) {
@@ -82,7 +85,7 @@ record PlacementProblems(Fleet fleet, ProblemCollector problems, int formatVersi
         "An outage of zone '%s' would leave no quorum in groups %s%s. Spread the voters of each over at least three zones"
             .formatted(
                 zone,
-                Names.formatList(groupIds),
+                NameFormatter.formatList(groupIds),
                 groupIds.contains(Topology.CATALOG_GROUP_ID) ? " (0 is the catalog)" : ""),
         problems.selectPartitionsOfGroups(new IntOpenHashSet(groupIds)),
         "flotilla node replace %d --with NODE_IN_ANOTHER_ZONE".formatted(voter.nodeId()));

@@ -3,7 +3,7 @@ package io.flotilla.catalog.controller;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.common.log.Topic;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -108,21 +108,21 @@ public final class ProblemCollector {
     String cause;
     if (2 * downIds.size() >= voterIds.size()) {
       cause =
-          "nodes %s are down. Start them; recover only if their disks are lost for good"
-              .formatted(Names.formatList(downIds));
+          "nodes %s are down. Start them; recover only if their disks are lost permanently"
+              .formatted(NameFormatter.formatList(downIds));
     } else if (!downIds.isEmpty()) {
       cause =
           ("an election is running, or a voter waits without a timeout for nodes %s, because its own"
                   + " disk can be outdated after a reboot or a restore. Start them, with empty"
-                  + " directories if their disks are lost for good. Recover only if the group has no"
+                  + " directories if their disks are lost permanently. Recover only if the group has no"
                   + " leader even then")
-              .formatted(Names.formatList(downIds));
+              .formatted(NameFormatter.formatList(downIds));
     } else {
       cause =
           ("an election is running, or most of nodes %s are unreachable, have lost their data, or"
                   + " have a disk of unknown age after a restore or the loss of a state directory."
                   + " If they reach each other and this lasts, only a recovery ends it")
-              .formatted(Names.formatList(voterIds));
+              .formatted(NameFormatter.formatList(voterIds));
     }
     boolean copying = remainingBytes > 0 && 2 * downIds.size() < voterIds.size();
     if (copying) {
@@ -132,11 +132,11 @@ public final class ProblemCollector {
     }
     addProblem(
         AdminResponse.ProblemKind.NO_LEADER,
-        "No leader in %s: %s".formatted(Names.formatGroup(groupId), cause),
+        "No leader in %s: %s".formatted(NameFormatter.formatGroup(groupId), cause),
         selectPartitionsOfGroup(groupId),
         copying
             ? "flotilla status --problems"
-            : Names.formatRecoveryCommand(groupId) + " --dry-run");
+            : NameFormatter.formatRecoveryCommand(groupId) + " --dry-run");
   }
 
   private void addNodeState(AdminResponse.NodeStatus node) {

@@ -1,7 +1,7 @@
 package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogOperation;
@@ -47,16 +47,26 @@ final class ProblemReporter {
             context.getPartitions()::getOwner,
             context.nodes()::isDown,
             this::sumRemainingCopyBytes);
-    new PlacementProblems(context.getFleet(), problems, messenger.getFormatVersion()).addProblems();
+    new PlacementProblems(context.getNodeGroupTable(), problems, messenger.getFormatVersion())
+        .addProblems();
     addRecoveryProblems(problems);
     addFullDisks(problems);
-    context.getFleet().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
-    context.getFleet().listNodes().forEach(node -> addHungStateDisk(problems, node.getNodeId()));
-    context.getFleet().listNodes().forEach(node -> addOutdatedRelease(problems, node));
+    context.getNodeGroupTable().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
+    context
+        .getNodeGroupTable()
+        .listNodes()
+        .forEach(node -> addHungStateDisk(problems, node.getNodeId()));
+    context.getNodeGroupTable().listNodes().forEach(node -> addOutdatedRelease(problems, node));
     addConsumerGroupLimits(problems);
-    context.getFleet().listNodes().forEach(node -> addProducerLimit(problems, node.getNodeId()));
-    context.getFleet().listNodes().forEach(node -> addDivergedReplicas(problems, node.getNodeId()));
-    context.getFleet().listGroups().forEach(group -> addVoterProblems(problems, group));
+    context
+        .getNodeGroupTable()
+        .listNodes()
+        .forEach(node -> addProducerLimit(problems, node.getNodeId()));
+    context
+        .getNodeGroupTable()
+        .listNodes()
+        .forEach(node -> addDivergedReplicas(problems, node.getNodeId()));
+    context.getNodeGroupTable().listGroups().forEach(group -> addVoterProblems(problems, group));
     context
         .getOperations()
         .listUnfinished()
@@ -65,7 +75,7 @@ final class ProblemReporter {
   }
 
   private long sumRemainingCopyBytes(int groupId) {
-    CatalogGroup group = context.getFleet().getGroup(groupId);
+    CatalogGroup group = context.getNodeGroupTable().getGroup(groupId);
     return group.configuration().listVoters().stream()
         .filter(voter -> context.isUp(voter.nodeId()))
         .mapToLong(voter -> status.getRemainingCopyBytes(group, voter))
@@ -84,7 +94,10 @@ final class ProblemReporter {
           partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
           "flotilla status --problems");
     }
-    context.getFleet().listDataGroups().forEach(group -> addIncompleteOnlyVoter(problems, group));
+    context
+        .getNodeGroupTable()
+        .listDataGroups()
+        .forEach(group -> addIncompleteOnlyVoter(problems, group));
     for (int nodeId : context.nodes().getAbsences().listAwaitedIds()) {
       problems.addProblem(
           AdminResponse.ProblemKind.RECOVERY_PENDING,
@@ -112,15 +125,15 @@ final class ProblemReporter {
       problems.addProblem(
           AdminResponse.ProblemKind.RECOVERY_PENDING,
           "The only voter of %s has segments that are damaged or not verified yet. If node %d keeps logging a corrupt one, no node has its bytes, and another recovery gives up the damaged blocks"
-              .formatted(Names.formatGroup(group.groupId()), voters.getFirst().nodeId()),
+              .formatted(NameFormatter.formatGroup(group.groupId()), voters.getFirst().nodeId()),
           problems.selectPartitionsOfGroup(group.groupId()),
-          Names.formatRecoveryCommand(group.groupId()) + " --dry-run");
+          NameFormatter.formatRecoveryCommand(group.groupId()) + " --dry-run");
     }
   }
 
   private void addDivergedReplicas(ProblemCollector problems, int nodeId) {
     for (NodeReport.DivergedReplica replica : context.nodes().listDivergedReplicas(nodeId)) {
-      String groupName = Names.formatGroup(replica.groupId());
+      String groupName = NameFormatter.formatGroup(replica.groupId());
       String cause =
           replica.isSuperseded()
               ? "After a rollback, %s was a second owner of partitions, whose records its recovery gives up"
@@ -144,7 +157,7 @@ final class ProblemReporter {
   }
 
   private void addFullDisks(ProblemCollector problems) {
-    for (CatalogNode node : context.getFleet().listNodes()) {
+    for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       int nodeId = node.getNodeId();
       if (!node.retired() && context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0)) {
         problems.addProblem(
@@ -212,7 +225,7 @@ final class ProblemReporter {
 
   private void addConsumerGroupLimits(ProblemCollector problems) {
     Map<Integer, Integer> usedPercents = new TreeMap<>();
-    for (CatalogNode node : context.getFleet().listNodes()) {
+    for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       usedPercents.putAll(context.nodes().getNearlyFullOffsetsPartitions(node.getNodeId()));
     }
     if (!usedPercents.isEmpty()) {
@@ -230,7 +243,7 @@ final class ProblemReporter {
     if (leader == null) {
       return;
     }
-    String name = Names.formatGroup(group.groupId());
+    String name = NameFormatter.formatGroup(group.groupId());
     IntPredicate partitions = problems.selectPartitionsOfGroup(group.groupId());
     int voterCount = group.configuration().voters().size();
     if (voterCount < group.initialVoters().size()) {
@@ -261,7 +274,7 @@ final class ProblemReporter {
 
   private @Nullable String findVoterProblem(
       CatalogGroup group, NodeMonitor.Leader leader, Member voter) {
-    if (context.getFleet().hasLostDirectory(voter) || leader.isRegressed(voter)) {
+    if (context.getNodeGroupTable().hasLostDirectory(voter) || leader.isRegressed(voter)) {
       return "has lost its data and is being rebuilt";
     }
     if (!leader.isCurrent(voter)) {

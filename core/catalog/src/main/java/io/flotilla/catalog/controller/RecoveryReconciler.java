@@ -30,7 +30,7 @@ import java.util.TreeMap;
 final class RecoveryReconciler {
   private final ControllerContext context;
   private final RecoveryTable recovery;
-  private final Steps steps;
+  private final StepExecutor steps;
   private final Messenger messenger;
   private final SearchTimeout searchTimeout = new SearchTimeout();
 
@@ -49,7 +49,7 @@ final class RecoveryReconciler {
     }
     // Only the previous release begins a recovery at format version 1, which cannot store a gap.
     boolean recovering = recovery.isRunning() && messenger.getFormatVersion() >= 2;
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       if (context.hasRecordedLeader(group)) {
         addVoter(group);
         if (!recovery.listSurvivorIds(group.groupId()).isEmpty()) {
@@ -62,7 +62,8 @@ final class RecoveryReconciler {
       }
     }
     if (recovering
-        && context.getFleet().listDataGroups().stream().allMatch(context::hasRecordedLeader)) {
+        && context.getNodeGroupTable().listDataGroups().stream()
+            .allMatch(context::hasRecordedLeader)) {
       steps.runStep(
           List.of("reconcile-ownership"),
           onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
@@ -75,7 +76,7 @@ final class RecoveryReconciler {
    */
   private void closeFormerMembers(NodeReport report) {
     for (NodeReport.Replica replica : report.replicas()) {
-      CatalogGroup group = context.getFleet().findGroup(replica.groupId());
+      CatalogGroup group = context.getNodeGroupTable().findGroup(replica.groupId());
       NodeReport.Leadership leadership = replica.leadership();
       if (group == null
           || group.groupId() == CATALOG_GROUP_ID
@@ -85,7 +86,7 @@ final class RecoveryReconciler {
         continue;
       }
       for (Member member : leadership.configuration().listVoters()) {
-        if (context.getFleet().isRemoved(group.groupId(), member.replicaId())) {
+        if (context.getNodeGroupTable().isRemoved(group.groupId(), member.replicaId())) {
           closeReplica(group.groupId(), member, /* supersededIds= */ List.of());
         }
       }
@@ -179,7 +180,7 @@ final class RecoveryReconciler {
   /** Sends each group its step, and continues for as long as all answer. */
   private void runRound(
       int fenceEpoch, Map<Integer, Recovery.Step> plannedSteps, Runnable onComplete) {
-    List<CatalogGroup> groups = context.getFleet().listDataGroups();
+    List<CatalogGroup> groups = context.getNodeGroupTable().listDataGroups();
     SortedMap<Integer, Recovery.Inventory> inventories = new TreeMap<>();
     IntSet pendingIds = IntOpenHashSet.toSet(groups.stream().mapToInt(CatalogGroup::groupId));
     for (CatalogGroup group : groups) {
@@ -217,7 +218,7 @@ final class RecoveryReconciler {
     if (steps.isStopped()
         || !recovery.isRunning()
         || fenceEpoch != recovery.getFenceEpoch()
-        || !context.getFleet().listDataGroups().stream()
+        || !context.getNodeGroupTable().listDataGroups().stream()
             .allMatch(group -> inventories.containsKey(group.groupId()))) {
       onComplete.run();
       return;
@@ -264,7 +265,8 @@ final class RecoveryReconciler {
         messenger.getFormatVersion() >= 3 ? planner.findSupersededPartitionIds() : Map.of();
     idsByGroup.forEach(
         (groupId, supersededIds) -> {
-          Configuration configuration = context.getFleet().getGroup(groupId).configuration();
+          Configuration configuration =
+              context.getNodeGroupTable().getGroup(groupId).configuration();
           configuration.listVoters().forEach(voter -> closeReplica(groupId, voter, supersededIds));
         });
     return !idsByGroup.isEmpty();

@@ -2,7 +2,7 @@ package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
@@ -72,7 +72,7 @@ final class RecoveryRequests {
     long minTerm = context.nodes().getLastLeaderTerm(request.group());
     ReplicaSurvey.surveyNodes(
         messenger,
-        context.getFleet().listNodes().stream().map(CatalogNode::info).toList(),
+        context.getNodeGroupTable().listNodes().stream().map(CatalogNode::info).toList(),
         request.group(),
         survey -> {
           try {
@@ -120,7 +120,7 @@ final class RecoveryRequests {
       outagesByGroup.clear();
       return List.of();
     }
-    return context.getFleet().listDataGroups().stream()
+    return context.getNodeGroupTable().listDataGroups().stream()
         .filter(
             group ->
                 context.nodes().findLeader(group.groupId()) == null
@@ -139,7 +139,9 @@ final class RecoveryRequests {
     return group
         .configuration()
         .hasQuorum(
-            voter -> context.isUp(voter.nodeId()) && !context.getFleet().hasLostDirectory(voter));
+            voter ->
+                context.isUp(voter.nodeId())
+                    && !context.getNodeGroupTable().hasLostDirectory(voter));
   }
 
   /** A restarted group elects no leader while its survivor copies segments. */
@@ -233,7 +235,7 @@ final class RecoveryRequests {
       callback.handleResponse(null);
       return;
     }
-    CatalogGroup group = context.getFleet().getGroup(groupId);
+    CatalogGroup group = context.getNodeGroupTable().getGroup(groupId);
     Configuration recorded = group.configuration();
     Member firstVoter = recorded.voters().getFirst();
     boolean repeated =
@@ -242,7 +244,7 @@ final class RecoveryRequests {
             || (recovery.includesGroup(groupId)
                 && recorded.voters().size() == 1
                 && context.isUp(firstVoter.nodeId())
-                && !context.getFleet().hasLostDirectory(firstVoter));
+                && !context.getNodeGroupTable().hasLostDirectory(firstVoter));
     Recovery.ReplicaPosition survivor = repeated ? null : survey.findSurvivor(minTerm);
     // The survey refuses the recovery of an only voter, unless that is damaged.
     boolean onlyVoter = survivor != null && recorded.voters().equals(List.of(survivor.member()));
@@ -315,7 +317,7 @@ final class RecoveryRequests {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"
-              .formatted(groupId, Names.formatList(plan.lostNodes()), plan.generation()));
+              .formatted(groupId, NameFormatter.formatList(plan.lostNodes()), plan.generation()));
     }
     survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
     if (survivor == null) {
@@ -352,7 +354,7 @@ final class RecoveryRequests {
 
   private Map<Integer, String> findExportDirectories(int groupId) {
     Map<Integer, String> directoriesByNode = new TreeMap<>();
-    for (CatalogNode node : context.getFleet().listNodes()) {
+    for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       context.nodes().listDivergedReplicas(node.getNodeId()).stream()
           .filter(replica -> replica.groupId() == groupId && replica.isSuperseded())
           .forEach(replica -> directoriesByNode.put(node.getNodeId(), replica.directory()));
@@ -364,7 +366,7 @@ final class RecoveryRequests {
   private void checkNodesAnswered(ReplicaSurvey survey, IntPredicate isRequired)
       throws RefusalException {
     List<Integer> silentIds =
-        context.getFleet().listNodes().stream()
+        context.getNodeGroupTable().listNodes().stream()
             .map(CatalogNode::getNodeId)
             .filter(nodeId -> !survey.hasAnswered(nodeId))
             .filter(isRequired::test)
@@ -373,7 +375,7 @@ final class RecoveryRequests {
       throw new RefusalException(
           AdminResponse.FailureKind.UNAVAILABLE,
           "Nodes %s can be running, but have not reported their replicas in time; try again"
-              .formatted(Names.formatList(silentIds)));
+              .formatted(NameFormatter.formatList(silentIds)));
     }
   }
 

@@ -9,7 +9,7 @@ import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogOperation;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -69,7 +69,7 @@ final class ReplacementScheduler {
     trackMissingReplicas();
     trackMaintenance();
     List<CatalogOperation> running = context.getOperations().listRunning();
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       if (leader == null || !group.isCreated()) {
         continue;
@@ -150,7 +150,7 @@ final class ReplacementScheduler {
   }
 
   private boolean hasLostData(Member member, NodeMonitor.Leader leader) {
-    return context.getFleet().hasLostDirectory(member)
+    return context.getNodeGroupTable().hasLostDirectory(member)
         || leader.isRegressed(member)
         || isMissing(member);
   }
@@ -167,7 +167,7 @@ final class ReplacementScheduler {
 
   private void trackMissingReplicas() {
     Map<Member, Long> missing = new HashMap<>();
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       for (Member member : group.configuration().listMembers()) {
         if (nodes.isUp(member.nodeId()) && nodes.findReplica(group.groupId(), member) == null) {
           missing.put(
@@ -183,7 +183,7 @@ final class ReplacementScheduler {
     lastMaintenanceNanos
         .values()
         .removeIf(nanos -> nowNanos - nanos >= context.tuning().blockingTimeoutNanos());
-    for (CatalogNode node : context.getFleet().listNodes()) {
+    for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       if (context.getMaintenance().isInMaintenance(node.getNodeId())) {
         lastMaintenanceNanos.put(node.getNodeId(), nowNanos);
       }
@@ -228,7 +228,7 @@ final class ReplacementScheduler {
 
   /** A recovery can continue a restored group on a node that was retired after the backup. */
   private boolean isOnRetiredNode(CatalogGroup group, Member voter) {
-    CatalogNode node = context.getFleet().findNode(voter.nodeId());
+    CatalogNode node = context.getNodeGroupTable().findNode(voter.nodeId());
     return node != null && node.retired() && nodes.findReplica(group.groupId(), voter) != null;
   }
 
@@ -252,7 +252,7 @@ final class ReplacementScheduler {
       int nodeId = move.targetNodeId();
       ExclusionReason reason = getPlacer().findExclusion(group, voter, nodeId);
       if (reason == null || (reason == ExclusionReason.DOWN && !context.hasTimedOut(nodeId))) {
-        return context.getFleet().getNode(nodeId).info();
+        return context.getNodeGroupTable().getNode(nodeId).info();
       }
       if (operation.spec() instanceof OperationSpec.ReplaceNode
           && (hasRecentMaintenance(nodeId) || reason == ExclusionReason.INSUFFICIENT_SPACE)) {
@@ -299,13 +299,13 @@ final class ReplacementScheduler {
    */
   private boolean redirectReplacement(
       CatalogGroup group, NodeMonitor.Leader leader, Member failed) {
-    Fleet fleet = context.getFleet();
+    NodeGroupTable nodeGroupTable = context.getNodeGroupTable();
     for (Replacement replacement : group.replacements()) {
-      String host = fleet.getNode(replacement.incoming().nodeId()).info().host();
+      String host = nodeGroupTable.getNode(replacement.incoming().nodeId()).info().host();
       if (!replacement.isAddition()
           && leader.isCurrent(replacement.outgoing())
           && !leader.isCurrent(failed)
-          && Collections.frequency(fleet.listOccupiedHosts(group, failed), host) == 1) {
+          && Collections.frequency(nodeGroupTable.listOccupiedHosts(group, failed), host) == 1) {
         redirections.put(
             replacement, new Replacement(failed, replacement.incoming(), Replacement.REPAIR));
         return true;
@@ -353,7 +353,7 @@ final class ReplacementScheduler {
 
   private boolean isOutage() {
     List<Integer> memberNodeIds =
-        context.getFleet().listGroups().stream()
+        context.getNodeGroupTable().listGroups().stream()
             .flatMap(group -> group.configuration().voters().stream())
             .map(Member::nodeId)
             .distinct()

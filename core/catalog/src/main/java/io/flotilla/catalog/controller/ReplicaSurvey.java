@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -65,7 +65,7 @@ public final class ReplicaSurvey {
         AdminResponse.FailureKind.REFUSED,
         "The plan for %s is outdated, because a leader, a survivor or the surviving log has changed: generation=%d plan_id=%s, and a new plan has generation=%d plan_id=%s. Check 'flotilla status', and begin again with a dry run"
             .formatted(
-                Names.formatGroup(plan.group()),
+                NameFormatter.formatGroup(plan.group()),
                 request.generation(),
                 request.planId(),
                 plan.generation(),
@@ -128,7 +128,9 @@ public final class ReplicaSurvey {
           AdminResponse.FailureKind.REFUSED,
           "Nodes %s are running with replicas of %s, but below format version %d. Restart them with the new release, and run 'flotilla upgrade finish'"
               .formatted(
-                  Names.formatList(outdatedIds), Names.formatGroup(groupId), MIN_FORMAT_VERSION));
+                  NameFormatter.formatList(outdatedIds),
+                  NameFormatter.formatGroup(groupId),
+                  MIN_FORMAT_VERSION));
     }
     Recovery.ReplicaPosition best =
         replicas.stream()
@@ -148,8 +150,8 @@ public final class ReplicaSurvey {
           AdminResponse.FailureKind.REFUSED,
           "There is no need to recover %s: its members on nodes %s form a quorum. Replace a lost member with 'flotilla node replace'"
               .formatted(
-                  Names.formatGroup(groupId),
-                  Names.formatList(CatalogState.listNodeIds(activeMembers))));
+                  NameFormatter.formatGroup(groupId),
+                  NameFormatter.formatList(CatalogState.listNodeIds(activeMembers))));
     }
     // A learner can answer later than its only voter, and so appear to be ahead of it.
     return replicas.stream()

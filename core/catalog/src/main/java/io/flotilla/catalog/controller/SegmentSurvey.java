@@ -76,7 +76,8 @@ final class SegmentSurvey implements SurvivingHistory.VoterSegments {
   void sendQueries(Consumer<Boolean> callback) {
     unsentQueriesByGroup.forEach(
         (groupId, queries) -> {
-          Configuration configuration = context.getFleet().getGroup(groupId).configuration();
+          Configuration configuration =
+              context.getNodeGroupTable().getGroup(groupId).configuration();
           complete &= configuration.hasQuorum(voter -> context.isUp(voter.nodeId()));
           surveyedVotersByGroup
               .computeIfAbsent(groupId, _ -> new LinkedHashSet<>())

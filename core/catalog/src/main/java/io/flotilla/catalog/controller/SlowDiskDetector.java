@@ -42,7 +42,7 @@ final class SlowDiskDetector {
   void reconcile() {
     long nowNanos = context.scheduler().getNanoTime();
     long thresholdNanos = getThresholdNanos();
-    for (CatalogNode node : context.getFleet().listNodes()) {
+    for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       int nodeId = node.getNodeId();
       long latencyNanos = sampleLatency(nodeId);
       if (latencyNanos >= thresholdNanos && exceedsPeers(nodeId, latencyNanos)) {
@@ -68,7 +68,7 @@ final class SlowDiskDetector {
   }
 
   private boolean isBehind(int nodeId) {
-    for (CatalogGroup group : context.getFleet().listGroups()) {
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
       for (Member voter : group.configuration().voters()) {
         if (voter.nodeId() == nodeId
@@ -106,7 +106,7 @@ final class SlowDiskDetector {
   /** Compares with the lower median, so that two slow members of three are both detected. */
   private boolean exceedsPeers(int nodeId, long latencyNanos) {
     long[] peerLatencies =
-        context.getFleet().listGroups().stream()
+        context.getNodeGroupTable().listGroups().stream()
             .map(group -> CatalogState.listNodeIds(group.configuration().voters()))
             .filter(nodeIds -> nodeIds.contains(nodeId))
             .flatMap(List::stream)

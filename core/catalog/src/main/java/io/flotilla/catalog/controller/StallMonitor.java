@@ -37,7 +37,7 @@ final class StallMonitor {
         .values()
         .removeIf(
             nanos -> nowNanos - nanos >= EXCLUSION_TIMEOUT_FACTOR * tuning.blockingTimeoutNanos());
-    for (CatalogNode node : state.getFleet().listNodes()) {
+    for (CatalogNode node : state.getNodeGroupTable().listNodes()) {
       if (reportsHungDisk(node.getNodeId())) {
         hungSinceNanos.putIfAbsent(node.getNodeId(), nowNanos);
       } else {
@@ -45,7 +45,7 @@ final class StallMonitor {
       }
     }
     Map<Member, Long> unresponsive = new HashMap<>();
-    for (CatalogGroup group : state.getFleet().listGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
       for (Member member : group.configuration().listMembers()) {
         if (leader != null

@@ -4,7 +4,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.consumer.OffsetsTopic;
@@ -34,9 +34,9 @@ final class StatusReporter {
   }
 
   AdminResponse.Status createStatus() {
-    Fleet fleet = context.getFleet();
+    NodeGroupTable nodeGroupTable = context.getNodeGroupTable();
     Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
-    fleet
+    nodeGroupTable
         .listGroups()
         .forEach(
             group ->
@@ -45,9 +45,9 @@ final class StatusReporter {
                     .listMembers()
                     .forEach(member -> replicaCounts.addTo(member.nodeId(), 1)));
     return StatusRecords.createStatus(
-        fleet.listGroups().stream().allMatch(this::isHealthy),
+        nodeGroupTable.listGroups().stream().allMatch(this::isHealthy),
         /* stale= */ false,
-        fleet.listNodes().stream()
+        nodeGroupTable.listNodes().stream()
             .map(
                 node ->
                     StatusRecords.createNodeStatus(
@@ -55,7 +55,7 @@ final class StatusReporter {
                         .withRelease(nodes.findRelease(node.getNodeId()))
                         .withRunning(findRunning(node)))
             .toList(),
-        fleet.listGroups().stream().map(this::describeGroup).toList());
+        nodeGroupTable.listGroups().stream().map(this::describeGroup).toList());
   }
 
   /** Returns the segment bytes that {@code voter} has to copy, repair or verify. */
@@ -131,7 +131,7 @@ final class StatusReporter {
   }
 
   private AdminResponse.NodeState getState(CatalogNode node) {
-    if (node.retired() && !context.getFleet().hasMemberOn(List.of(node.getNodeId()))) {
+    if (node.retired() && !context.getNodeGroupTable().hasMemberOn(List.of(node.getNodeId()))) {
       return AdminResponse.NodeState.RETIRED;
     }
     if (context.getMaintenance().isInMaintenance(node.getNodeId())) {
@@ -163,7 +163,7 @@ final class StatusReporter {
                         && !nodes.hasStalledDisk(voter.nodeId())
                         && leader.isCurrent(voter)
                         && getRemainingCopyBytes(group, voter) == 0
-                        && !context.getFleet().hasLostDirectory(voter));
+                        && !context.getNodeGroupTable().hasLostDirectory(voter));
   }
 
   private AdminResponse.GroupStatus describeGroup(CatalogGroup group) {

@@ -61,7 +61,7 @@ public final class TopicChanges {
     if (request.validateOnly() || pending.isEmpty()) {
       callback.handleResponse(evaluateChanges(state, request, heapErrors, extensionError));
     } else {
-      Steps steps = context.steps();
+      StepExecutor steps = context.steps();
       steps.commitPartitions(
           new CatalogCommand.ChangeTopics(
               pending, steps.getMessenger().getFormatVersion() >= 3, steps.getLeadershipId()),

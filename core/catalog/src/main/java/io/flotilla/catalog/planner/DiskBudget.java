@@ -31,7 +31,7 @@ final class DiskBudget {
         historyBytesByGroup.addTo(move.destinationGroupId(), getUncopiedBytes(operation, move));
       }
     }
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       int groupId = group.groupId();
       // Only the group knows the history of a cancelled move, and only a plan that of a future one.
       long historyBytes =
@@ -47,7 +47,7 @@ final class DiskBudget {
     var budget = new DiskBudget(state, measurements);
     for (CatalogOperation operation : state.getOperations().listUnfinished()) {
       for (Plan.ReplicaMove move : operation.getPlanOrEmpty().replicaMoves()) {
-        CatalogGroup group = state.getFleet().findGroup(move.groupId());
+        CatalogGroup group = state.getNodeGroupTable().findGroup(move.groupId());
         if (group != null && group.listFutureVoters().contains(move.outgoing())) {
           budget.reserveBytes(move.targetNodeId(), budget.getReplicaBytes(move.groupId()));
         }
@@ -77,7 +77,10 @@ final class DiskBudget {
   /** Returns what {@code move} adds to the pending bytes of its target. */
   long getAddedBytes(Plan.ReplicaMove move) {
     Replacement running =
-        state.getFleet().getGroup(move.groupId()).findReplacement(move.outgoing().replicaId());
+        state
+            .getNodeGroupTable()
+            .getGroup(move.groupId())
+            .findReplacement(move.outgoing().replicaId());
     return running != null && running.incoming().nodeId() == move.targetNodeId()
         ? 0
         : getReplicaBytes(move.groupId());

@@ -44,7 +44,7 @@ public final class HeapLimits {
     List<Integer> openGroupIds = state.listOpenGroupIds();
     Map<Integer, Double> hostedFractions = new HashMap<>();
     for (int groupId : openGroupIds) {
-      for (int nodeId : listNodeIds(state.getFleet().getGroup(groupId))) {
+      for (int nodeId : listNodeIds(state.getNodeGroupTable().getGroup(groupId))) {
         hostedFractions.merge(nodeId, 1.0 / openGroupIds.size(), Double::sum);
       }
     }
@@ -65,7 +65,7 @@ public final class HeapLimits {
 
   /** Returns the heap for the names of partitions in all unfinished moves. */
   public static long computeMaxMoveNameBytes(CatalogState state, Measurements measurements) {
-    return listNodeIds(state.getFleet().getGroup(Topology.CATALOG_GROUP_ID)).stream()
+    return listNodeIds(state.getNodeGroupTable().getGroup(Topology.CATALOG_GROUP_ID)).stream()
         .mapToLong(measurements::getMaxHeapBytes)
         .filter(heapBytes -> heapBytes > 0)
         .map(heapBytes -> heapBytes / 32)
@@ -74,7 +74,7 @@ public final class HeapLimits {
   }
 
   /** Refuses the first groups of a cluster whose nodes all have {@code heapBytes}. */
-  public static void checkFounding(long replicaCount, int nodeCount, long heapBytes)
+  public static void checkBootstrapRecord(long replicaCount, int nodeCount, long heapBytes)
       throws RefusalException {
     long maxCount = heapBytes / REPLICA_BYTES - 1;
     if (nodeCount > 0 && replicaCount > maxCount * nodeCount) {
@@ -104,7 +104,7 @@ public final class HeapLimits {
   private static SortedMap<Integer, Long> estimateBytes(CatalogState state, Plan plan) {
     Map<Integer, List<Integer>> nodeIdsByGroup = new HashMap<>();
     Map<Integer, Integer> partitionCounts = new HashMap<>();
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       nodeIdsByGroup.put(group.groupId(), listNodeIds(group));
       partitionCounts.put(group.groupId(), state.getPartitions().countOwnedBy(group.groupId()));
     }
@@ -122,7 +122,7 @@ public final class HeapLimits {
     }
     SortedMap<Integer, Long> bytesByNode = new TreeMap<>();
     long clusterBytes = CLUSTER_PARTITION_BYTES * state.getPartitions().getPartitionCount();
-    for (CatalogNode node : state.getFleet().listNodes()) {
+    for (CatalogNode node : state.getNodeGroupTable().listNodes()) {
       if (!node.retired()) {
         bytesByNode.put(node.getNodeId(), clusterBytes);
       }

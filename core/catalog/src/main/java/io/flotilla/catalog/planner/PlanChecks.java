@@ -43,25 +43,26 @@ final class PlanChecks {
     }
     // A group is deleted when its leader confirms that it holds nothing, or if it never had one.
     plan.droppedGroupIds().stream()
-        .filter(groupId -> state.getFleet().getGroup(groupId).isCreated())
+        .filter(groupId -> state.getNodeGroupTable().getGroup(groupId).isCreated())
         .forEach(groupIds::add);
     for (int groupId : groupIds) {
-      CatalogGroup group = state.getFleet().findGroup(groupId);
+      CatalogGroup group = state.getNodeGroupTable().findGroup(groupId);
       if (group != null && !group.configuration().hasQuorum(this::isAvailable)) {
         List<Member> missing =
             group.configuration().voters().stream().filter(v -> !isAvailable(v)).toList();
         throw new RefusalException(
             "The operation needs %s, which has no quorum: nodes %s are down or have lost their data; start them first, or if they are lost run '%s'"
                 .formatted(
-                    Names.formatGroup(groupId),
-                    Names.formatList(CatalogState.listNodeIds(missing)),
-                    Names.formatRecoveryCommand(groupId)));
+                    NameFormatter.formatGroup(groupId),
+                    NameFormatter.formatList(CatalogState.listNodeIds(missing)),
+                    NameFormatter.formatRecoveryCommand(groupId)));
       }
     }
   }
 
   private boolean isAvailable(Member member) {
-    return measurements.isUp(member.nodeId()) && !state.getFleet().hasLostDirectory(member);
+    return measurements.isUp(member.nodeId())
+        && !state.getNodeGroupTable().hasLostDirectory(member);
   }
 
   private void checkDiskSpace() throws RefusalException {
@@ -93,7 +94,7 @@ final class PlanChecks {
             state, measurements, budget, plan.retiredNodeIds(), plan.droppedGroupIds());
     Set<Integer> destinationIds = new HashSet<>();
     moves.forEach(move -> destinationIds.add(move.destinationGroupId()));
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       for (Member voter : group.configuration().voters()) {
         if (voter.nodeId() == nodeId && destinationIds.contains(group.groupId())) {
           NodeInfo successor = placer.findSuccessor(group, voter);
@@ -114,7 +115,7 @@ final class PlanChecks {
     plan.partitionMoves()
         .forEach(move -> byGroup.merge(move.destinationGroupId(), move.sizeBytes(), Long::sum));
     SortedMap<Integer, Long> byNode = new TreeMap<>();
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       long bytes = byGroup.getOrDefault(group.groupId(), 0L);
       group.listFutureVoters().forEach(voter -> byNode.merge(voter.nodeId(), bytes, Long::sum));
     }

@@ -22,7 +22,7 @@ public final class PlanSummary {
     for (Plan.NewGroup group : plan.newGroups()) {
       steps.add(
           "Create group %d on nodes %s"
-              .formatted(group.groupId(), Names.formatList(group.nodeIds())));
+              .formatted(group.groupId(), NameFormatter.formatList(group.nodeIds())));
     }
     SortedMap<Integer, Integer> counts = new TreeMap<>();
     plan.partitionMoves().forEach(move -> counts.merge(move.destinationGroupId(), 1, Integer::sum));
@@ -32,7 +32,7 @@ public final class PlanSummary {
       steps.add(
           "Move the replica of %s from node %d to node %d"
               .formatted(
-                  Names.formatGroup(move.groupId()),
+                  NameFormatter.formatGroup(move.groupId()),
                   move.outgoing().nodeId(),
                   move.targetNodeId()));
     }

@@ -4,10 +4,10 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.catalog.state.Fleet;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.InvariantViolationError;
@@ -24,29 +24,29 @@ public final class Planner {
   private static final double BYTES_PER_APPEND = 16 << 10;
 
   private final CatalogState state;
-  private final Fleet fleet;
+  private final NodeGroupTable nodeGroupTable;
   private final Measurements measurements;
   private final DiskBudget budget;
 
   private Planner(CatalogState state, Measurements measurements) {
     this.state = state;
-    this.fleet = state.getFleet();
+    this.nodeGroupTable = state.getNodeGroupTable();
     this.measurements = measurements;
     this.budget = DiskBudget.createForPlan(state, measurements);
   }
 
   /** Places the first data groups. Init has checked that there are enough hosts. */
-  public static CatalogCommand.Found planFounding(Founding founding) {
-    ReplicaPlacer placer = ReplicaPlacer.createForFounding(founding.nodes());
+  public static CatalogCommand.Found planBootstrap(BootstrapRecord bootstrapRecord) {
+    ReplicaPlacer placer = ReplicaPlacer.createForBootstrap(bootstrapRecord.nodes());
     List<List<Integer>> groupNodeIds = new ArrayList<>();
     try {
-      while (groupNodeIds.size() < founding.groupCount()) {
-        groupNodeIds.add(placer.placeGroup(founding.replicationFactor()));
+      while (groupNodeIds.size() < bootstrapRecord.groupCount()) {
+        groupNodeIds.add(placer.placeGroup(bootstrapRecord.replicationFactor()));
       }
     } catch (RefusalException e) {
       throw new InvariantViolationError("The founding cannot be placed: " + e.getMessage());
     }
-    return new CatalogCommand.Found(founding, groupNodeIds);
+    return new CatalogCommand.Found(bootstrapRecord, groupNodeIds);
   }
 
   public static Plan createPlan(CatalogState state, Measurements measurements, OperationSpec spec)
@@ -67,7 +67,7 @@ public final class Planner {
 
   private Plan planResize(OperationSpec.Resize resize) throws RefusalException {
     List<Integer> retiredIds = resize.retireNodes().stream().distinct().sorted().toList();
-    List<CatalogGroup> groups = fleet.listDataGroups();
+    List<CatalogGroup> groups = nodeGroupTable.listDataGroups();
     List<Integer> droppedIds =
         groups.stream()
             .sorted(
@@ -83,7 +83,9 @@ public final class Planner {
     List<Integer> keptIds = new ArrayList<>(listDataGroupIds());
     keptIds.removeAll(droppedIds);
     List<Integer> newIds = new ArrayList<>();
-    for (int groupId = fleet.getNextGroupId(); keptIds.size() < resize.groups(); groupId++) {
+    for (int groupId = nodeGroupTable.getNextGroupId();
+        keptIds.size() < resize.groups();
+        groupId++) {
       newIds.add(groupId);
       keptIds.add(groupId);
     }
@@ -132,15 +134,16 @@ public final class Planner {
           "Node %d cannot take replicas because it %s; choose another node"
               .formatted(targetId, reason.getDescription()));
     }
-    String host = fleet.getNode(targetId).info().host();
+    String host = nodeGroupTable.getNode(targetId).info().host();
     List<Integer> retiredIds = List.of(replace.node());
     List<Plan.ReplicaMove> moves = new ArrayList<>();
-    for (CatalogGroup group : fleet.listGroups()) {
+    for (CatalogGroup group : nodeGroupTable.listGroups()) {
       for (Member voter : listVotersOn(group, retiredIds)) {
         if (placer.findExclusion(group, voter, targetId) == ExclusionReason.SHARED_HOST) {
           throw new RefusalException(
               "Node %d cannot replace node %d: host '%s' already has a member of %s; choose a node on another host"
-                  .formatted(targetId, replace.node(), host, Names.formatGroup(group.groupId())));
+                  .formatted(
+                      targetId, replace.node(), host, NameFormatter.formatGroup(group.groupId())));
         }
         moves.add(createReplicaMove(group, voter, targetId));
       }
@@ -162,7 +165,7 @@ public final class Planner {
       ReplicaPlacer placer, List<Integer> retiredIds, List<Integer> droppedIds)
       throws RefusalException {
     List<Plan.ReplicaMove> moves = new ArrayList<>();
-    for (CatalogGroup group : fleet.listGroups()) {
+    for (CatalogGroup group : nodeGroupTable.listGroups()) {
       if (droppedIds.contains(group.groupId())) {
         continue;
       }
@@ -185,7 +188,7 @@ public final class Planner {
       throw new RefusalException(
           "No node can take the replica of %s from node %d: it needs a running node with space on a host without a member of that group%s; add a node first"
               .formatted(
-                  Names.formatGroup(group.groupId()),
+                  NameFormatter.formatGroup(group.groupId()),
                   voter.nodeId(),
                   placer.describeExclusions(group, voter)));
     }
@@ -204,7 +207,7 @@ public final class Planner {
   private List<Plan.ReplicaMove> balanceReplicas() {
     ReplicaPlacer placer = createPlacer(List.of(), List.of());
     List<Plan.ReplicaMove> moves = new ArrayList<>();
-    for (CatalogGroup group : fleet.listGroups()) {
+    for (CatalogGroup group : nodeGroupTable.listGroups()) {
       List<Member> voters = listMovableVoters(placer, group);
       voters.sort(Comparator.comparingInt(voter -> -placer.getReplicaCount(voter.nodeId())));
       for (Member voter : voters) {
@@ -217,13 +220,13 @@ public final class Planner {
       }
     }
     int highestCount =
-        fleet.listNodes().stream()
+        nodeGroupTable.listNodes().stream()
             .mapToInt(n -> placer.getReplicaCount(n.getNodeId()))
             .max()
             .orElse(0);
     // The fullest nodes give first, so that no node gives a replica and then needs one.
     for (int count = highestCount; count >= 2; count--) {
-      for (CatalogGroup group : fleet.listDataGroups()) {
+      for (CatalogGroup group : nodeGroupTable.listDataGroups()) {
         for (Member voter : listMovableVoters(placer, group)) {
           if (placer.getReplicaCount(voter.nodeId()) < count) {
             continue;
@@ -301,7 +304,7 @@ public final class Planner {
   }
 
   private List<Integer> listDataGroupIds() {
-    return fleet.listDataGroups().stream().map(CatalogGroup::groupId).toList();
+    return nodeGroupTable.listDataGroups().stream().map(CatalogGroup::groupId).toList();
   }
 
   private static List<Member> listVotersOn(CatalogGroup group, List<Integer> nodeIds) {

@@ -33,7 +33,7 @@ public final class ReplicaPlacer {
   private record Constraints(List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes) {}
 
   /** The founding nodes have just answered init, and store nothing. */
-  private static final class FoundingMeasurements implements Measurements {
+  private static final class BootstrapMeasurements implements Measurements {
     @Override
     public boolean isUp(int nodeId) {
       return true;
@@ -81,9 +81,9 @@ public final class ReplicaPlacer {
     }
   }
 
-  static ReplicaPlacer createForFounding(List<NodeInfo> nodes) {
+  static ReplicaPlacer createForBootstrap(List<NodeInfo> nodes) {
     CatalogState state = CatalogState.createEmpty();
-    var measurements = new FoundingMeasurements();
+    var measurements = new BootstrapMeasurements();
     return new ReplicaPlacer(state, measurements, new DiskBudget(state, measurements), nodes);
   }
 
@@ -101,13 +101,13 @@ public final class ReplicaPlacer {
       List<Integer> retiredNodeIds,
       List<Integer> droppedGroupIds) {
     List<NodeInfo> nodes =
-        state.getFleet().listNodes().stream()
+        state.getNodeGroupTable().listNodes().stream()
             .map(CatalogNode::info)
             .filter(node -> state.acceptsReplicas(node.nodeId()))
             .filter(node -> !retiredNodeIds.contains(node.nodeId()))
             .toList();
     var placer = new ReplicaPlacer(state, measurements, budget, nodes);
-    for (CatalogGroup group : state.getFleet().listDataGroups()) {
+    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
       if (!droppedGroupIds.contains(group.groupId())
           && !state.getOperations().isDraining(group.groupId())) {
         group.listFutureVoters().forEach(voter -> placer.replicaCounts.addTo(voter.nodeId(), 1));
@@ -147,7 +147,7 @@ public final class ReplicaPlacer {
   /** Returns the nodes for the new group {@code groupId} of a plan. */
   List<Integer> placePlannedGroup(int groupId) throws RefusalException {
     return chooseNodes(
-        state.getFleet().getReplicationFactor(),
+        state.getNodeGroupTable().getReplicationFactor(),
         budget.getReplicaBytes(groupId),
         /* checksZones= */ true);
   }
@@ -308,7 +308,8 @@ public final class ReplicaPlacer {
    * The host of the running replacement of {@code outgoing} is free: it has no second successor.
    */
   private Constraints createConstraints(CatalogGroup group, Member outgoing) {
-    List<String> hosts = new ArrayList<>(state.getFleet().listOccupiedHosts(group, outgoing));
+    List<String> hosts =
+        new ArrayList<>(state.getNodeGroupTable().listOccupiedHosts(group, outgoing));
     List<Member> voters = new ArrayList<>(group.listFutureVoters());
     Replacement running = group.findReplacement(outgoing.replicaId());
     voters.remove(running == null ? outgoing : running.incoming());
@@ -340,7 +341,7 @@ public final class ReplicaPlacer {
   }
 
   private NodeInfo getNode(int nodeId) {
-    return state.getFleet().getNode(nodeId).info();
+    return state.getNodeGroupTable().getNode(nodeId).info();
   }
 
   /** Uses up the largest zone and host first, so that the last groups still find different ones. */

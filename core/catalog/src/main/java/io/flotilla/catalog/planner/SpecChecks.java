@@ -25,7 +25,7 @@ public final class SpecChecks {
 
   public static void checkNodes(CatalogState state, List<Integer> nodeIds) throws RefusalException {
     for (int nodeId : nodeIds) {
-      if (state.getFleet().findNode(nodeId) == null) {
+      if (state.getNodeGroupTable().findNode(nodeId) == null) {
         throw createUnknownNodeRefusal(nodeId);
       }
     }
@@ -48,7 +48,7 @@ public final class SpecChecks {
         resolvePartitions(state, move);
         // A queued move can name a group that an earlier resize has yet to create, but IDs are not
         // reused.
-        if (move.toGroup() < state.getFleet().getNextGroupId()) {
+        if (move.toGroup() < state.getNodeGroupTable().getNextGroupId()) {
           checkDataGroup(state, move.toGroup());
         }
       }
@@ -63,7 +63,7 @@ public final class SpecChecks {
   }
 
   public static void checkDataGroup(CatalogState state, int groupId) throws RefusalException {
-    if (groupId == CATALOG_GROUP_ID || state.getFleet().findGroup(groupId) == null) {
+    if (groupId == CATALOG_GROUP_ID || state.getNodeGroupTable().findGroup(groupId) == null) {
       throw new RefusalException(
           AdminResponse.FailureKind.NOT_FOUND,
           "Group %d is not a data group; 'flotilla status' lists the groups".formatted(groupId));

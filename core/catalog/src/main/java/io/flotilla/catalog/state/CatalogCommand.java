@@ -2,8 +2,8 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.ChangeId;
-import io.flotilla.cluster.protocol.Founding;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
@@ -28,7 +28,8 @@ public sealed interface CatalogCommand {
 
   /** The first command. {@code groupNodeIds} has the nodes of data groups 1, 2, and so on. */
   @Tag(0x040ea762)
-  record Found(Founding founding, List<List<Integer>> groupNodeIds) implements CatalogCommand {}
+  record Found(BootstrapRecord bootstrapRecord, List<List<Integer>> groupNodeIds)
+      implements CatalogCommand {}
 
   /**
    * Adds a node or updates its description. Without {@code keepsRetirement}, a new directory ends a

@@ -2,7 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ public record CatalogOperation(
   CatalogOperation withOutcome(Outcome end) {
     OperationSpec summary =
         spec instanceof OperationSpec.Move(List<String> names, int toGroup)
-            ? new OperationSpec.Move(List.of(Names.formatList(names)), toGroup)
+            ? new OperationSpec.Move(List.of(NameFormatter.formatList(names)), toGroup)
             : spec;
     return new CatalogOperation(
         operationId, requestId, summary, submittedAtMillis, end.state(), null, handoff, end);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's replicated state. Only {@link #applyCommand} changes it. */
 public final class CatalogState {
   private record Snapshot(
-      Fleet.Snapshot fleet,
+      NodeGroupTable.Snapshot nodeGroupTable,
       PartitionTable.Snapshot partitions,
       OperationTable.Snapshot operations,
       TopicTable.Snapshot topics,
@@ -42,13 +42,13 @@ public final class CatalogState {
 
   private static final int MAX_DELETED_CREATION_COUNT = 10_000;
 
-  private final Fleet fleet;
+  private final NodeGroupTable nodeGroupTable;
   private final PartitionTable partitions;
   private final OperationTable operations;
   private final TopicTable topics;
   private final MaintenanceTable maintenance;
   private final RecoveryTable recovery;
-  private final FleetCommands fleetCommands;
+  private final NodeGroupCommands nodeGroupCommands;
   private final OperationCommands operationCommands;
 
   /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
@@ -62,13 +62,14 @@ public final class CatalogState {
   private int firstLeaderEpoch;
 
   private CatalogState(Snapshot snapshot) {
-    fleet = new Fleet(snapshot.fleet());
+    nodeGroupTable = new NodeGroupTable(snapshot.nodeGroupTable());
     partitions = new PartitionTable(snapshot.partitions());
     operations = new OperationTable(snapshot.operations());
     maintenance = new MaintenanceTable(snapshot.maintenance());
-    recovery = new RecoveryTable(snapshot.recovery(), fleet, partitions);
-    fleetCommands = new FleetCommands(fleet, partitions, operations);
-    operationCommands = new OperationCommands(fleet, partitions, operations, fleetCommands);
+    recovery = new RecoveryTable(snapshot.recovery(), nodeGroupTable, partitions);
+    nodeGroupCommands = new NodeGroupCommands(nodeGroupTable, partitions, operations);
+    operationCommands =
+        new OperationCommands(nodeGroupTable, partitions, operations, nodeGroupCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
     history = new ChangeHistory(snapshot.history());
@@ -82,7 +83,7 @@ public final class CatalogState {
   public static CatalogState createEmpty() {
     return new CatalogState(
         new Snapshot(
-            Fleet.Snapshot.EMPTY,
+            NodeGroupTable.Snapshot.EMPTY,
             PartitionTable.Snapshot.EMPTY,
             OperationTable.Snapshot.EMPTY,
             TopicTable.Snapshot.EMPTY,
@@ -105,7 +106,7 @@ public final class CatalogState {
   public Supplier<byte[]> captureSnapshot() {
     Snapshot snapshot =
         new Snapshot(
-            fleet.captureSnapshot(),
+            nodeGroupTable.captureSnapshot(),
             partitions.captureSnapshot(),
             operations.captureSnapshot(),
             topics.captureSnapshot(),
@@ -122,11 +123,11 @@ public final class CatalogState {
   }
 
   public boolean isFounded() {
-    return fleet.findGroup(CATALOG_GROUP_ID) != null;
+    return nodeGroupTable.findGroup(CATALOG_GROUP_ID) != null;
   }
 
-  public Fleet getFleet() {
-    return fleet;
+  public NodeGroupTable getNodeGroupTable() {
+    return nodeGroupTable;
   }
 
   public PartitionTable getPartitions() {
@@ -186,24 +187,24 @@ public final class CatalogState {
 
   /** Returns whether the node may get a new replica. */
   public boolean acceptsReplicas(int nodeId) {
-    return fleetCommands.acceptsReplicas(nodeId);
+    return nodeGroupCommands.acceptsReplicas(nodeId);
   }
 
   /** Returns the data groups that may get new partitions. */
   public List<Integer> listOpenGroupIds() {
-    return fleet.listDataGroups().stream()
+    return nodeGroupTable.listDataGroups().stream()
         .filter(group -> group.isCreated() && !operations.isDraining(group.groupId()))
         .map(CatalogGroup::groupId)
         .toList();
   }
 
   public Topology createTopology() {
-    List<CatalogNode> nodes = fleet.listNodes();
+    List<CatalogNode> nodes = nodeGroupTable.listNodes();
     return new Topology(
         topologyVersion,
         nodes.stream().map(CatalogNode::info).toList(),
         nodes.stream().filter(CatalogNode::retired).map(CatalogNode::getNodeId).toList(),
-        fleet.listGroups().stream()
+        nodeGroupTable.listGroups().stream()
             .map(
                 group ->
                     new Topology.Group(
@@ -211,7 +212,7 @@ public final class CatalogState {
                         listNodeIds(group.configuration().voters()),
                         listNodeIds(group.configuration().learners())))
             .toList(),
-        fleet.getNextGroupId(),
+        nodeGroupTable.getNextGroupId(),
         partitions.getIdLimit(),
         accessPolicy,
         topicsVersion,
@@ -229,14 +230,14 @@ public final class CatalogState {
       return;
     }
     switch (command) {
-      case CatalogCommand.Found c -> fleetCommands.foundCluster(c);
-      case CatalogCommand.RegisterNode c -> fleetCommands.registerNode(c);
-      case CatalogCommand.ReinstateNodes c -> fleetCommands.reinstateNodes(c);
-      case CatalogCommand.RecordConfiguration c -> fleetCommands.recordConfiguration(c);
-      case CatalogCommand.BeginReplacement c -> fleetCommands.beginReplacement(c);
-      case CatalogCommand.AbandonReplacement c -> fleetCommands.abandonReplacement(c);
-      case CatalogCommand.RecreateGroup c -> fleetCommands.recreateGroup(c);
-      case CatalogCommand.DeleteGroup c -> fleetCommands.deleteGroup(c.groupId());
+      case CatalogCommand.Found c -> nodeGroupCommands.foundCluster(c);
+      case CatalogCommand.RegisterNode c -> nodeGroupCommands.registerNode(c);
+      case CatalogCommand.ReinstateNodes c -> nodeGroupCommands.reinstateNodes(c);
+      case CatalogCommand.RecordConfiguration c -> nodeGroupCommands.recordConfiguration(c);
+      case CatalogCommand.BeginReplacement c -> nodeGroupCommands.beginReplacement(c);
+      case CatalogCommand.AbandonReplacement c -> nodeGroupCommands.abandonReplacement(c);
+      case CatalogCommand.RecreateGroup c -> nodeGroupCommands.recreateGroup(c);
+      case CatalogCommand.DeleteGroup c -> nodeGroupCommands.deleteGroup(c.groupId());
       case CatalogCommand.CreateTopics c -> createTopics(c);
       case CatalogCommand.ChangeTopics c -> changeTopics(c);
       case CatalogCommand.ConfirmDeletion c -> {
@@ -251,7 +252,7 @@ public final class CatalogState {
       case CatalogCommand.SubmitOperation c -> operations.submitOperation(c);
       case CatalogCommand.StartOperation c -> operationCommands.startOperation(c);
       case CatalogCommand.SetPaused c -> operationCommands.setPaused(c);
-      case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, fleet);
+      case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, nodeGroupTable);
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
       case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
@@ -272,7 +273,7 @@ public final class CatalogState {
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
       case CatalogCommand.ResumePartitions c -> recovery.resumePartitions(c);
-      case CatalogCommand.BeginAddition c -> fleetCommands.beginAddition(c);
+      case CatalogCommand.BeginAddition c -> nodeGroupCommands.beginAddition(c);
       case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
     }

@@ -77,10 +77,10 @@ public final class MaintenanceTable {
             && futureVoters.stream().filter(remains).count() > futureVoters.size() / 2);
   }
 
-  void setMaintenance(CatalogCommand.SetMaintenance command, Fleet fleet) {
+  void setMaintenance(CatalogCommand.SetMaintenance command, NodeGroupTable nodeGroupTable) {
     if (!command.enabled()) {
       command.nodeIds().forEach(maintenanceNodeIds::remove);
-    } else if (fleet.listGroups().stream()
+    } else if (nodeGroupTable.listGroups().stream()
         .allMatch(group -> keepsQuorum(group, command.nodeIds(), _ -> true))) {
       maintenanceNodeIds.addAll(command.nodeIds());
     }

@@ -8,20 +8,20 @@ import java.util.List;
 
 /** Validates and applies the commands that advance an operation. */
 final class OperationCommands {
-  private final Fleet fleet;
+  private final NodeGroupTable nodeGroupTable;
   private final PartitionTable partitions;
   private final OperationTable operations;
-  private final FleetCommands fleetCommands;
+  private final NodeGroupCommands nodeGroupCommands;
 
   OperationCommands(
-      Fleet fleet,
+      NodeGroupTable nodeGroupTable,
       PartitionTable partitions,
       OperationTable operations,
-      FleetCommands fleetCommands) {
-    this.fleet = fleet;
+      NodeGroupCommands nodeGroupCommands) {
+    this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     this.operations = operations;
-    this.fleetCommands = fleetCommands;
+    this.nodeGroupCommands = nodeGroupCommands;
   }
 
   void startOperation(CatalogCommand.StartOperation command) {
@@ -30,15 +30,15 @@ final class OperationCommands {
     if (operation == null || operation.state() != OperationState.PENDING || !isApplicable(plan)) {
       return;
     }
-    plan.newGroups().forEach(group -> fleet.addGroup(group.nodeIds()));
+    plan.newGroups().forEach(group -> nodeGroupTable.addGroup(group.nodeIds()));
     operations.putOperation(operation.withPlan(addMissingMoves(plan)));
   }
 
   private boolean isApplicable(Plan plan) {
-    int nextGroupId = fleet.getNextGroupId();
+    int nextGroupId = nodeGroupTable.getNextGroupId();
     for (Plan.NewGroup group : plan.newGroups()) {
       if (group.groupId() != nextGroupId++
-          || !group.nodeIds().stream().allMatch(fleetCommands::acceptsReplicas)) {
+          || !group.nodeIds().stream().allMatch(nodeGroupCommands::acceptsReplicas)) {
         return false;
       }
     }
@@ -50,7 +50,7 @@ final class OperationCommands {
   }
 
   private boolean isKept(int groupId) {
-    return fleet.findGroup(groupId) != null && !operations.isDraining(groupId);
+    return nodeGroupTable.findGroup(groupId) != null && !operations.isDraining(groupId);
   }
 
   /** Adds moves for the partitions that were created in a dropped group after planning. */
@@ -59,7 +59,7 @@ final class OperationCommands {
     IntSet plannedIds = new IntOpenHashSet();
     plan.partitionMoves().forEach(move -> plannedIds.add(move.partitionId()));
     List<CatalogGroup> keptGroups =
-        fleet.listDataGroups().stream()
+        nodeGroupTable.listDataGroups().stream()
             .filter(group -> !droppedIds.contains(group.groupId()))
             .toList();
     List<Plan.PartitionMove> moves = new ArrayList<>(plan.partitionMoves());
@@ -83,7 +83,7 @@ final class OperationCommands {
     IntSet requestedIds = new IntOpenHashSet(command.partitionIds());
     for (Plan.PartitionMove move : operation.getPlanOrEmpty().partitionMoves()) {
       if (requestedIds.contains(move.partitionId())
-          && fleet.getGroup(move.destinationGroupId()).isCreated()) {
+          && nodeGroupTable.getGroup(move.destinationGroupId()).isCreated()) {
         partitions.beginMove(
             move.partitionId(), move.destinationGroupId(), operation.operationId());
       }
@@ -116,11 +116,12 @@ final class OperationCommands {
     }
     if (state == OperationState.SUCCEEDED) {
       for (int nodeId : operation.getPlanOrEmpty().retiredNodeIds()) {
-        fleet.putNode(new CatalogNode(fleet.getNode(nodeId).info(), true));
+        nodeGroupTable.putNode(new CatalogNode(nodeGroupTable.getNode(nodeId).info(), true));
       }
     }
-    for (CatalogGroup group : fleet.listGroups()) {
-      fleet.putGroup(group.withoutReplacements(r -> r.operationId() == operation.operationId()));
+    for (CatalogGroup group : nodeGroupTable.listGroups()) {
+      nodeGroupTable.putGroup(
+          group.withoutReplacements(r -> r.operationId() == operation.operationId()));
     }
     operations.putOperation(operation.withOutcome(command.outcome()));
   }
@@ -131,8 +132,8 @@ final class OperationCommands {
       case SUCCEEDED ->
           operation.handoff() != null
               && plan.droppedGroupIds().stream()
-                  .allMatch(groupId -> fleet.findGroup(groupId) == null)
-              && !fleet.hasMemberOn(plan.retiredNodeIds());
+                  .allMatch(groupId -> nodeGroupTable.findGroup(groupId) == null)
+              && !nodeGroupTable.hasMemberOn(plan.retiredNodeIds());
       case FAILED -> operation.plan() == null;
       case CANCELLED -> true;
       case PENDING, RUNNING, PAUSED -> false;

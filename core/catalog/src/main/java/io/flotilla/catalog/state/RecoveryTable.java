@@ -34,7 +34,7 @@ public final class RecoveryTable {
     static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false);
   }
 
-  private final Fleet fleet;
+  private final NodeGroupTable nodeGroupTable;
   private final PartitionTable partitions;
   private final NavigableSet<Integer> groupIds;
   private final NavigableSet<Integer> readOnlyIds;
@@ -42,8 +42,8 @@ public final class RecoveryTable {
   private int fenceEpoch;
   private boolean epochsUnverified;
 
-  RecoveryTable(Snapshot snapshot, Fleet fleet, PartitionTable partitions) {
-    this.fleet = fleet;
+  RecoveryTable(Snapshot snapshot, NodeGroupTable nodeGroupTable, PartitionTable partitions) {
+    this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     fenceEpoch = snapshot.fenceEpoch();
     epochsUnverified = snapshot.epochsUnverified();
@@ -105,13 +105,13 @@ public final class RecoveryTable {
   }
 
   void beginRecovery(CatalogCommand.BeginRecovery command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group != null && group.configuration().index() < command.firstIndex()) {
       beginGeneration(
           group,
           new Configuration(
               command.firstIndex(),
-              List.of(fleet.createMember(command.nodeId())),
+              List.of(nodeGroupTable.createMember(command.nodeId())),
               List.of(),
               List.of()));
     }
@@ -119,7 +119,7 @@ public final class RecoveryTable {
 
   /** {@code configuration} has one voter. */
   void beginGeneration(CatalogGroup group, Configuration configuration) {
-    fleet.putGroup(
+    nodeGroupTable.putGroup(
         new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
     groupIds.add(group.groupId());
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
@@ -130,7 +130,8 @@ public final class RecoveryTable {
     groupIds.add(Topology.CATALOG_GROUP_ID);
     // Two recoveries from one backup differ only in their generation.
     long generation =
-        Recovery.getGeneration(fleet.getGroup(Topology.CATALOG_GROUP_ID).configuration().index());
+        Recovery.getGeneration(
+            nodeGroupTable.getGroup(Topology.CATALOG_GROUP_ID).configuration().index());
     fenceEpoch =
         Math.max(
             fenceEpoch, Math.clamp(generation * EPOCHS_PER_GENERATION, 0, Integer.MAX_VALUE / 2));

@@ -62,7 +62,7 @@ class PlannerTest {
     List<NodeInfo> nodes = StateBuilder.createNodes(nodeCount, nodesPerHost, zoneCount);
     int[] replicaCounts = new int[nodeCount];
     for (CatalogGroup group :
-        new StateBuilder(nodes, groupCount).state.getFleet().listDataGroups()) {
+        new StateBuilder(nodes, groupCount).state.getNodeGroupTable().listDataGroups()) {
       List<NodeInfo> members =
           group.initialVoters().stream().map(voter -> nodes.get(voter.nodeId() - 1)).toList();
       assertThat(members.stream().map(NodeInfo::host).distinct()).hasSize(3);
@@ -164,12 +164,12 @@ class PlannerTest {
   /** Returns the sorted zones of each group's voters after the replica moves of {@code plan}. */
   private static List<String> listZonesAfter(StateBuilder builder, Plan plan) {
     List<String> zonesByGroup = new ArrayList<>();
-    for (CatalogGroup group : builder.state.getFleet().listGroups()) {
+    for (CatalogGroup group : builder.state.getNodeGroupTable().listGroups()) {
       List<String> zones = new ArrayList<>();
       for (Member voter : group.configuration().voters()) {
         Plan.ReplicaMove move = plan.findReplicaMove(voter);
         int nodeId = move == null ? voter.nodeId() : move.targetNodeId();
-        zones.add(builder.state.getFleet().getNode(nodeId).info().zone());
+        zones.add(builder.state.getNodeGroupTable().getNode(nodeId).info().zone());
       }
       zonesByGroup.add(zones.stream().sorted().collect(Collectors.joining()));
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class CatalogStateTest {
   private final StateBuilder builder = new StateBuilder(StateBuilder.createNodes(7, 1, 1), 2);
   private final CatalogState state = builder.state;
-  private final Fleet fleet = state.getFleet();
+  private final NodeGroupTable nodeGroupTable = state.getNodeGroupTable();
   private final PartitionTable partitions = state.getPartitions();
 
   @Test
@@ -61,7 +61,7 @@ class CatalogStateTest {
     assertThat(state.getOperations().findOperation(operationId).plan().partitionMoves())
         .containsExactly(new Plan.PartitionMove(1, 1, 0));
     assertThat(partitions.countOwnedBy(2)).isEqualTo(1);
-    assertThat(fleet.findGroup(2)).isNotNull();
+    assertThat(nodeGroupTable.findGroup(2)).isNotNull();
   }
 
   @Test
@@ -74,7 +74,7 @@ class CatalogStateTest {
             operationId,
             new CatalogOperation.Outcome(OperationState.SUCCEEDED, 0, Progress.NONE, null)));
     assertThat(state.getOperations().isRunning(operationId)).isTrue();
-    assertThat(fleet.getNode(4).retired()).isFalse();
+    assertThat(nodeGroupTable.getNode(4).retired()).isFalse();
   }
 
   @Test
@@ -90,34 +90,38 @@ class CatalogStateTest {
 
     OperationSpec stored = state.getOperations().findOperation(operationId).spec();
     assertThat(stored.estimateNameBytes()).isLessThan(100);
-    assertThat(Names.formatSpec(stored)).isEqualTo(Names.formatSpec(move));
+    assertThat(NameFormatter.formatSpec(stored)).isEqualTo(NameFormatter.formatSpec(move));
   }
 
   @Test
   void replicaIsRemovedOnlyOnRecordedEvidence() {
-    List<Member> voters = fleet.getGroup(2).initialVoters();
+    List<Member> voters = nodeGroupTable.getGroup(2).initialVoters();
     Member outgoing = voters.getFirst();
     builder.apply(
         new CatalogCommand.BeginReplacement(2, outgoing.replicaId(), 5, Replacement.REPAIR));
-    assertThat(fleet.getGroup(2).replacements()).as("replacement onto an occupied host").isEmpty();
+    assertThat(nodeGroupTable.getGroup(2).replacements())
+        .as("replacement onto an occupied host")
+        .isEmpty();
 
     builder.apply(
         new CatalogCommand.BeginReplacement(2, outgoing.replicaId(), 7, Replacement.REPAIR));
-    Member incoming = fleet.getGroup(2).replacements().getFirst().incoming();
-    assertThat(fleet.isRemoved(2, incoming.replicaId())).isFalse();
-    assertThat(fleet.isRemoved(2, incoming.replicaId() + 1)).as("unissued replica ID").isFalse();
-    assertThat(fleet.isRemoved(3, 1)).as("unissued group ID").isFalse();
+    Member incoming = nodeGroupTable.getGroup(2).replacements().getFirst().incoming();
+    assertThat(nodeGroupTable.isRemoved(2, incoming.replicaId())).isFalse();
+    assertThat(nodeGroupTable.isRemoved(2, incoming.replicaId() + 1))
+        .as("unissued replica ID")
+        .isFalse();
+    assertThat(nodeGroupTable.isRemoved(3, 1)).as("unissued group ID").isFalse();
 
     List<Member> newVoters = List.of(incoming, voters.get(1), voters.get(2));
     var demoted =
         new CatalogCommand.RecordConfiguration(
             2, new Configuration(5, newVoters, List.of(), List.of(outgoing)));
     builder.apply(demoted);
-    assertThat(fleet.isRemoved(2, outgoing.replicaId())).isFalse();
+    assertThat(nodeGroupTable.isRemoved(2, outgoing.replicaId())).isFalse();
     builder.apply(
         new CatalogCommand.RecordConfiguration(
             2, new Configuration(6, newVoters, List.of(), List.of())));
     builder.apply(demoted);
-    assertThat(fleet.isRemoved(2, outgoing.replicaId())).isTrue();
+    assertThat(nodeGroupTable.isRemoved(2, outgoing.replicaId())).isTrue();
   }
 }

@@ -2,7 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.planner.Planner;
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.log.Retention;
 import io.flotilla.raft.Configuration;
@@ -20,9 +20,9 @@ public final class StateBuilder {
     List<Member> voters =
         IntStream.rangeClosed(1, 3).mapToObj(id -> new Member(id, id, id)).toList();
     apply(
-        Planner.planFounding(
-            new Founding(1, nodes, voters, groupCount, 3, FormatVersion.LATEST, "init")));
-    for (CatalogGroup group : state.getFleet().listGroups()) {
+        Planner.planBootstrap(
+            new BootstrapRecord(1, nodes, voters, groupCount, 3, FormatVersion.LATEST, "init")));
+    for (CatalogGroup group : state.getNodeGroupTable().listGroups()) {
       apply(
           new CatalogCommand.RecordConfiguration(
               group.groupId(), new Configuration(0, group.initialVoters(), List.of(), List.of())));

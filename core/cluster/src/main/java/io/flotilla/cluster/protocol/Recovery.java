@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The protocol that restarts a group which has lost its majority for good. Each recovery begins a
- * new generation of the group, whose log indexes and terms exceed all that the lost members can
+ * The protocol that restarts a group which has lost its majority permanently. Each recovery begins
+ * a new generation of the group, whose log indexes and terms exceed all that the lost members can
  * reach. See journal/group-recovery.md.
  */
 public final class Recovery {

@@ -11,7 +11,7 @@ import java.util.List;
  * @param version the catalog log index of the last change, or more once the catalog has lost
  *     entries; the higher version wins
  * @param groups the existing groups, the catalog included
- * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted for good
+ * @param nextGroupId a group with a lower ID that is not in {@code groups} is deleted permanently
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
  * @param topicsVersion the version of the last change to {@code topics}, or from format version 3
  *     on also to {@code accessPolicy}

@@ -78,7 +78,7 @@ final class AdoptionDriver {
    * others.
    */
   void discardReleases() {
-    List<Release> releases = List.copyOf(state.getLedger().getUndeliveredReleases());
+    List<Release> releases = List.copyOf(state.getMoveTable().getUndeliveredReleases());
     if (!releases.isEmpty()) {
       replica.propose(new GroupCommand.ConfirmRelease(releases).encode(), _ -> {});
     }
@@ -186,7 +186,7 @@ final class AdoptionDriver {
 
   private void deliverReleases() {
     Map<Integer, List<Release>> releasesByHolder =
-        state.getLedger().getUndeliveredReleases().stream()
+        state.getMoveTable().getUndeliveredReleases().stream()
             .collect(
                 Collectors.groupingBy(Release::holderGroupId, TreeMap::new, Collectors.toList()));
     releasesByHolder.forEach(

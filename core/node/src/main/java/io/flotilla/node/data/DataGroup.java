@@ -39,7 +39,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
   private final AppendQueue appends;
   private final HistoryCopier copier;
   private final LoadMeter loadMeter = new LoadMeter();
-  private final SealCourier courier;
+  private final ActivationSender activationSender;
   private final AgeDriver ages;
   private final RetentionDriver retention;
   private final IntArrayList changedPartitionIds = new IntArrayList();
@@ -61,7 +61,8 @@ public final class DataGroup implements HostedGroup, GroupListener {
     copier = new HistoryCopier(context, replica);
     ages = new AgeDriver(context, replica, this::getState);
     retention = new RetentionDriver(context, replica, this::getState, ages, catalog);
-    courier = new SealCourier(context, replica, this::getState, this::answerMoveRequests);
+    activationSender =
+        new ActivationSender(context, replica, this::getState, this::answerMoveRequests);
   }
 
   NodeContext getContext() {
@@ -88,8 +89,8 @@ public final class DataGroup implements HostedGroup, GroupListener {
     return copier;
   }
 
-  SealCourier getCourier() {
-    return courier;
+  ActivationSender getActivationSender() {
+    return activationSender;
   }
 
   LoadMeter getLoadMeter() {
@@ -135,7 +136,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
       copier.handleStateChange();
       if (drivers != null) {
         announceOwnershipChanges();
-        courier.deliverSeals();
+        activationSender.deliverSeals();
         answerMoveRequests();
       }
       changedPartitionIds.clear();
@@ -196,12 +197,12 @@ public final class DataGroup implements HostedGroup, GroupListener {
     context.getMetrics().recordElection();
     drivers =
         new LeaderDrivers(
-            new HandoffDriver(context, replica, state, courier),
+            new HandoffDriver(context, replica, state, activationSender),
             new AdoptionDriver(context, replica, state));
     state.getPartitions().forEach(partition -> changedPartitionIds.add(partition.getPartitionId()));
     announceOwnershipChanges();
     changedPartitionIds.clear();
-    courier.deliverSeals();
+    activationSender.deliverSeals();
   }
 
   @Override
@@ -318,7 +319,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
     copier.runMaintenance(state);
     ages.advanceAges();
     loadMeter.sampleLoad(state, replica.getAppliedIndex(), context.getNanoTime());
-    courier.deliverSeals();
+    activationSender.deliverSeals();
     // The ownerships of a suspended group can be outdated. A later owner can need the segments that
     // an expiry would delete, and the copies that an expiry or adoption would release.
     if (drivers != null && !state.getRecovery().isSuspended()) {
@@ -334,7 +335,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public Usage getUsage() {
-    long storedBytes = state.getLedger().getHeldBytes();
+    long storedBytes = state.getMoveTable().getHeldBytes();
     long remoteBytes = 0;
     for (OwnedPartition partition : state.getPartitions()) {
       storedBytes += partition.getLocalBytes();

@@ -12,7 +12,7 @@ import io.flotilla.node.data.DataEndpoints.CommandResult;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.partition.ProducerBase;
@@ -145,7 +145,7 @@ public final class DataRequestHandler {
             && !activate.handoffs().stream()
                 .allMatch(
                     handoff ->
-                        state.getRecovery().recognizesMove(handoff.move(), state.getLedger())));
+                        state.getRecovery().recognizesMove(handoff.move(), state.getMoveTable())));
   }
 
   static List<PartitionEpoch> convertMoves(List<GroupRequest.Move> moves) {
@@ -177,7 +177,7 @@ public final class DataRequestHandler {
     commitCommand(
         group,
         RecoveryTranslation.createCommand(
-            request, group.getState().getLedger(), group.getContext().getRoutes()),
+            request, group.getState().getMoveTable(), group.getContext().getRoutes()),
         inventory,
         responder);
     if (request.step() instanceof Recovery.Step.ReplaceHistories) {
@@ -198,9 +198,9 @@ public final class DataRequestHandler {
 
   private static GroupResponse describePartitions(DataGroup group, AdoptionDriver adoption) {
     GroupState state = group.getState();
-    MoveLedger ledger = state.getLedger();
+    MoveTable moveTable = state.getMoveTable();
     IntSet releasingIds = new IntOpenHashSet();
-    ledger
+    moveTable
         .getUndeliveredReleases()
         .forEach(release -> releasingIds.add(release.copy().partitionId()));
     List<GroupResponse.PartitionStatus> statuses = new ArrayList<>();
@@ -222,8 +222,8 @@ public final class DataRequestHandler {
     }
     return new GroupResponse.Partitions(
         statuses,
-        ledger.getHeldBytes(),
-        ledger.getHeldCopies().keySet().stream()
+        moveTable.getHeldBytes(),
+        moveTable.getHeldCopies().keySet().stream()
             .mapToInt(PartitionEpoch::partitionId)
             .distinct()
             .toArray(),
@@ -288,7 +288,7 @@ public final class DataRequestHandler {
     if (command instanceof GroupCommand.Prepare prepare) {
       List<GroupCommand.PreparedMove> prepared = new ArrayList<>();
       for (ProducerBase requested : prepare.bases()) {
-        ProducerBase stored = state.getLedger().findBase(requested.move().partitionId());
+        ProducerBase stored = state.getMoveTable().findBase(requested.move().partitionId());
         if (stored != null && stored.move().equals(requested.move())) {
           prepared.add(new GroupCommand.PreparedMove(stored.move(), stored.baseOffset()));
         }

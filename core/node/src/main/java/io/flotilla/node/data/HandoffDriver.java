@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Takes requested moves through Prepare and Seal, during one leadership of the source group. It
- * keeps nothing durable: the controller repeats its request, and {@link SealCourier} takes over
- * from the committed seal.
+ * keeps nothing durable: the controller repeats its request, and {@link ActivationSender} takes
+ * over from the committed seal.
  */
 final class HandoffDriver {
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
@@ -33,7 +33,7 @@ final class HandoffDriver {
   private final NodeContext context;
   private final Replica replica;
   private final GroupState state;
-  private final SealCourier courier;
+  private final ActivationSender activationSender;
 
   /** By destination group. A key is present exactly while one of its batches is in progress. */
   private final Map<Integer, SequencedSet<PartitionEpoch>> queuedMoves = new TreeMap<>();
@@ -42,11 +42,12 @@ final class HandoffDriver {
   private final List<WaitingRequest> requests = new ArrayList<>();
   private boolean stopped;
 
-  HandoffDriver(NodeContext context, Replica replica, GroupState state, SealCourier courier) {
+  HandoffDriver(
+      NodeContext context, Replica replica, GroupState state, ActivationSender activationSender) {
     this.context = context;
     this.replica = replica;
     this.state = state;
-    this.courier = courier;
+    this.activationSender = activationSender;
   }
 
   void startMoves(
@@ -94,13 +95,13 @@ final class HandoffDriver {
   }
 
   private MoveState getMoveState(PartitionEpoch move) {
-    if (state.getLedger().isOpen(move)) {
+    if (state.getMoveTable().isOpen(move)) {
       return MoveState.PENDING;
     }
-    if (!state.getLedger().isSealed(move)) {
+    if (!state.getMoveTable().isSealed(move)) {
       return MoveState.CANCELLED;
     }
-    return courier.isDelivered(move) ? MoveState.ACTIVATED : MoveState.SEALED;
+    return activationSender.isDelivered(move) ? MoveState.ACTIVATED : MoveState.SEALED;
   }
 
   private void prepareNextBatch(int destinationGroupId) {
@@ -138,7 +139,7 @@ final class HandoffDriver {
         && batchBytes < context.getTuning().maxEntryBytes()) {
       PartitionEpoch move = queue.removeFirst();
       OwnedPartition partition = state.findPartition(move.partitionId());
-      if (partition != null && state.getLedger().isOpen(move)) {
+      if (partition != null && state.getMoveTable().isOpen(move)) {
         bases.add(partition.createProducerBase(move));
         batchBytes += partition.getProducerStateBytes();
       }

@@ -170,7 +170,11 @@ final class HistoryCopier {
       }
       partition.getClosedSegments().forEach(localSegmentVisitor);
     }
-    state.getLedger().getHeldCopies().values().forEach(copy -> copy.forEach(localSegmentVisitor));
+    state
+        .getMoveTable()
+        .getHeldCopies()
+        .values()
+        .forEach(copy -> copy.forEach(localSegmentVisitor));
     return needs;
   }
 

@@ -15,7 +15,7 @@ import io.flotilla.node.context.ProducerBudget.Limits;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;
 import java.util.List;
 import java.util.Map;
@@ -144,9 +144,9 @@ final class ProducerLimiter {
 
   /** A repeated Prepare adds no rows, so that its own ones cannot block it. */
   long countAddedRows(GroupCommand.Prepare prepare) {
-    MoveLedger ledger = state.get().getLedger();
+    MoveTable moveTable = state.get().getMoveTable();
     return prepare.bases().stream()
-        .filter(base -> ledger.findBase(base.move().partitionId()) == null)
+        .filter(base -> moveTable.findBase(base.move().partitionId()) == null)
         .mapToLong(base -> base.producers().rowCount())
         .sum();
   }
@@ -200,7 +200,7 @@ final class ProducerLimiter {
     if (closed) {
       return;
     }
-    long currentRowCount = state.get().getLedger().countPreparedRows();
+    long currentRowCount = state.get().getMoveTable().countPreparedRows();
     for (OwnedPartition partition : state.get().getPartitions()) {
       currentRowCount += partition.getProducerCount();
     }

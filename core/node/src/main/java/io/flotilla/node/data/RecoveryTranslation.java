@@ -7,12 +7,12 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupRecoveryState;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.HistoryRange;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
-import io.flotilla.partition.RecoveryLedger;
 import io.flotilla.partition.RecoveryStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,7 +25,7 @@ final class RecoveryTranslation {
   private RecoveryTranslation() {}
 
   static GroupCommand createCommand(
-      GroupRequest.Reconcile request, MoveLedger ledger, RouteTable routes) {
+      GroupRequest.Reconcile request, MoveTable moveTable, RouteTable routes) {
     RecoveryStep step =
         switch (request.step()) {
           case Recovery.Step.Fence _ -> new RecoveryStep.Fence();
@@ -40,7 +40,7 @@ final class RecoveryTranslation {
                       // A duplicate request must not restore a partition that was deleted since.
                       .filter(
                           entry ->
-                              ledger.isOpen(
+                              moveTable.isOpen(
                                   new PartitionEpoch(entry.getKey(), request.fenceEpoch())))
                       .map(
                           entry ->
@@ -70,7 +70,7 @@ final class RecoveryTranslation {
 
   static GroupResponse createInventory(DataGroup group) {
     GroupState state = group.getState();
-    RecoveryLedger recovery = state.getRecovery();
+    GroupRecoveryState recovery = state.getRecovery();
     List<Recovery.Ownership> ownerships = new ArrayList<>();
     for (OwnedPartition partition : state.getPartitions()) {
       int partitionId = partition.getPartitionId();
@@ -95,7 +95,7 @@ final class RecoveryTranslation {
     }
     List<Recovery.Copy> copies = new ArrayList<>();
     state
-        .getLedger()
+        .getMoveTable()
         .getHeldCopies()
         .forEach(
             (copy, segments) ->
@@ -107,7 +107,7 @@ final class RecoveryTranslation {
                         segments)));
     List<Recovery.Seal> seals = new ArrayList<>();
     state
-        .getLedger()
+        .getMoveTable()
         .getSealedLogs()
         .forEach(
             (partitionId, log) ->
@@ -121,7 +121,7 @@ final class RecoveryTranslation {
     return new GroupResponse.Reconciled(
         new Recovery.Inventory(
             group.getReplica().getAppliedIndex(),
-            !state.getLedger().getUndeliveredHandoffs().isEmpty(),
+            !state.getMoveTable().getUndeliveredHandoffs().isEmpty(),
             recovery.getClosedEpoch(),
             recovery.isSuspended(),
             ownerships,
@@ -141,7 +141,7 @@ final class RecoveryTranslation {
               new OffsetRange(partition.getStartOffset(), partition.getEndOffset())));
     }
     state
-        .getLedger()
+        .getMoveTable()
         .getSealedLogs()
         .forEach(
             (partitionId, log) ->

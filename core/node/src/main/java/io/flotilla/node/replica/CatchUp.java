@@ -301,7 +301,7 @@ final class CatchUp {
     }
     host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
     if (Recovery.getGeneration(capture.lastEntry.index()) > 0 && replica.getAppliedIndex() == 0) {
-      new LeftoverSegments(context.getStore(), host, replica)
+      new OrphanSegmentCleaner(context.getStore(), host, replica)
           .deleteExcessCopies(
               capture.segments, new TermHistory(capture.termEnds, capture.lastEntry));
     }

@@ -68,7 +68,7 @@ public final class DiskVerifier {
             WITNESS_TIMEOUT_NANOS,
             () -> history.runs().getLast().contactNodeIds().forEach(this::detectRollback));
     lostVoterDetector.start();
-    new Witness(context, new WitnessedStarts(context, executor)).start();
+    new PeerProgressTable(context, new WitnessedStarts(context, executor)).start();
     reporter.start(
         nodeIds -> {
           nodeIds.forEach(this::detectRollback);
@@ -190,7 +190,7 @@ public final class DiskVerifier {
   }
 
   /** The witnesses can exit as soon as a replica votes, so their result is stored first. */
-  private void saveAttestation(Attestation attestation) {
+  private void saveAttestation(RollbackCheck attestation) {
     RunHistory updated = history;
     for (Replica replica : listAttestableReplicas()) {
       for (Member voter : replica.getRaft().listAwaitedVoters()) {
@@ -202,7 +202,7 @@ public final class DiskVerifier {
     saveHistory(updated, () -> applyAttestation(attestation));
   }
 
-  private void applyAttestation(Attestation attestation) {
+  private void applyAttestation(RollbackCheck attestation) {
     for (Replica replica : listAttestableReplicas()) {
       for (Member voter : replica.getRaft().listAwaitedVoters()) {
         if (attestation.excludesNode(voter.nodeId())) {
@@ -227,16 +227,16 @@ public final class DiskVerifier {
   }
 
   /** If a witness exposes a rollback, no replica is attestable when {@code callback} runs. */
-  private void queryWitnesses(List<Integer> nodeIds, Consumer<Attestation> callback) {
+  private void queryWitnesses(List<Integer> nodeIds, Consumer<RollbackCheck> callback) {
     context
         .getMessenger()
         .callAll(
             nodeIds,
-            Witness.GET_OBSERVATIONS,
-            new Witness.Query(context.getNodeInfo().directoryId()),
+            PeerProgressTable.GET_OBSERVATIONS,
+            new PeerProgressTable.Query(context.getNodeInfo().directoryId()),
             WITNESS_TIMEOUT_NANOS,
             observations -> {
-              var attestation = new Attestation(history, observations);
+              var attestation = new RollbackCheck(history, observations);
               if (comparableWithWitnesses && attestation.exposesRollback()) {
                 LOGGER.warn(
                     "A witness knows of writes that the data directory lacks, so its replicas vote"

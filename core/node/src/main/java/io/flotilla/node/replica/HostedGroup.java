@@ -98,7 +98,7 @@ public interface HostedGroup extends StateMachine {
   default void runMaintenance() {}
 
   /**
-   * On the leader: returns the index that a learner must have applied before it can vouch for all
+   * On the leader: returns the index that a learner must have applied before it can verify all
    * stored segments. It is above the applied index while an AdoptRange is unapplied.
    */
   default long getLastAdoptionIndex() {

@@ -22,18 +22,18 @@ import java.util.function.Consumer;
 final class OffsetListing {
   private final SegmentStore store;
   private final ReplicaHost host;
-  private final SetAsideReplicas setAsideReplicas;
+  private final QuarantinedReplicas quarantinedReplicas;
   private final List<Recovery.ReplicaOffsets> replicas = new ArrayList<>();
 
-  OffsetListing(SegmentStore store, ReplicaHost host, SetAsideReplicas setAsideReplicas) {
+  OffsetListing(SegmentStore store, ReplicaHost host, QuarantinedReplicas quarantinedReplicas) {
     this.store = store;
     this.host = host;
-    this.setAsideReplicas = setAsideReplicas;
+    this.quarantinedReplicas = quarantinedReplicas;
   }
 
   void listOffsets(Consumer<Recovery.NodeOffsets> responder) {
     host.listReplicas().forEach(this::addReplica);
-    var groupIds = new ArrayDeque<>(setAsideReplicas.listGroupIds());
+    var groupIds = new ArrayDeque<>(quarantinedReplicas.listGroupIds());
     groupIds.remove(CATALOG_GROUP_ID);
     addSetAsideReplicas(groupIds, responder);
   }
@@ -44,7 +44,7 @@ final class OffsetListing {
       responder.accept(new Recovery.NodeOffsets(replicas));
       return;
     }
-    setAsideReplicas.loadManifest(
+    quarantinedReplicas.loadManifest(
         groupIds.remove(),
         manifest -> {
           if (manifest != null) {

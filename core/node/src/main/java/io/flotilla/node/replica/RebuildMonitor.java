@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
-import io.flotilla.cluster.protocol.Founding;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.TopicService;
@@ -40,7 +40,7 @@ public final class RebuildMonitor {
   private final ReplicaHost host;
   private final Cluster cluster;
   private final TopicService catalog;
-  private final SetAsideReplicas setAsideReplicas;
+  private final QuarantinedReplicas quarantinedReplicas;
 
   /** Most retained segments belong to no known group, so one finding applies to all of them. */
   private boolean keepsFiles;
@@ -50,12 +50,12 @@ public final class RebuildMonitor {
       ReplicaHost host,
       Cluster cluster,
       TopicService catalog,
-      SetAsideReplicas setAsideReplicas) {
+      QuarantinedReplicas quarantinedReplicas) {
     this.context = context;
     this.host = host;
     this.cluster = cluster;
     this.catalog = catalog;
-    this.setAsideReplicas = setAsideReplicas;
+    this.quarantinedReplicas = quarantinedReplicas;
   }
 
   public void start() {
@@ -135,7 +135,7 @@ public final class RebuildMonitor {
 
   /** After a recovery, any retained segment can have records that the group has given up. */
   private boolean continuesSetAsideLog(Replica learner, TermHistory history) {
-    Recovery.ReplicaPosition local = setAsideReplicas.findPosition(learner.getGroupId());
+    Recovery.ReplicaPosition local = quarantinedReplicas.findPosition(learner.getGroupId());
     EntryId localEntry = local == null ? SegmentReferences.FIRST_ENTRY : local.lastEntry();
     return Recovery.getGeneration(history.lastEntry().index())
             == Recovery.getGeneration(localEntry.index())
@@ -183,7 +183,7 @@ public final class RebuildMonitor {
 
   /** Former members can have a quorum too, but in a configuration that precedes the local one. */
   private boolean confirmsDeparture(int groupId, Collection<Recovery.Inspection> inspections) {
-    Recovery.ReplicaPosition local = setAsideReplicas.findPosition(groupId);
+    Recovery.ReplicaPosition local = quarantinedReplicas.findPosition(groupId);
     List<Recovery.ReplicaPosition> replicas =
         inspections.stream()
             .flatMap(inspection -> Stream.ofNullable(inspection.replica()))
@@ -207,7 +207,7 @@ public final class RebuildMonitor {
   /** A replica that no recovery has seen can have records that its group lacks. */
   private void releaseGroup(int groupId) {
     if (groupId == Topology.CATALOG_GROUP_ID
-        || !setAsideReplicas.listGroupIds().contains(groupId)
+        || !quarantinedReplicas.listGroupIds().contains(groupId)
         || context.getMessenger().getFormatVersion() < 2
         || context.isGroupDeleted(groupId)) {
       finishRelease(groupId);
@@ -235,14 +235,14 @@ public final class RebuildMonitor {
     }
     LOGGER.info("Releasing retained segments: nodeId={} groupId={}", context.getNodeId(), groupId);
     // After a restart, the manifest leads to the same finding.
-    setAsideReplicas.discardReplica(groupId, /* keepsManifest= */ keepsFiles);
+    quarantinedReplicas.discardReplica(groupId, /* keepsManifest= */ keepsFiles);
     host.getCheckpointer().releaseRetainedSegments(List.of(groupId));
   }
 
   private Set<Integer> listRetainedGroups() {
     Set<Integer> groupIds =
         new TreeSet<>(host.getCheckpointer().getRegistry().retainedSegments().keySet());
-    groupIds.addAll(setAsideReplicas.listGroupIds());
+    groupIds.addAll(quarantinedReplicas.listGroupIds());
     return groupIds;
   }
 
@@ -254,7 +254,8 @@ public final class RebuildMonitor {
   }
 
   private boolean areDataGroupsRebuilt() {
-    return setAsideReplicas.listGroupIds().stream().allMatch(id -> id == Topology.CATALOG_GROUP_ID)
+    return quarantinedReplicas.listGroupIds().stream()
+            .allMatch(id -> id == Topology.CATALOG_GROUP_ID)
         && context.listDataGroupIds().stream().allMatch(this::isRebuilt);
   }
 
@@ -285,12 +286,12 @@ public final class RebuildMonitor {
   /** A recovered group has too few voters until its copies are complete. */
   private boolean isCompleteWithoutLocalNode(
       int groupId, int voterCount, List<Integer> memberNodeIds) {
-    Founding founding = cluster.findFounding();
-    return founding != null
+    BootstrapRecord bootstrapRecord = cluster.findBootstrapRecord();
+    return bootstrapRecord != null
         && voterCount
             >= (groupId == Topology.CATALOG_GROUP_ID
-                ? founding.catalogVoters().size()
-                : founding.replicationFactor())
+                ? bootstrapRecord.catalogVoters().size()
+                : bootstrapRecord.replicationFactor())
         && !memberNodeIds.contains(context.getNodeId());
   }
 }

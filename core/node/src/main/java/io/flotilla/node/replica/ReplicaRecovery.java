@@ -41,22 +41,28 @@ public final class ReplicaRecovery {
   private final NodeContext context;
   private final ReplicaHost host;
   private final Cluster cluster;
-  private final SetAsideReplicas setAsideReplicas;
-  private final SurvivorCopier copier;
+  private final QuarantinedReplicas quarantinedReplicas;
+  private final RecoverySegmentCopier copier;
 
   private ReplicaRecovery(
-      NodeContext context, ReplicaHost host, Cluster cluster, SetAsideReplicas setAsideReplicas) {
+      NodeContext context,
+      ReplicaHost host,
+      Cluster cluster,
+      QuarantinedReplicas quarantinedReplicas) {
     this.context = context;
     this.host = host;
     this.cluster = cluster;
-    this.setAsideReplicas = setAsideReplicas;
-    copier = new SurvivorCopier(context, host.getCheckpointer());
+    this.quarantinedReplicas = quarantinedReplicas;
+    copier = new RecoverySegmentCopier(context, host.getCheckpointer());
   }
 
   /** {@code host} has started. */
   public static void serveEndpoints(
-      NodeContext context, ReplicaHost host, Cluster cluster, SetAsideReplicas setAsideReplicas) {
-    ReplicaRecovery recovery = new ReplicaRecovery(context, host, cluster, setAsideReplicas);
+      NodeContext context,
+      ReplicaHost host,
+      Cluster cluster,
+      QuarantinedReplicas quarantinedReplicas) {
+    ReplicaRecovery recovery = new ReplicaRecovery(context, host, cluster, quarantinedReplicas);
     Messenger messenger = context.getMessenger();
     messenger.serve(
         Recovery.INSPECT,
@@ -72,11 +78,12 @@ public final class ReplicaRecovery {
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
             SegmentSearch.findSegments(
-                context, host, setAsideReplicas, request.queries(), responder));
+                context, host, quarantinedReplicas, request.queries(), responder));
     messenger.serve(
         Recovery.LIST_OFFSETS,
         (_, _, responder) ->
-            new OffsetListing(context.getStore(), host, setAsideReplicas).listOffsets(responder));
+            new OffsetListing(context.getStore(), host, quarantinedReplicas)
+                .listOffsets(responder));
     messenger.serve(
         Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
@@ -85,7 +92,7 @@ public final class ReplicaRecovery {
 
   private Recovery.Inspection inspectReplica(int groupId) {
     Replica replica = host.findReplica(groupId);
-    Recovery.ReplicaPosition position = setAsideReplicas.findPosition(groupId);
+    Recovery.ReplicaPosition position = quarantinedReplicas.findPosition(groupId);
     if (replica != null && replica.getAppliedIndex() > 0) {
       RaftStatus status = replica.getStatus();
       position =
@@ -151,12 +158,12 @@ public final class ReplicaRecovery {
         : new EntryId(entries.getLast().term(), entries.getLast().index());
   }
 
-  /** {@code intactPrefixes} is null until {@link SurvivorCopier} has finished. */
+  /** {@code intactPrefixes} is null until {@link RecoverySegmentCopier} has finished. */
   private void handleRequest(
       Recovery.RecoverReplica request,
       @Nullable List<SegmentInfo> intactPrefixes,
       Consumer<GroupResponse> responder) {
-    setAsideReplicas.loadManifest(
+    quarantinedReplicas.loadManifest(
         request.groupId(),
         setAside -> recoverReplica(request, setAside, intactPrefixes, responder));
   }

@@ -18,9 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * Verifies the segments of discarded replicas, and those with known damage, before a replica
- * vouches for them. They come from a disk that has failed once, and a download checks only the
- * bytes that it adds. A damaged one is repaired from a peer like any other, and passes in a later
- * round.
+ * verifies them. They come from a disk that has failed once, and a download checks only the bytes
+ * that it adds. A damaged one is repaired from a peer like any other, and passes in a later round.
  */
 final class ReuseVerifier {
   private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);

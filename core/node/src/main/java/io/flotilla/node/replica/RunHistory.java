@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The latest runs of a data directory, which a {@link Witness} can confirm or contradict.
+ * The latest runs of a data directory, which a {@link PeerProgressTable} can confirm or contradict.
  *
  * @param runs the oldest first
  * @param attestableReplicaIds the unverified replicas that can have lost writes only at the end of

@@ -16,8 +16,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Tells each {@link Witness} of this node its WAL position and its <em>contacts</em>: the nodes
- * that can rely on its next writes. The witnesses are the other members of its groups and the
+ * Tells each {@link PeerProgressTable} of this node its WAL position and its <em>contacts</em>: the
+ * nodes that can rely on its next writes. The witnesses are the other members of its groups and the
  * catalog's voters. A new contact, and the first write after an idle period, are reported before
  * any acknowledgment that they lead to.
  */
@@ -151,7 +151,7 @@ final class RunReporter {
     List<Integer> contactNodeIds = List.copyOf(contactNanosByNode.keySet());
     for (int nodeId : nodeIds) {
       var report =
-          new Witness.RunReport(
+          new PeerProgressTable.RunReport(
               context.getNodeInfo().directoryId(),
               startId,
               reportNumber,
@@ -160,7 +160,7 @@ final class RunReporter {
               idle && memberNodeIds.contains(nodeId));
       messenger.call(
           nodeId,
-          Witness.REPORT_RUN,
+          PeerProgressTable.REPORT_RUN,
           report,
           CONTACT_TIMEOUT_NANOS,
           response -> {

@@ -43,7 +43,7 @@ final class SegmentScan {
   static void scanSegment(
       NodeContext context, SegmentExtent segment, Pacing pacing, Consumer<Boolean> callback) {
     var scan = new SegmentScan(context, segment, pacing, callback);
-    // Buffered bytes would hide the damage to their file, on an idle node for good.
+    // Buffered bytes would hide the damage to their file, on an idle node permanently.
     context.getStore().evictFromMemory(List.of(segment.id()), scan::readFromStart);
   }
 

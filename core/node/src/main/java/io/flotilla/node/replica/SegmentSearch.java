@@ -46,7 +46,7 @@ final class SegmentSearch {
   static void findSegments(
       NodeContext context,
       ReplicaHost host,
-      SetAsideReplicas setAsideReplicas,
+      QuarantinedReplicas quarantinedReplicas,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
     Map<Integer, Set<SegmentId>> namedIdsByGroup = new HashMap<>();
@@ -56,7 +56,7 @@ final class SegmentSearch {
                 namedIdsByGroup
                     .computeIfAbsent(
                         query.groupId(),
-                        groupId -> collectNamedIds(host, setAsideReplicas, groupId))
+                        groupId -> collectNamedIds(host, quarantinedReplicas, groupId))
                     .contains(query.segment().id()));
   }
 
@@ -75,8 +75,8 @@ final class SegmentSearch {
   }
 
   private static Set<SegmentId> collectNamedIds(
-      ReplicaHost host, SetAsideReplicas setAsideReplicas, int groupId) {
-    if (setAsideReplicas.findPosition(groupId) != null) {
+      ReplicaHost host, QuarantinedReplicas quarantinedReplicas, int groupId) {
+    if (quarantinedReplicas.findPosition(groupId) != null) {
       return new HashSet<>(host.getCheckpointer().getRegistry().listRetainedSegments());
     }
     return SegmentReferences.collectNamedIds(Stream.ofNullable(host.findReplica(groupId)));

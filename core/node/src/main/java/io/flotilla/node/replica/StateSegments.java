@@ -33,7 +33,7 @@ public final class StateSegments {
         segments.add(active.capture());
       }
     }
-    state.getLedger().getHeldCopies().values().forEach(segments::addAll);
+    state.getMoveTable().getHeldCopies().values().forEach(segments::addAll);
     return segments;
   }
 

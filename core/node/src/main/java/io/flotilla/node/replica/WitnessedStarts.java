@@ -11,8 +11,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Stores the recent starts that the {@link Witness} has heard of from each node, the latest first.
- * A backup of this file can name any of them, so a node that repairs a rollback must learn of all.
+ * Stores the recent starts that the {@link PeerProgressTable} has heard of from each node, the
+ * latest first. A backup of this file can name any of them, so a node that repairs a rollback must
+ * learn of all.
  */
 final class WitnessedStarts {
   private static final Codec<Starts> CODEC = Codec.create(Starts.class);

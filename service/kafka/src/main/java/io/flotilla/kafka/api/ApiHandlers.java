@@ -42,7 +42,9 @@ public final class ApiHandlers {
     var policyMonitor = new PolicyMonitor(backend);
     return connection ->
         Authenticator.attachIfSecure(
-            new Client(connection, handlers, limits, authorizationCache), backend, policyMonitor);
+            new ClientSession(connection, handlers, limits, authorizationCache),
+            backend,
+            policyMonitor);
   }
 
   private ApiHandler createHandler(Api api) {

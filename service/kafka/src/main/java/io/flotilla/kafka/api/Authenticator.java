@@ -34,7 +34,7 @@ final class Authenticator {
   /** Lets the refusal reach the client, and slows the guessing of passwords. */
   private static final long FAILURE_CLOSE_DELAY_MILLIS = 250;
 
-  private final Client client;
+  private final ClientSession client;
   private final Connection connection;
   private final Channel channel;
   private final Backend backend;
@@ -48,7 +48,7 @@ final class Authenticator {
 
   private boolean refusalRecorded;
 
-  private Authenticator(Client client, Backend backend, PolicyMonitor monitor) {
+  private Authenticator(ClientSession client, Backend backend, PolicyMonitor monitor) {
     this.client = client;
     this.connection = client.connection;
     this.channel = connection.getChannel();
@@ -57,7 +57,8 @@ final class Authenticator {
   }
 
   /** Returns {@code client}, with an authenticator if its connection has TLS. */
-  static Client attachIfSecure(Client client, Backend backend, PolicyMonitor monitor) {
+  static ClientSession attachIfSecure(
+      ClientSession client, Backend backend, PolicyMonitor monitor) {
     Channel channel = client.connection.getChannel();
     if (channel.pipeline().get(SslHandler.class) != null) {
       var authenticator = new Authenticator(client, backend, monitor);

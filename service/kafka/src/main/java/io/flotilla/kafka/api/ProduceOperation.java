@@ -18,7 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class ProduceOperation extends PipelinedResponse {
   private static final int MAX_LIBRDKAFKA_VERSION = 10;
 
-  final Client client;
+  final ClientSession client;
   final short version;
   final int correlationId;
   final List<PartitionAppend> appends = new ArrayList<>(1);
@@ -42,7 +42,7 @@ final class ProduceOperation extends PipelinedResponse {
   }
 
   private ProduceOperation(
-      Client client,
+      ClientSession client,
       short version,
       int correlationId,
       Backend backend,

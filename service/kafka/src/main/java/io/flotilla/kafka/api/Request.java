@@ -23,7 +23,7 @@ import org.apache.kafka.common.protocol.Readable;
  *
  * @param frame positioned after the correlation ID; valid until the handler returns
  */
-record Request(Client client, Api api, short version, int correlationId, ByteBuf frame) {
+record Request(ClientSession client, Api api, short version, int correlationId, ByteBuf frame) {
   private static final int MAX_RESPONSE_HEADER_BYTES = 9;
 
   Connection getConnection() {

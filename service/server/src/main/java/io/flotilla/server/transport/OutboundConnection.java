@@ -73,7 +73,7 @@ final class OutboundConnection implements Connector.Callback {
     return true;
   }
 
-  /** Closes the connection for good if no frame was sent since the previous call. */
+  /** Closes the connection permanently if no frame was sent since the previous call. */
   boolean closeIfIdle() {
     if (used || !queue.isEmpty() || state == State.CONNECTING) {
       used = false;

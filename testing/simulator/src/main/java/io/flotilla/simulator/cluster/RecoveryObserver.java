@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.GroupRecoveryState;
 import io.flotilla.partition.OwnedPartition;
-import io.flotilla.partition.RecoveryLedger;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.BitSet;
@@ -84,7 +84,7 @@ public final class RecoveryObserver implements SendListener {
     for (Replica replica : sender.listReplicas()) {
       if (replica.getGroup() instanceof DataGroup group) {
         recordReadOnlyPartitions(replica);
-        RecoveryLedger recovery = group.getState().getRecovery();
+        GroupRecoveryState recovery = group.getState().getRecovery();
         if ((recovery.isSuspended() && suspendedMembers.add(replica.getMember()))
             || (recovery.getClosedEpoch() > 0 && closedMembers.add(replica.getMember()))) {
           survivorListener.accept(sender, replica);

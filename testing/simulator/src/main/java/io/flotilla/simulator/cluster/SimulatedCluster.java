@@ -82,7 +82,7 @@ public final class SimulatedCluster {
     return added;
   }
 
-  /** Switches {@code node} off for good without telling the cluster, and adds a spare. */
+  /** Switches {@code node} off permanently without telling the cluster, and adds a spare. */
   public void destroyNode(SimulatedNode node) {
     machineDestroyed = true;
     node.destroyMachine();

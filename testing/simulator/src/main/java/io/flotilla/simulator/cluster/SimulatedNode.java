@@ -155,7 +155,7 @@ public final class SimulatedNode {
     zone = newZone;
   }
 
-  /** Switches the machine off for good. */
+  /** Switches the machine off permanently. */
   public void decommission() {
     decommissioned = true;
     machine.losePower();

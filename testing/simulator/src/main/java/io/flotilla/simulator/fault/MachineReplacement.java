@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Follows the manual for a group whose running majority waits for a destroyed machine, because
- * nothing can vouch for a rebooted disk: starts that node ID with empty directories. No group may
+ * nothing can verify a rebooted disk: starts that node ID with empty directories. No group may
  * depend on a retired machine, and no node may wait although it has the evidence to continue.
  */
 final class MachineReplacement {

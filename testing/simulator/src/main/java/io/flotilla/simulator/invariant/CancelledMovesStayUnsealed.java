@@ -3,7 +3,7 @@ package io.flotilla.simulator.invariant;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.replica.Replica;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.simulator.checker.PromiseViolation;
@@ -25,20 +25,20 @@ final class CancelledMovesStayUnsealed implements Invariant {
     if (!(replica.getGroup() instanceof DataGroup group)) {
       return;
     }
-    MoveLedger ledger = group.getState().getLedger();
+    MoveTable moveTable = group.getState().getMoveTable();
     Set<PartitionEpoch> moves =
         cancelledMoves.computeIfAbsent(
             new GroupGeneration(
                 replica.getGroupId(), Recovery.getGeneration(replica.getAppliedIndex())),
             _ -> new LinkedHashSet<>());
     for (OwnedPartition partition : group.getState().getPartitions()) {
-      int highestEpoch = ledger.getHighestEpoch(partition.getPartitionId());
+      int highestEpoch = moveTable.getHighestEpoch(partition.getPartitionId());
       if (highestEpoch > partition.getOwnership().epoch()) {
         moves.add(new PartitionEpoch(partition.getPartitionId(), highestEpoch));
       }
     }
     for (PartitionEpoch move : moves) {
-      if (ledger.isSealed(move)) {
+      if (moveTable.isSealed(move)) {
         throw new PromiseViolation(
             "Cancelled move is sealed", "groupId=%d move=%s".formatted(replica.getGroupId(), move));
       }

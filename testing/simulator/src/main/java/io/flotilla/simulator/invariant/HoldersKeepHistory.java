@@ -3,7 +3,7 @@ package io.flotilla.simulator.invariant;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.HistoryRange;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -43,19 +43,21 @@ final class HoldersKeepHistory implements Invariant {
       return;
     }
     fenceEpoch = Math.max(fenceEpoch, group.getState().getRecovery().getClosedEpoch());
-    MoveLedger ledger = group.getState().getLedger();
+    MoveTable moveTable = group.getState().getMoveTable();
     group
         .getState()
         .getPartitions()
         .forEach(owned -> recordNeed(owned.getOwnership(), owned.getRemoteHistory()));
-    ledger.getUndeliveredHandoffs().forEach((move, handoff) -> recordNeed(move, handoff.history()));
+    moveTable
+        .getUndeliveredHandoffs()
+        .forEach((move, handoff) -> recordNeed(move, handoff.history()));
     var current = new Holder(replica.getGroupId(), replica.getAppliedIndex());
-    ledger.getHeldCopies().keySet().forEach(copy -> holders.putIfAbsent(copy, current));
+    moveTable.getHeldCopies().keySet().forEach(copy -> holders.putIfAbsent(copy, current));
     holders.forEach(
         (copy, holder) -> {
           if (holder.groupId == current.groupId
               && holder.appliedIndex <= current.appliedIndex
-              && !ledger.getHeldCopies().containsKey(copy)
+              && !moveTable.getHeldCopies().containsKey(copy)
               && isNeeded(copy)) {
             throw new PromiseViolation(
                 "Copy is released before its adoption",

@@ -3,7 +3,7 @@ package io.flotilla.simulator.invariant;
 import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.HistoryRange;
-import io.flotilla.partition.MoveLedger;
+import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.raft.Member;
@@ -59,7 +59,7 @@ final class RareStateCounter implements Invariant {
     if (replica.getGroup() instanceof DataGroup group) {
       group
           .getState()
-          .getLedger()
+          .getMoveTable()
           .getUndeliveredHandoffs()
           .forEach(
               (move, handoff) ->
@@ -70,14 +70,15 @@ final class RareStateCounter implements Invariant {
           .getPartitions()
           .forEach(
               partition ->
-                  inspectPartition(replica.getGroupId(), group.getState().getLedger(), partition));
+                  inspectPartition(
+                      replica.getGroupId(), group.getState().getMoveTable(), partition));
       groupIdsBySeal
           .keySet()
           .removeIf(move -> move.epoch() <= activatedEpochs.getOrDefault(move.partitionId(), 0));
     }
   }
 
-  private void inspectPartition(int groupId, MoveLedger ledger, OwnedPartition partition) {
+  private void inspectPartition(int groupId, MoveTable moveTable, OwnedPartition partition) {
     PartitionEpoch ownership = partition.getOwnership();
     activatedEpochs.merge(ownership.partitionId(), ownership.epoch(), Math::max);
     List<HistoryRange> history = partition.getRemoteHistory();
@@ -90,7 +91,7 @@ final class RareStateCounter implements Invariant {
         countOnce("move back to a holder", ownership);
       }
     }
-    if (!ledger.isOpen(new PartitionEpoch(ownership.partitionId(), ownership.epoch() + 1))) {
+    if (!moveTable.isOpen(new PartitionEpoch(ownership.partitionId(), ownership.epoch() + 1))) {
       countOnce("cancellation before the seal", ownership);
     }
   }

@@ -86,7 +86,7 @@ public final class TopicWorkload implements Workload {
     GroupState state = group.getState();
     return Stream.concat(
         state.getPartitions().stream().map(OwnedPartition::getOwnership),
-        state.getLedger().getHeldCopies().keySet().stream());
+        state.getMoveTable().getHeldCopies().keySet().stream());
   }
 
   private void createTopic() {

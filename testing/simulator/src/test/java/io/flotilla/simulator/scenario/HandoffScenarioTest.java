@@ -201,7 +201,7 @@ final class HandoffScenarioTest extends ScenarioBase {
     frames.replayFrames(releases);
     waitForCheckpoints();
 
-    assertThat(getState(SOURCE).getLedger().getHeldCopies()).isNotEmpty();
+    assertThat(getState(SOURCE).getMoveTable().getHeldCopies()).isNotEmpty();
   }
 
   @Test

@@ -96,7 +96,7 @@ class HistoryReplacementScenarioTest extends RecoveryScenarioBase {
     cluster.waitUntil(() -> findPartition(THIRD_GROUP).getRemoteHistory().isEmpty());
     moveOperationId = activateMove(DESTINATION);
     cluster.runFor(ofSeconds(3));
-    assertThat(getState(THIRD_GROUP).getLedger().getHeldCopies()).isEmpty();
+    assertThat(getState(THIRD_GROUP).getMoveTable().getHeldCopies()).isEmpty();
     crashNodes(cluster.listVoters(DESTINATION));
 
     if (recoversHolder) {

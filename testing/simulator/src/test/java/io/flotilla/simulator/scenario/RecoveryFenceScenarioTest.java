@@ -53,7 +53,7 @@ class RecoveryFenceScenarioTest extends RecoveryScenarioBase {
     frames.stopDropping();
     cluster.waitForSuccess(operationId);
 
-    assertThat(recovered.getLedger().getHeldCopies()).isEmpty();
+    assertThat(recovered.getMoveTable().getHeldCopies()).isEmpty();
   }
 
   @Test

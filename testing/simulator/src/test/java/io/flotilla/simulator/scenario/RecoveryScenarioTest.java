@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Groups that lose their majority for good, also in the middle of moves. */
+/** Groups that lose their majority permanently, also in the middle of moves. */
 class RecoveryScenarioTest extends RecoveryScenarioBase {
   private static final int ONLY_GROUP = 1;
 

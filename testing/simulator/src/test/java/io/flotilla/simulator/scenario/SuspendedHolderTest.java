@@ -35,6 +35,6 @@ final class SuspendedHolderTest extends RecoveryScenarioBase {
     resumePartitions();
 
     cluster.waitForSuccess(operationId);
-    cluster.waitUntil(() -> getState(SOURCE).getLedger().getHeldCopies().isEmpty());
+    cluster.waitUntil(() -> getState(SOURCE).getMoveTable().getHeldCopies().isEmpty());
   }
 }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
@@ -97,7 +97,7 @@ public final class GroupCommand {
   private static String formatPlan(AdminResponse.RecoveryPlan plan) {
     return "Recovery of %s: it continues on node %d, %s. Lost members: %s."
         .formatted(
-            Names.formatGroup(plan.group()),
+            NameFormatter.formatGroup(plan.group()),
             plan.node(),
             plan.hasReplica() ? "from that node's replica" : "EMPTY, because no replica survives",
             Formats.formatValue(plan.lostNodes()));
@@ -108,7 +108,7 @@ public final class GroupCommand {
       return "\nThe recovery waits for groups %s. Start their nodes that are down. For one without a leader whose nodes are lost or all run, continue with '%s'. 'flotilla status --problems' shows the causes."
           .formatted(
               Formats.formatValue(status.awaitedGroups()),
-              Names.formatRecoveryCommand(status.awaitedGroups().getFirst()));
+              NameFormatter.formatRecoveryCommand(status.awaitedGroups().getFirst()));
     }
     return formatPartitions(
             "may have lost appends and are read-only until 'flotilla partition resume'",

@@ -3,7 +3,7 @@ package io.flotilla.cli.admin;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
-import io.flotilla.catalog.planner.Names;
+import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import java.io.IOException;
@@ -49,7 +49,7 @@ public final class NodeCommand {
         admin
             .createConnection()
             .execute(new AdminRequest.ReinstateNodes(nodeIds), AdminResponse.Status.class),
-        "Nodes %s can take replicas again.".formatted(Names.formatList(nodeIds)));
+        "Nodes %s can take replicas again.".formatted(NameFormatter.formatList(nodeIds)));
   }
 
   @Command(

@@ -40,7 +40,7 @@ public final class DemoCommand implements Callable<Integer> {
         demo.cluster.getSecurity().enable();
       }
       demo.cluster.start(progress);
-      SeasonReport report = runSeason(demo, benchOptions, progress);
+      ResizeScenarioReport report = runSeason(demo, benchOptions, progress);
       output.printResult(report, report.formatText());
       if (!report.verification().passed()) {
         throw new CommandException("verification failed; the report lists the violations");
@@ -50,7 +50,8 @@ public final class DemoCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private SeasonReport runSeason(DemoCluster demo, BenchOptions benchOptions, Progress progress)
+  private ResizeScenarioReport runSeason(
+      DemoCluster demo, BenchOptions benchOptions, Progress progress)
       throws IOException, InterruptedException {
     var nodePool = new NodePool(demo.cluster, progress, options.prestartsNodes);
     nodePool.prestartNodes(options.getAddedNodeCount() + 1);
@@ -58,13 +59,13 @@ public final class DemoCommand implements Callable<Integer> {
         "Warming up: %,d appends/s from %,d clients to %,d partitions, with readers attached"
             .formatted(benchOptions.rate, benchOptions.clientCount, benchOptions.partitionCount));
     if (options.secure) {
-      benchOptions.credentials = SeasonSecurity.createLoadUser(demo.cluster);
+      benchOptions.credentials = ResizeScenarioSecurity.createLoadUser(demo.cluster);
     }
     benchOptions.historyFile = demo.getHistoryFile();
     BenchRun load = BenchRun.start(getBootstrapServers(demo), benchOptions);
     load.findDescriptorShortage()
         .ifPresent(message -> progress.printMessage("warning: " + message));
-    var season = new Season(options, demo.cluster, nodePool, load, progress);
+    var season = new ResizeScenario(options, demo.cluster, nodePool, load, progress);
     try {
       season.runPhases();
     } finally {
@@ -80,7 +81,7 @@ public final class DemoCommand implements Callable<Integer> {
             List.of(demo.getHistoryFile()),
             PartitionShare.ALL,
             options.maxLatency);
-    return new SeasonReport(
+    return new ResizeScenarioReport(
         options.coreCount,
         options.nodeCount,
         options.getGroupCount(),

@@ -95,7 +95,7 @@ final class SecurityIT {
   /** Older versions of librdkafka send a SCRAM nonce that deviates from the RFC. */
   @Test
   void kcatWorksWithScram() throws Exception {
-    assumeTrue(KcatSeasonIT.isKcatInstalled(), "kcat is not on PATH");
+    assumeTrue(KcatResizeScenarioIT.isKcatInstalled(), "kcat is not on PATH");
     List<String> command = new ArrayList<>(List.of("kcat", "-P", "-t", "orders"));
     for (String setting :
         List.of(

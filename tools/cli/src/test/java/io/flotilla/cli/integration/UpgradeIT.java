@@ -17,7 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A rolling upgrade under load. system-tests/compatibility/build-previous builds the earlier releases. */
+/**
+ * A rolling upgrade under load. system-tests/compatibility/build-previous builds the earlier
+ * releases.
+ */
 class UpgradeIT {
   private static final String CURRENT = TestCluster.LAUNCHER;
 
@@ -93,11 +96,14 @@ class UpgradeIT {
 
   private static String buildRelease(int formatVersion) throws Exception {
     Process build =
-        new ProcessBuilder("../../system-tests/compatibility/build-previous", String.valueOf(formatVersion))
+        new ProcessBuilder(
+                "../../system-tests/compatibility/build-previous", String.valueOf(formatVersion))
             .redirectError(Redirect.INHERIT)
             .start();
     String launcher = build.inputReader().readLine();
-    assertThat(build.waitFor()).as("exit status of system-tests/compatibility/build-previous").isZero();
+    assertThat(build.waitFor())
+        .as("exit status of system-tests/compatibility/build-previous")
+        .isZero();
     return launcher;
   }
 

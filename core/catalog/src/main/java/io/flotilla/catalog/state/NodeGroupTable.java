@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and groups of the catalog. */
-public final class Fleet {
+public final class NodeGroupTable {
   record Snapshot(
       List<CatalogNode> nodes,
       List<CatalogGroup> groups,
@@ -36,7 +36,7 @@ public final class Fleet {
   private int nextGroupId;
   private long nextReplicaId;
 
-  Fleet(Snapshot snapshot) {
+  NodeGroupTable(Snapshot snapshot) {
     snapshot.nodes().forEach(this::putNode);
     snapshot.groups().forEach(this::putGroup);
     nextGroupId = snapshot.nextGroupId();

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The season through the operator's commands, while one kcat produces and another consumes. */
-class KcatSeasonIT {
+class KcatResizeScenarioIT {
   private static final TestSize SIZE = TestSize.SELECTED;
   private static final int WRITES_PER_SECOND = 20;
 

@@ -1,7 +1,7 @@
 package io.flotilla.cli.server;
 
 import io.flotilla.cli.console.CommandException;
-import io.flotilla.kafka.floor.FloorCluster;
+import io.flotilla.kafka.floor.NoOpCluster;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
     name = "floor-server",
     hidden = true,
     description = "Acknowledge appends WITHOUT STORING THEM, as the lower bound of a benchmark.")
-public final class FloorServerCommand implements Callable<Integer> {
+public final class NoOpServerCommand implements Callable<Integer> {
   private static final int MAX_NODE_COUNT = 100;
 
   @Option(names = "--nodes", required = true, paramLabel = "N", description = "Listener count.")
@@ -29,7 +29,7 @@ public final class FloorServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     CommandException.checkRange("--nodes", nodeCount, 1, MAX_NODE_COUNT);
     CommandException.checkRange("--base-port", basePort, 1, 65536 - nodeCount);
-    try (var _ = FloorCluster.start(nodeCount, basePort)) {
+    try (var _ = NoOpCluster.start(nodeCount, basePort)) {
       Thread.sleep(Long.MAX_VALUE);
     }
     return 0;

@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** The operator's side of the season: it changes the cluster while {@link BenchRun} loads it. */
-final class Season {
+final class ResizeScenario {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String FIRST_PHASE = "steady";
 
@@ -42,13 +42,13 @@ final class Season {
   private final Progress progress;
   private final AdminConnection admin;
   private final CpuMeter cpuMeter;
-  private final List<SeasonReport.OperationResult> operations = new ArrayList<>();
-  private final List<SeasonReport.CpuUsage> cpuUsage = new ArrayList<>();
+  private final List<ResizeScenarioReport.OperationResult> operations = new ArrayList<>();
+  private final List<ResizeScenarioReport.CpuUsage> cpuUsage = new ArrayList<>();
 
   /** The nodes that the shrink retires. */
   private final List<LocalNode> addedNodes = new ArrayList<>();
 
-  Season(
+  ResizeScenario(
       DemoOptions options,
       LocalCluster cluster,
       NodePool nodePool,
@@ -76,11 +76,11 @@ final class Season {
     runPhase("final", () -> announcePhase("steady again, at the original size"));
   }
 
-  List<SeasonReport.OperationResult> getOperations() {
+  List<ResizeScenarioReport.OperationResult> getOperations() {
     return operations;
   }
 
-  List<SeasonReport.CpuUsage> getCpuUsage() {
+  List<ResizeScenarioReport.CpuUsage> getCpuUsage() {
     return cpuUsage;
   }
 
@@ -95,7 +95,7 @@ final class Season {
     waitUntil(end::isExpired);
     BenchProgress loadAtEnd = load.getProgress();
     cpuUsage.add(
-        SeasonReport.CpuUsage.computeUsage(
+        ResizeScenarioReport.CpuUsage.computeUsage(
             name,
             loadAtEnd.elapsedSeconds() - loadAtStart.elapsedSeconds(),
             cpuMeter.readTotalSeconds() - cpuSecondsAtStart,
@@ -113,7 +113,7 @@ final class Season {
 
   private void rotateCertificates() throws IOException, InterruptedException {
     announcePhase("the key and the certificate of every node, without a restart");
-    SeasonSecurity.rotateCertificates(cluster);
+    ResizeScenarioSecurity.rotateCertificates(cluster);
   }
 
   private void replaceLeaderNode() throws IOException, InterruptedException {
@@ -191,7 +191,7 @@ final class Season {
             current -> showLoad(" | " + Operations.formatProgress(current)));
     Operations.checkSucceeded(operation);
     operations.add(
-        SeasonReport.OperationResult.createResult(load.getProgress().phase(), operation));
+        ResizeScenarioReport.OperationResult.createResult(load.getProgress().phase(), operation));
     progress.printMessage(
         "  finished in %s, after copying %s"
             .formatted(

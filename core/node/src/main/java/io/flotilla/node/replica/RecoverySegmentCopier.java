@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * but it can be a learner without adopted history, be behind in copying remote history, or have
  * damaged files.
  */
-final class SurvivorCopier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SurvivorCopier.class);
+final class RecoverySegmentCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoverySegmentCopier.class);
 
   private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -55,7 +55,7 @@ final class SurvivorCopier {
   private final Set<Integer> busyGroupIds = new HashSet<>();
   private final Map<Integer, SearchTimeout> timeoutsByGroup = new HashMap<>();
 
-  SurvivorCopier(NodeContext context, Checkpointer checkpointer) {
+  RecoverySegmentCopier(NodeContext context, Checkpointer checkpointer) {
     this.context = context;
     this.checkpointer = checkpointer;
   }
@@ -127,7 +127,7 @@ final class SurvivorCopier {
       finishRound(round, parts);
       return;
     }
-    new BlockSalvage(
+    new IntactBlockCopier(
             context.getStore(),
             round.request.queries().get(index).segment(),
             local.prefixes().get(index),

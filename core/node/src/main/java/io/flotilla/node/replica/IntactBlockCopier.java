@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Copies the intact blocks that follow the damage of a survivor's segment. Each run of them becomes
  * a segment of its own, because a segment cannot have a gap.
  */
-final class BlockSalvage {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BlockSalvage.class);
+final class IntactBlockCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IntactBlockCopier.class);
 
   private final SegmentStore store;
   private final SegmentInfo segment;
@@ -35,7 +35,7 @@ final class BlockSalvage {
    * @param creationListener gets the ID of each new segment before its first write
    * @param callback gets the intact prefix, which can be empty, and then the new segments
    */
-  BlockSalvage(
+  IntactBlockCopier(
       SegmentStore store,
       SegmentInfo segment,
       @Nullable SegmentInfo prefix,

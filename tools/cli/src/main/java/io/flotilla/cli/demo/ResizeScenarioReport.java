@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a season. Its components, in snake case, are the JSON of {@code demo}. */
-record SeasonReport(
+record ResizeScenarioReport(
     int coreCount,
     int nodeCount,
     int groupCount,

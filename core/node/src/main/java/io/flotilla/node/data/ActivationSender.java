@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * Delivers committed seals to their destinations. The leader does so at once. A follower does so
  * when a seal stays undelivered, so the partition resumes even if the source loses its quorum.
  */
-final class SealCourier {
+final class ActivationSender {
   private static final long FOLLOWER_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   private static final class Delivery {
@@ -41,7 +41,7 @@ final class SealCourier {
   private final Map<PartitionEpoch, Delivery> deliveries = new LinkedHashMap<>();
   private boolean confirming;
 
-  SealCourier(
+  ActivationSender(
       NodeContext context,
       Replica replica,
       Supplier<GroupState> state,
@@ -56,11 +56,11 @@ final class SealCourier {
   boolean isDelivered(PartitionEpoch move) {
     Delivery delivery = deliveries.get(move);
     return (delivery != null && delivery.activated)
-        || !state.get().getLedger().getUndeliveredHandoffs().containsKey(move);
+        || !state.get().getMoveTable().getUndeliveredHandoffs().containsKey(move);
   }
 
   void deliverSeals() {
-    Map<PartitionEpoch, Handoff> handoffs = state.get().getLedger().getUndeliveredHandoffs();
+    Map<PartitionEpoch, Handoff> handoffs = state.get().getMoveTable().getUndeliveredHandoffs();
     deliveries.keySet().retainAll(handoffs.keySet());
     long nowNanos = context.getNanoTime();
     Map<Integer, List<Handoff>> batches = new TreeMap<>();

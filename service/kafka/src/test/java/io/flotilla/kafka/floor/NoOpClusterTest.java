@@ -13,7 +13,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-class FloorClusterTest {
+class NoOpClusterTest {
   @Test
   @Timeout(60)
   void acknowledgesEveryAppendAtOffsetZero() throws Exception {
@@ -22,7 +22,7 @@ class FloorClusterTest {
       port = probe.getLocalPort();
     }
     Map<String, Object> settings = Map.of("bootstrap.servers", "127.0.0.1:" + port);
-    try (var _ = FloorCluster.start(/* nodeCount= */ 1, port);
+    try (var _ = NoOpCluster.start(/* nodeCount= */ 1, port);
         var admin = Admin.create(settings);
         var producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {

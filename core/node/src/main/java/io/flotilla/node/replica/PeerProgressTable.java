@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * after its restart. Only their starts outlive the process. A witness that was down has missed
  * reports, so those starts can expose a rollback but confirm nothing.
  */
-final class Witness {
+final class PeerProgressTable {
   private static final int MAX_RUN_COUNT = 16;
   static final Endpoint<RunReport, Endpoint.Empty> REPORT_RUN =
       Endpoint.create("report-run", Lane.CONTROL, RunReport.class, Endpoint.Empty.class);
@@ -66,7 +66,7 @@ final class Witness {
   private final WitnessedStarts starts;
   private final Map<Integer, List<ObservedRun>> runsByNode = new TreeMap<>();
 
-  Witness(NodeContext context, WitnessedStarts starts) {
+  PeerProgressTable(NodeContext context, WitnessedStarts starts) {
     this.context = context;
     this.starts = starts;
     starts

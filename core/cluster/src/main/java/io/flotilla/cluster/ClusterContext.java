@@ -5,7 +5,7 @@ import io.flotilla.common.runtime.Scheduler;
 import java.util.random.RandomGenerator;
 
 /** What all parts of a {@link Cluster} share. {@code processId} is positive and random. */
-record NodeContext(
+record ClusterContext(
     ClusterOptions options,
     Messenger messenger,
     Scheduler scheduler,

@@ -7,100 +7,102 @@ import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 
 /** Validates and applies the commands that change nodes and groups. */
-final class FleetCommands {
-  private final Fleet fleet;
+final class NodeGroupCommands {
+  private final NodeGroupTable nodeGroupTable;
   private final PartitionTable partitions;
   private final OperationTable operations;
 
-  FleetCommands(Fleet fleet, PartitionTable partitions, OperationTable operations) {
-    this.fleet = fleet;
+  NodeGroupCommands(
+      NodeGroupTable nodeGroupTable, PartitionTable partitions, OperationTable operations) {
+    this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     this.operations = operations;
   }
 
   boolean acceptsReplicas(int nodeId) {
-    CatalogNode node = fleet.findNode(nodeId);
+    CatalogNode node = nodeGroupTable.findNode(nodeId);
     return node != null && !node.retired() && !operations.isRetiring(nodeId);
   }
 
   void foundCluster(CatalogCommand.Found command) {
     command
-        .founding()
+        .bootstrapRecord()
         .nodes()
-        .forEach(node -> fleet.putNode(new CatalogNode(node, /* retired= */ false)));
-    fleet.addCatalogGroup(command.founding().catalogVoters());
-    command.groupNodeIds().forEach(fleet::addGroup);
+        .forEach(node -> nodeGroupTable.putNode(new CatalogNode(node, /* retired= */ false)));
+    nodeGroupTable.addCatalogGroup(command.bootstrapRecord().catalogVoters());
+    command.groupNodeIds().forEach(nodeGroupTable::addGroup);
   }
 
   void registerNode(CatalogCommand.RegisterNode command) {
     NodeInfo info = command.node();
-    CatalogNode known = fleet.findNode(info.nodeId());
+    CatalogNode known = nodeGroupTable.findNode(info.nodeId());
     boolean retired =
         known != null
             && known.retired()
             && (command.keepsRetirement() || known.info().directoryId() == info.directoryId());
-    fleet.putNode(new CatalogNode(info, retired));
+    nodeGroupTable.putNode(new CatalogNode(info, retired));
   }
 
   void reinstateNodes(CatalogCommand.ReinstateNodes command) {
     for (int nodeId : command.nodeIds()) {
-      fleet.putNode(new CatalogNode(fleet.getNode(nodeId).info(), /* retired= */ false));
+      nodeGroupTable.putNode(
+          new CatalogNode(nodeGroupTable.getNode(nodeId).info(), /* retired= */ false));
     }
   }
 
   void recordConfiguration(CatalogCommand.RecordConfiguration command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     Configuration configuration = command.configuration();
     if (group != null
         && !configuration.isJoint()
         && configuration.index() > group.configuration().index()) {
-      fleet.putGroup(group.withConfiguration(configuration));
+      nodeGroupTable.putGroup(group.withConfiguration(configuration));
     }
   }
 
   void beginReplacement(CatalogCommand.BeginReplacement command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group == null || !group.isCreated() || !acceptsReplicas(command.targetNodeId())) {
       return;
     }
     Member outgoing = group.configuration().findMember(command.outgoingReplicaId());
-    String host = fleet.getNode(command.targetNodeId()).info().host();
+    String host = nodeGroupTable.getNode(command.targetNodeId()).info().host();
     if (outgoing != null
         && group.configuration().isVoter(outgoing)
         && group.findReplacement(outgoing.replicaId()) == null
-        && !fleet.listOccupiedHosts(group, outgoing).contains(host)
+        && !nodeGroupTable.listOccupiedHosts(group, outgoing).contains(host)
         && (command.operationId() == Replacement.REPAIR
             || operations.isRunning(command.operationId()))) {
-      Member incoming = fleet.createMember(command.targetNodeId());
-      fleet.putGroup(
+      Member incoming = nodeGroupTable.createMember(command.targetNodeId());
+      nodeGroupTable.putGroup(
           group.withReplacement(new Replacement(outgoing, incoming, command.operationId())));
     }
   }
 
   void beginAddition(CatalogCommand.BeginAddition command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group == null || !group.needsAddition() || !acceptsReplicas(command.targetNodeId())) {
       return;
     }
-    String host = fleet.getNode(command.targetNodeId()).info().host();
+    String host = nodeGroupTable.getNode(command.targetNodeId()).info().host();
     if (group.listMembers().stream()
-        .noneMatch(member -> fleet.getNode(member.nodeId()).info().host().equals(host))) {
-      Member incoming = fleet.createMember(command.targetNodeId());
-      fleet.putGroup(
+        .noneMatch(member -> nodeGroupTable.getNode(member.nodeId()).info().host().equals(host))) {
+      Member incoming = nodeGroupTable.createMember(command.targetNodeId());
+      nodeGroupTable.putGroup(
           group.withReplacement(new Replacement(incoming, incoming, Replacement.REPAIR)));
     }
   }
 
   void abandonReplacement(CatalogCommand.AbandonReplacement command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group != null) {
-      fleet.putGroup(
+      nodeGroupTable.putGroup(
           group.withoutReplacements(r -> r.incoming().replicaId() == command.incomingReplicaId()));
     }
   }
 
   void recreateGroup(CatalogCommand.RecreateGroup command) {
-    CatalogGroup group = fleet.findGroup(command.groupId());
+    CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group == null
         || group.isCreated()
         || group.groupId() == CATALOG_GROUP_ID
@@ -108,10 +110,11 @@ final class FleetCommands {
         || !command.nodeIds().stream().allMatch(this::acceptsReplicas)) {
       return;
     }
-    fleet.removeGroup(group.groupId());
+    nodeGroupTable.removeGroup(group.groupId());
     Plan.NewGroup substitute =
-        new Plan.NewGroup(fleet.addGroup(command.nodeIds()), command.nodeIds());
-    fleet.recordSubstitute(group.groupId(), substitute.groupId(), command.persistsSubstitute());
+        new Plan.NewGroup(nodeGroupTable.addGroup(command.nodeIds()), command.nodeIds());
+    nodeGroupTable.recordSubstitute(
+        group.groupId(), substitute.groupId(), command.persistsSubstitute());
     for (CatalogOperation operation : operations.listUnfinished()) {
       if (operation.plan() != null) {
         operations.putOperation(
@@ -122,7 +125,7 @@ final class FleetCommands {
 
   void deleteGroup(int groupId) {
     if (operations.isDraining(groupId) && partitions.isUnused(groupId)) {
-      fleet.removeGroup(groupId);
+      nodeGroupTable.removeGroup(groupId);
       partitions.forgetMovesTo(groupId);
     }
   }

@@ -26,12 +26,12 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 
 /** The steps that {@code --secure} adds to a season. */
-final class SeasonSecurity {
+final class ResizeScenarioSecurity {
   private static final String LOAD_USER = "payments";
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private SeasonSecurity() {}
+  private ResizeScenarioSecurity() {}
 
   /** Creates a SCRAM user without a role, whose ACLs cover only the topic of the load. */
   static Credentials createLoadUser(LocalCluster cluster) throws InterruptedException {

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The wording of messages for operators. */
-public final class Names {
+public final class NameFormatter {
   private static final int MAX_LISTED_COUNT = 8;
 
-  private Names() {}
+  private NameFormatter() {}
 
   public static String formatGroup(int groupId) {
     return groupId == CATALOG_GROUP_ID ? "the catalog" : "group " + groupId;

@@ -10,7 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads the partitions evenly over the nodes. Each node is a group of one, with its own ID. */
-record FloorView(List<Broker> brokers, Map<String, Topic> topics) implements ClusterView {
+record NoOpView(List<Broker> brokers, Map<String, Topic> topics) implements ClusterView {
   @Override
   public long getClusterId() {
     return 1;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a data group remembers of recoveries, its own and those of others, and how it applies them.
  */
-public final class RecoveryLedger {
+public final class GroupRecoveryState {
   /** Exceeds the elections that the lost members of a group can have held unnoticed. */
   private static final int LEADER_EPOCH_MARGIN = 1 << 16;
 
@@ -33,7 +33,7 @@ public final class RecoveryLedger {
   record Target(
       int groupId,
       Int2ObjectMap<OwnedPartition> partitions,
-      MoveLedger ledger,
+      MoveTable moveTable,
       SegmentStore store,
       long term,
       long clockMillis,
@@ -57,7 +57,7 @@ public final class RecoveryLedger {
    */
   private final Int2LongMap lostBelowOffsets;
 
-  RecoveryLedger(State state) {
+  GroupRecoveryState(State state) {
     fenceEpoch = state.fenceEpoch;
     closedEpoch = state.closedEpoch;
     resumedEpoch = state.resumedEpoch;
@@ -109,10 +109,10 @@ public final class RecoveryLedger {
    * Returns whether {@code move} is addressed to this generation of the group, which then has its
    * Prepare, its outcome, or the fence of the recovery that lost them.
    */
-  public boolean recognizesMove(PartitionEpoch move, MoveLedger ledger) {
-    ProducerBase base = ledger.findBase(move.partitionId());
+  public boolean recognizesMove(PartitionEpoch move, MoveTable moveTable) {
+    ProducerBase base = moveTable.findBase(move.partitionId());
     return (base != null && base.move().equals(move))
-        || !ledger.isOpen(move)
+        || !moveTable.isOpen(move)
         || move.epoch() <= (suspended ? fenceEpoch : closedEpoch);
   }
 
@@ -144,9 +144,9 @@ public final class RecoveryLedger {
   }
 
   /** A seal in the surviving log may never have committed, so it is not delivered. */
-  void suspendGroup(MoveLedger ledger) {
+  void suspendGroup(MoveTable moveTable) {
     suspended = true;
-    ledger.undeliveredHandoffs.clear();
+    moveTable.undeliveredHandoffs.clear();
   }
 
   /**
@@ -179,7 +179,7 @@ public final class RecoveryLedger {
       case RecoveryStep.Fence _ -> {}
       case RecoveryStep.CloseMoves _ -> {
         closedEpoch = fenceEpoch;
-        target.ledger.bases.values().removeIf(base -> base.move().epoch() <= closedEpoch);
+        target.moveTable.bases.values().removeIf(base -> base.move().epoch() <= closedEpoch);
       }
       case RecoveryStep.RaiseLeaderEpochs raise ->
           raise.minLeaderEpochs().forEach((id, epoch) -> raiseLeaderEpoch(id, epoch, target));
@@ -211,7 +211,7 @@ public final class RecoveryLedger {
       }
       long lostBelowOffset = lostBelowOffsets.remove(partitionId);
       if (partition != null && lostBelowOffset > 0 && !partition.getRemoteHistory().isEmpty()) {
-        target.ledger.undeliveredReleases.addAll(
+        target.moveTable.undeliveredReleases.addAll(
             partition.expireSegments(
                 new GroupCommand.Expiry(partition.getOwnership(), lostBelowOffset, false),
                 target.store));
@@ -242,14 +242,14 @@ public final class RecoveryLedger {
     }
     for (HistoryRange range : partition.getRemoteHistory()) {
       if (range.holderGroupId() == target.groupId) {
-        target.ledger.holdSegments(
+        target.moveTable.holdSegments(
             new PartitionEpoch(ownership.partitionId(), range.holderEpoch()), range.segments());
       }
     }
   }
 
   private void finishRecovery(RecoveryStep.Finish finish, Target target) {
-    finish.orphans().forEach(target.ledger.heldCopies::remove);
+    finish.orphans().forEach(target.moveTable.heldCopies::remove);
     lostBelowOffsets.putAll(finish.lostBelowOffsets());
     if (suspended) {
       suspended = false;
@@ -269,7 +269,7 @@ public final class RecoveryLedger {
     target.partitions.remove(partition.getPartitionId());
     lostBelowOffsets.remove(partition.getPartitionId());
     if (!partition.getClosedSegments().isEmpty()) {
-      target.ledger.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
+      target.moveTable.heldCopies.put(partition.getOwnership(), partition.getClosedSegments());
     }
     target.listener.handleOwnershipChange(partition.getPartitionId());
   }
@@ -306,7 +306,7 @@ public final class RecoveryLedger {
 
   private static void activatePartition(Handoff handoff, Target target) {
     PartitionEpoch move = handoff.move();
-    ProducerBase base = target.ledger.findBase(move.partitionId());
+    ProducerBase base = target.moveTable.findBase(move.partitionId());
     if (base == null || !base.move().equals(move) || base.baseOffset() != handoff.baseOffset()) {
       base = new ProducerBase(move, handoff.baseOffset(), ProducerRows.EMPTY);
     }
@@ -315,7 +315,7 @@ public final class RecoveryLedger {
         move.partitionId(),
         OwnedPartition.activate(
             handoff, base, target.term - LEADER_EPOCH_MARGIN, target.clockMillis));
-    target.ledger.consumeEpoch(move);
+    target.moveTable.consumeEpoch(move);
     target.listener.handleOwnershipChange(move.partitionId());
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Produce requests are pipelined. Any other request suspends the connection until it is
  * answered, so a client has at most one response of unknown size outstanding.
  */
-final class Client implements RequestProcessor {
+final class ClientSession implements RequestProcessor {
   /** The API key, the version and the correlation ID. */
   private static final int HEADER_PREFIX_BYTES = 8;
 
@@ -53,7 +53,7 @@ final class Client implements RequestProcessor {
   private final int maxControlRequestBytes;
   private int failedDiscoveryCount;
 
-  Client(
+  ClientSession(
       Connection connection,
       Map<Api, ApiHandler> handlers,
       ApiLimits limits,

@@ -29,22 +29,22 @@ import java.util.stream.IntStream;
  * and store nothing. There is no node thread: the services are thread-safe and run on the event
  * loops.
  */
-public final class FloorCluster implements LogService, TopicService, AutoCloseable {
+public final class NoOpCluster implements LogService, TopicService, AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
   private final List<KafkaServer> servers = new ArrayList<>();
   private final AtomicLong nextProducerId = new AtomicLong();
-  private volatile FloorView view;
+  private volatile NoOpView view;
   private int nextPartitionId;
 
-  private FloorCluster(List<Broker> brokers) {
-    view = new FloorView(brokers, Map.of());
+  private NoOpCluster(List<Broker> brokers) {
+    view = new NoOpView(brokers, Map.of());
   }
 
   /** Gives each listener the threads of one node in a local cluster of {@code nodeCount}. */
-  public static FloorCluster start(int nodeCount, int basePort) throws IOException {
+  public static NoOpCluster start(int nodeCount, int basePort) throws IOException {
     var cluster =
-        new FloorCluster(
+        new NoOpCluster(
             IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Broker(index + 1, HOST, basePort + index, ""))
                 .toList());
@@ -127,7 +127,7 @@ public final class FloorCluster implements LogService, TopicService, AutoCloseab
       results.add(new CreationResult(newTopic.name(), outcome, "", topic));
     }
     if (!validateOnly) {
-      view = new FloorView(view.brokers(), topics);
+      view = new NoOpView(view.brokers(), topics);
     }
     callback.accept(results);
   }

@@ -1,8 +1,8 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.node.replica.PeerProgressTable.Observation;
+import io.flotilla.node.replica.PeerProgressTable.Observations;
 import io.flotilla.node.replica.RunHistory.Run;
-import io.flotilla.node.replica.Witness.Observation;
-import io.flotilla.node.replica.Witness.Observations;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +12,7 @@ import java.util.Map;
  * @param history ends with the present run
  * @param observationsByWitness the answers of one query, by node ID
  */
-record Attestation(RunHistory history, Map<Integer, Observations> observationsByWitness) {
+record RollbackCheck(RunHistory history, Map<Integer, Observations> observationsByWitness) {
   /** Returns whether a witness knows of a run or of a write that the directory lacks. */
   boolean exposesRollback() {
     return observationsByWitness.values().stream().anyMatch(this::contradictsHistory);

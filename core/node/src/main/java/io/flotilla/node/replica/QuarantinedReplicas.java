@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * superseded. They never vote again, but a {@link Recovery} can continue from one, as after the
  * restore of all data directories. Their logs stay on disk until then.
  */
-public final class SetAsideReplicas {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SetAsideReplicas.class);
+public final class QuarantinedReplicas {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantinedReplicas.class);
 
   private record Candidate(Manifest manifest, Recovery.ReplicaPosition position) {}
 
@@ -40,7 +40,7 @@ public final class SetAsideReplicas {
   /** Includes the groups whose manifest is missing or damaged, so that they have no candidate. */
   private final Set<Integer> groupIds = new TreeSet<>();
 
-  private SetAsideReplicas(NodeContext context, ReplicaHost host, ManifestFiles files) {
+  private QuarantinedReplicas(NodeContext context, ReplicaHost host, ManifestFiles files) {
     this.context = context;
     this.host = host;
     this.files = files;
@@ -51,9 +51,9 @@ public final class SetAsideReplicas {
    * Blocks, because a survey takes a late answer for the absence of a replica. {@code host} has
    * started.
    */
-  public static SetAsideReplicas readReplicas(
+  public static QuarantinedReplicas readReplicas(
       NodeContext context, ReplicaHost host, RecoveredStorage storage) throws IOException {
-    var replicas = new SetAsideReplicas(context, host, storage.manifestFiles);
+    var replicas = new QuarantinedReplicas(context, host, storage.manifestFiles);
     for (Manifest manifest : storage.manifestFiles.readSetAsideManifests(context.getClusterId())) {
       if (manifest.raftState().snapshotIndex() > 0) {
         replicas.addCandidate(manifest);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Carries out the steps that reconcilers ask for. A reconciler asks on every pass until the state
  * shows the effect. A step is skipped while one with an equal key is under way or has just ended.
  */
-final class Steps {
+final class StepExecutor {
   private static final class TermState {
     final Set<Object> busyKeys = new HashSet<>();
     boolean stopped;
@@ -38,7 +38,7 @@ final class Steps {
   private final TermState termState;
   private final Predicate<CatalogCommand> admitsCommand;
 
-  Steps(
+  StepExecutor(
       ControllerEnvironment environment,
       CatalogState state,
       ReplicatedLog log,
@@ -52,7 +52,7 @@ final class Steps {
   }
 
   /** Creates the steps of one request, which propose only what {@code admitsCommand} accepts. */
-  Steps(Steps parent, Predicate<CatalogCommand> admitsCommand) {
+  StepExecutor(StepExecutor parent, Predicate<CatalogCommand> admitsCommand) {
     environment = parent.environment;
     state = parent.state;
     log = parent.log;
@@ -81,7 +81,7 @@ final class Steps {
 
   /** Returns the value for {@link GroupRequest.PartitionRequest#generation}. */
   long getGeneration(int groupId) {
-    CatalogGroup group = state.getFleet().findGroup(groupId);
+    CatalogGroup group = state.getNodeGroupTable().findGroup(groupId);
     return group == null || getMessenger().getFormatVersion() < 2
         ? 0
         : Recovery.getGeneration(group.configuration().index());

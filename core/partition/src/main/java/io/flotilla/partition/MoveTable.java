@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * What a group remembers of moves, apart from the partitions that it owns. The collections keep
  * insertion order, which is the same on all replicas.
  */
-public final class MoveLedger {
+public final class MoveTable {
   record State(
       Map<Integer, Integer> highestEpochs,
       Map<Integer, Integer> sealEpochs,
@@ -45,7 +45,7 @@ public final class MoveLedger {
   /** The latest seal of each partition. It outlasts the held copy, for a recovery. */
   final Map<Integer, SealedLog> sealedLogs;
 
-  MoveLedger(State state) {
+  MoveTable(State state) {
     highestEpochs = new LinkedHashMap<>(state.highestEpochs);
     sealEpochs = new LinkedHashMap<>(state.sealEpochs);
     bases = new LinkedHashMap<>(state.bases);

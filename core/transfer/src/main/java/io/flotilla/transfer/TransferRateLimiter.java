@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * live append rate plus a minimum, need no room in the source's rate. See
  * journal/transfer-pacing.md.
  */
-final class Pacer {
+final class TransferRateLimiter {
   private static final double NANOS_PER_SECOND = 1e9;
 
   /** The time for reading, verifying and storing a chunk that the window allows for. */
@@ -40,7 +40,7 @@ final class Pacer {
   private long expeditedUntilNanos;
   private boolean paused;
 
-  Pacer(
+  TransferRateLimiter(
       Scheduler scheduler,
       TransferOptions options,
       DelayMonitor monitor,

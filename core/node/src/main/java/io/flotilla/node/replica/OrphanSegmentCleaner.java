@@ -16,14 +16,14 @@ import java.util.Set;
  * and the store would take them for the new bytes. A segment that another local replica names
  * stays.
  */
-final class LeftoverSegments {
+final class OrphanSegmentCleaner {
   private final SegmentStore store;
   private final ReplicaHost host;
   private final Replica replica;
   private final ReuseVerifier verifier;
   private final Set<SegmentId> sharedIds;
 
-  LeftoverSegments(SegmentStore store, ReplicaHost host, Replica replica) {
+  OrphanSegmentCleaner(SegmentStore store, ReplicaHost host, Replica replica) {
     this.store = store;
     this.host = host;
     this.replica = replica;

@@ -10,7 +10,7 @@ import java.util.List;
  * @param formatVersion the cluster's initial format version, or 0 for the first one
  * @param requestId that of the init request, by which any node recognizes a retry of it
  */
-public record Founding(
+public record BootstrapRecord(
     long clusterId,
     List<NodeInfo> nodes,
     List<Member> catalogVoters,
