@@ -1,4 +1,4 @@
-"""The workloads of docs/benchmarking.md, as flags of `flotilla bench`."""
+"""The workloads of docs/development/benchmarking.md, as flags of `flotilla bench`."""
 
 from dataclasses import dataclass
 

@@ -13,7 +13,7 @@ from scenario.runner import run_flotilla
 TOPIC = "bench"
 SPARE_DESCRIPTOR_COUNT = 1000
 # One process stands for thousands of clients. With C2, their first failover would deoptimize the
-# code of all of them at once, and that stall would count as the server's (journal/jvm-warm-up.md).
+# code of all of them at once, and that stall would count as the server's (journal/experiments/jvm-warm-up.md).
 JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -Xms2g -XX:SoftMaxHeapSize=2g"
 # Leaves the event loops of the clients room for the retries and connections after a failover.
 APPENDS_PER_THREAD_SECOND = 5000

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Retires nodes 3 and 4 of four onto three new nodes, over capped links, while the load changes.
 
-See docs/load-scenarios.md.
+See docs/development/load-scenarios.md.
 """
 
 import argparse

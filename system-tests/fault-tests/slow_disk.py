@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures one group of three nodes while a follower's disk is slow, and then its leader's.
 
-See docs/load-scenarios.md.
+See docs/development/load-scenarios.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Replaces node 3 of one group by node 4, whose disk is capped, while node 2's disk is slow.
 
-See docs/load-scenarios.md.
+See docs/development/load-scenarios.md.
 """
 
 import argparse

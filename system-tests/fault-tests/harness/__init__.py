@@ -1,1 +1,1 @@
-"""Components of the fault tests on real processes. See docs/fault-tests.md."""
+"""Components of the fault tests on real processes. See docs/development/fault-tests.md."""

@@ -1,4 +1,4 @@
-"""What the latency scenarios for separate machines share. See docs/load-scenarios.md."""
+"""Shared code of the latency scenarios. See docs/development/load-scenarios.md."""
 
 import collections
 import json

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Routes on the wire. A relay sends each route to every node, so neighbors with one leader, group
- * and epoch take about two bytes each (journal/route-distribution.md).
+ * and epoch take about two bytes each (journal/decisions/route-distribution.md).
  *
  * @param runs four values per run of such neighbors: its length, epoch, group ID and leader
  * @param partitionIdDeltas for each route, the zigzag varint of its ID minus the previous one

@@ -1,4 +1,7 @@
-/** What a type declares about its binary form. docs/formats.md has the rules for changing one. */
+/**
+ * What a type declares about its binary form. docs/development/formats.md has the rules for
+ * changing one.
+ */
 @NullMarked
 package io.flotilla.schema;
 

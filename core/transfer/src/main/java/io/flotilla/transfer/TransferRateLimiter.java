@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * follows the local disk, and the source's, which follows the path to that source and its disk. So
  * one busy source does not slow the downloads from others. Requests below the guaranteed rate, the
  * live append rate plus a minimum, need no room in the source's rate. See
- * journal/transfer-pacing.md.
+ * journal/decisions/transfer-pacing.md.
  */
 final class TransferRateLimiter {
   private static final double NANOS_PER_SECOND = 1e9;

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 /**
  * The training run for the server's ahead-of-time cache: a cluster in one JVM that moves partitions
  * and leaders under load. The cache keeps the method profiles of this run, so a node compiles these
- * paths early, and its compiled code survives its first election or move (journal/jvm-warm-up.md).
+ * paths early, and its compiled code survives its first election or move
+ * (journal/experiments/jvm-warm-up.md).
  */
 public final class LoadTraining {
   private static final int NODE_COUNT = 3;

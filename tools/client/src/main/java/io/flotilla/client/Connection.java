@@ -69,7 +69,8 @@ final class Connection extends ByteToMessageDecoder {
 
   /**
    * Doubles with each timeout of a node that is still the leader. Without that, clients that resend
-   * their backlog after each timeout keep an overloaded node overloaded (journal/retry-storm.md).
+   * their backlog after each timeout keep an overloaded node overloaded
+   * (journal/experiments/retry-storm.md).
    */
   private int timeoutFactor = 1;
 

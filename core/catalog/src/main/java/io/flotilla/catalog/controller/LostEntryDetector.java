@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the effects of committed entries that a majority of the catalog has lost, and commits
  * {@link CatalogCommand.MergeTopology}. The evidence is a topology version, an ID or an ownership
- * epoch that the state has not issued. See journal/diverged-replicas.md.
+ * epoch that the state has not issued. See journal/decisions/diverged-replicas.md.
  */
 final class LostEntryDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostEntryDetector.class);

@@ -15,7 +15,7 @@ import java.util.Map;
 
 /**
  * Marks a node as degraded while its WAL writes are slow, both absolutely and compared with those
- * of the nodes that store the same logs. See journal/slow-disk-detection.md.
+ * of the nodes that store the same logs. See journal/decisions/slow-disk-detection.md.
  */
 final class SlowDiskDetector {
   /** Below this ratio to its peers, another leader would be little faster. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many partitions and replicas fit into the heaps of the nodes. Each cost is a share of the
- * heap, which also leaves room for the node's other budgets (journal/heap-limits.md).
+ * heap, which also leaves room for the node's other budgets (journal/bugs/0.2/heap-limits.md).
  */
 public final class HeapLimits {
   /** Every node has the topic and the route of each partition. */

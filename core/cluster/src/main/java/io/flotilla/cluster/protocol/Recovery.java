@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The protocol that restarts a group which has lost its majority permanently. Each recovery begins
  * a new generation of the group, whose log indexes and terms exceed all that the lost members can
- * reach. See journal/group-recovery.md.
+ * reach. See journal/decisions/group-recovery.md.
  */
 public final class Recovery {
   /** Served by every node. */

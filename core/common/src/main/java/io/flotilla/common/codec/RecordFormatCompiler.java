@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Generates the {@link RecordFormat} of a record: one statement per component, without reflection
- * or boxing. journal/formats.md compares it with reflection and with a schema library.
+ * or boxing. journal/decisions/formats.md compares it with reflection and with a schema library.
  */
 final class RecordFormatCompiler {
   /** {@code suffix} completes the names of the put and get methods of {@link ByteBuffer}. */

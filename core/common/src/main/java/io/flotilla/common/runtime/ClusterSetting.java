@@ -13,7 +13,7 @@ public enum ClusterSetting {
       "How long a node is down or full before its replicas are replaced"),
   /**
    * Delay feedback sees medians, and the tail of WAL latency grew above the default rate while the
-   * median hardly did. See journal/transfer-pacing.md.
+   * median hardly did. See journal/decisions/transfer-pacing.md.
    */
   @Tag(0x815104f9)
   MAX_TRANSFER_RATE(

@@ -8,7 +8,7 @@ import io.flotilla.node.context.NodeTuning;
  * appended to the WAL since the node started.
  *
  * <p>A round costs one fsync per changed segment, so the interval between rounds grows with their
- * number. The price is a longer replay after a restart (journal/background-writes.md).
+ * number. The price is a longer replay after a restart (journal/decisions/background-writes.md).
  */
 final class CheckpointSchedule {
   /** The interval is twice its minimum at this many changed segments. */

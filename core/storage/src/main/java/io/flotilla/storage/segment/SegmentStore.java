@@ -27,7 +27,10 @@ public final class SegmentStore {
   /** The position of a segment's first byte in its file. */
   public static final int FILE_HEADER_BYTES = SegmentFiles.HEADER_BYTES;
 
-  /** Without readahead, this is the queue depth of cold reads (journal/history-reads.md). */
+  /**
+   * Without readahead, this is the queue depth of cold reads
+   * (journal/experiments/history-reads.md).
+   */
   private static final int READ_THREAD_COUNT = 4;
 
   private final Map<SegmentId, StoredSegment> segments = new LinkedHashMap<>();

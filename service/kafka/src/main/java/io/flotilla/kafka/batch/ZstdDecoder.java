@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Decompresses one zstd stream after another with the same native context, because creating a
- * context costs more than validating a small batch (journal/kafka-produce-path.md). It lasts as
- * long as its thread. Not thread-safe.
+ * context costs more than validating a small batch (journal/decisions/kafka-produce-path.md). It
+ * lasts as long as its thread. Not thread-safe.
  */
 final class ZstdDecoder extends InputStream {
   private static final int BUFFER_BYTES = 32 * 1024;

@@ -14,7 +14,8 @@ import java.nio.file.Path;
 
 /**
  * Reads through the page cache without readahead, which the JDK cannot turn off. The kernel reads
- * ahead by megabytes, and a WAL write waits behind all of them (journal/history-reads.md).
+ * ahead by megabytes, and a WAL write waits behind all of them
+ * (journal/experiments/history-reads.md).
  */
 final class ExactReader {
   /** The most that one thread has queued at the device. */

@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The encoding of the contents of history blocks, as specified in docs/benchmarking.md. */
+/**
+ * The encoding of the contents of history blocks, as specified in docs/development/benchmarking.md.
+ */
 final class HistoryFormat {
   /** "FLOTHIS" and the format version. */
   static final long MAGIC = 0x464C4F5448495301L;

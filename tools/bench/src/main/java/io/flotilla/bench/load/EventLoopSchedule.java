@@ -9,7 +9,8 @@ import java.util.concurrent.locks.LockSupport;
  * Runs a generator on the event loop of its producers, so that an append crosses no threads.
  *
  * <p>With a poll interval the loop sleeps outside of epoll between iterations. Neither a due append
- * nor a response wakes it then, and that wait counts as latency (journal/load-generator-cost.md).
+ * nor a response wakes it then, and that wait counts as latency
+ * (journal/experiments/load-generator-cost.md).
  */
 final class EventLoopSchedule {
   /** Lets the loop read responses while the generator is behind its schedule. */

@@ -25,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
-/** Drives the Java producer and consumer, with the settings of docs/benchmarking.md. */
+/** Drives the Java producer and consumer, with the settings of docs/development/benchmarking.md. */
 final class StockDriver implements Driver {
   private final Map<String, Object> commonSettings;
   private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();

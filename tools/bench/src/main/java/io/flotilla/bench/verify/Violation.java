@@ -2,7 +2,10 @@ package io.flotilla.bench.verify;
 
 import java.util.Locale;
 
-/** The ways in which a history can contradict the promises. docs/benchmarking.md defines them. */
+/**
+ * The ways in which a history can contradict the promises. docs/development/benchmarking.md defines
+ * them.
+ */
 public enum Violation {
   EMPTY_HISTORY,
   LOST_APPEND,

@@ -150,7 +150,7 @@ final class DemoOptions {
 
   /**
    * On a small machine the optimizing compilers of seven new JVMs compete with the load for most of
-   * the run, so the nodes use only the baseline compiler there. See journal/launcher.md.
+   * the run, so the nodes use only the baseline compiler there. See journal/decisions/launcher.md.
    */
   List<String> getNodeJavaOptions() {
     return coreCount <= MAX_SMALL_MACHINE_CORE_COUNT

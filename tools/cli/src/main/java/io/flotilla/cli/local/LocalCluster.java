@@ -232,7 +232,7 @@ public final class LocalCluster {
       runningFirst.add(node.isRunning() ? runningCount++ : runningFirst.size(), node);
     }
     List<LocalNode> seeds = runningFirst.stream().limit(SEED_COUNT).toList();
-    // Compiling at start-up takes about 5 s of CPU per node (journal/jvm-warm-up.md).
+    // Compiling at start-up takes about 5 s of CPU per node (journal/experiments/jvm-warm-up.md).
     boolean compilesEagerly = settings.nodeCount() < Runtime.getRuntime().availableProcessors();
     String javaOptions =
         "-Xmx%dm -XX:ActiveProcessorCount=%d -XX:%sAOTCompileEagerly %s"

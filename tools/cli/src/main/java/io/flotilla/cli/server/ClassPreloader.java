@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Initializes the classes that the launcher's training run used. The JVM compiles a trained method
  * as soon as all classes that it refers to are initialized, so a follower or an empty node already
- * has compiled code for the paths of a leader (journal/jvm-warm-up.md).
+ * has compiled code for the paths of a leader (journal/experiments/jvm-warm-up.md).
  */
 final class ClassPreloader {
   /** Names a file with one class name per line. Nothing is preloaded if it is empty or not set. */

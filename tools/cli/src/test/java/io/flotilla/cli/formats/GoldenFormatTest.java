@@ -62,7 +62,7 @@ final class GoldenFormatTest {
     assertThat(expectedLines)
         .isNotEmpty()
         .filteredOn(line -> !lines.contains(line))
-        .as("changed formats; see docs/formats.md")
+        .as("changed formats; see docs/development/formats.md")
         .isEmpty();
   }
 }

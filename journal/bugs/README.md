@@ -1,0 +1,5 @@
+# Bugs
+
+Each entry has how the bug showed, its cause, the fix, its cost and its test.
+
+- [Bugs of release 0.2](0.2/README.md)

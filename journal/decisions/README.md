@@ -1,0 +1,77 @@
+# Decisions
+
+Each entry has the problem, the options with their measurements, and what failed.
+
+## Replication, operations and routing
+
+- [Founding a cluster](cluster-init.md)
+- [The controller and the planner](controller-and-planner.md)
+- [A directed test for each known failure mode](failure-mode-scenarios.md)
+- [Joint consensus and learner promotion](joint-consensus-and-learner-promotion.md)
+- [The launcher and local clusters](launcher.md)
+- [In-sync replicas and lost leaders in Metadata](metadata-health.md)
+- [Metrics, the status page and the archive](monitoring-and-packaging.md)
+- [Peer transport](peer-transport.md)
+- [Distributing routes and the topology](route-distribution.md)
+- [A new group gets its partitions in waves](slow-start.md)
+- [Reports that were wrong or revealed too much](true-status.md)
+
+## Storage and memory
+
+- [Background writes and checkpoints](background-writes.md)
+- [Single damaged files, an allocated reserve, and unusual file systems](damaged-files-and-disk-reserve.md)
+- [The Raft log is read from memory only](log-tail-in-memory.md)
+- [Segments after lost writes, and full disks](lost-writes-and-full-disks.md)
+- [Limits on the elements of a request](request-limits.md)
+- [Segments are named by partition and base offset, and shared by a node's replicas](segment-identity.md)
+- [Segment store](segment-store.md)
+- [Slow-disk detection](slow-disk-detection.md)
+- [Transfer pacing and repair](transfer-pacing.md)
+- [Write-ahead log](write-ahead-log.md)
+
+## Topics and retention
+
+- [Ages without wall clocks](ages-without-wall-clocks.md)
+- [The end of a leader epoch](leader-epoch-ends.md)
+- [A topic's name is confirmed by one of its owners](recreated-topics.md)
+- [Deleting a topic while its partitions move](topic-deletion.md)
+
+## Producers and clients
+
+- [Bounding the memory of client connections](kafka-memory-bounds.md)
+- [The Produce path](kafka-produce-path.md)
+- [The light client](light-client.md)
+- [A node's budget for producer state](producer-budget.md)
+- [Producer state: 64-byte rows, copied on write](producer-state.md)
+- [Retried batches: compare the records, and refuse everything else](retried-batches.md)
+
+## Consumers
+
+- [Consumer groups: an internal topic, fenced by offset](consumer-groups.md)
+- [Unused consumer groups: when they expire, and what they cost](unused-consumer-groups.md)
+
+## Backups, old disks and recovery
+
+- [Recovering a group that has lost its majority](group-recovery.md)
+- [Outdated disks](outdated-disks.md)
+- [Restored copies and changed addresses](restored-copies.md)
+- [A recovery keeps what has survived](surviving-history.md)
+
+## Upgrades and formats
+
+- [Formats that can change](formats.md)
+
+## Security
+
+- [Security](security.md)
+
+## Tests and documents
+
+- [The load generator and the verifier](benchmark-and-verifier.md)
+- [Simulating the whole cluster](cluster-simulation.md)
+- [Deliberate defects](deliberate-defects.md)
+- [A replica whose committed entries are contradicted](diverged-replicas.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [A model of handoff, adoption and release](handoff-model.md)
+- [The simulated disk's fault model](simulated-disk.md)

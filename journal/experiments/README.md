@@ -1,0 +1,22 @@
+# Experiments
+
+Measurements, tuning attempts, test campaigns and reviews.
+
+- [The append path](append-path.md)
+- [The baseline](baseline.md)
+- [Client event loops: io_uring, poll intervals and the loop count](client-event-loops.md)
+- [Garbage collector](garbage-collector.md)
+- [Reading history beside appends](history-reads.md)
+- [The CPU time of an idle node](idle-cost.md)
+- [The independent check](independent-check.md)
+- [Warming up the JVM before it leads](jvm-warm-up.md)
+- [The cost of the load generator](load-generator-cost.md)
+- [Moving hundreds of partitions under load](mass-move.md)
+- [The long tail of simulated faults](open-faults.md)
+- [An operator's trial](operator-trial.md)
+- [The figures of 0.1 against their goals](performance-goals.md)
+- [Replacing a member, and slow disks, under load](replacement-under-load.md)
+- [Retries kept an overloaded leader overloaded](retry-storm.md)
+- [Review of the features](review-of-features.md)
+- [Review of the second release](review-of-the-second-release.md)
+- [Trade-offs of the WAL](wal-trade-offs.md)
