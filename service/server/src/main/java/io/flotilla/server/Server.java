@@ -15,18 +15,15 @@ import io.flotilla.node.context.NodeTuning;
 import io.flotilla.security.NodeTls;
 import io.flotilla.security.TlsFiles;
 import io.flotilla.server.admin.AdminServer;
-import io.flotilla.server.admin.Document;
 import io.flotilla.server.disk.FileDisk;
 import io.flotilla.server.monitoring.MonitoringDocuments;
 import io.flotilla.server.runtime.NodeThread;
 import io.flotilla.server.runtime.ProcessRuntime;
 import io.flotilla.server.transport.PeerTransport;
 import io.flotilla.server.transport.TransportOptions;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -54,9 +51,8 @@ public final class Server implements AutoCloseable {
     }
 
     @Override
-    public Optional<CompletableFuture<Document>> loadDocument(
-        QueryStringDecoder uri, Executor adminThread) {
-      return new MonitoringDocuments(nodeThread::execute, node).loadDocument(uri, adminThread);
+    public AdminServer.Documents getDocuments() {
+      return new MonitoringDocuments(nodeThread::execute, node);
     }
 
     @Override

@@ -30,10 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Authenticates and authorizes each request before its body is buffered. The required role follows
- * from the HTTP method and not from a list of routes, so a new route is protected by default.
- */
+/** Authenticates and authorizes each request before its body is buffered. */
 final class AdminAccessHandler extends ChannelDuplexHandler {
   /** The name of the principal whose request was admitted. */
   static final AttributeKey<String> PRINCIPAL = AttributeKey.valueOf("admin-principal");
@@ -54,15 +51,6 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     this.policies = policies;
     this.isPolicyExpired = isPolicyExpired;
     this.isPolicyRecent = isPolicyRecent;
-  }
-
-  static Role getRequiredRole(HttpMethod method, String path) {
-    if (!method.equals(HttpMethod.GET)) {
-      return Role.OPERATOR;
-    }
-    return path.equals(AdminCall.LIVENESS_PATH) || path.equals(AdminCall.READINESS_PATH)
-        ? Role.NONE
-        : Role.READ_ONLY;
   }
 
   @Override
@@ -96,7 +84,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
 
   private @Nullable Failure findRefusal(Channel channel, HttpRequest request) {
     String path = new QueryStringDecoder(request.uri()).rawPath();
-    Role requiredRole = getRequiredRole(request.method(), path);
+    Role requiredRole = AdminRoutes.getRequiredRole(request.method(), path);
     if (requiredRole == Role.NONE) {
       return null;
     }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
@@ -30,8 +29,8 @@ final class AdminAuditHandler extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (endpoint == null
         && message instanceof FullHttpRequest request
-        && !request.method().equals(HttpMethod.GET)) {
-      endpoint = request.method() + " " + new QueryStringDecoder(request.uri()).rawPath();
+        && AdminRoutes.isAudited(request.method(), getPath(request))) {
+      endpoint = request.method() + " " + getPath(request);
       recordCall(
           context,
           endpoint
@@ -49,6 +48,10 @@ final class AdminAuditHandler extends ChannelDuplexHandler {
       recordCall(context, endpoint + " returned " + response.status());
     }
     var _ = context.write(message, promise);
+  }
+
+  private static String getPath(FullHttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath();
   }
 
   private static void recordCall(ChannelHandlerContext context, String call) {

@@ -22,8 +22,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AttributeKey;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,25 +64,43 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       return;
     }
     var uri = new QueryStringDecoder(request.uri());
-    if (request.method().equals(HttpMethod.GET) && serveDocument(context, uri)) {
+    AdminRoutes.Match match = findMatch(request.method(), uri.rawPath());
+    if (match == null) {
+      String message = "no such endpoint: %s %s".formatted(request.method(), uri.rawPath());
+      sendResponse(context, new Failure(FailureKind.NOT_FOUND, message));
       return;
     }
-    String path = uri.rawPath();
-    switch (path) {
-      case AdminCall.LIVENESS_PATH -> sendHealth(context, "live", true);
-      case AdminCall.READINESS_PATH -> sendHealth(context, "ready", backend.isReady());
-      default -> {
-        Failure refusal = findRefusal(request, uri);
-        if (refusal == null) {
-          executeCall(
-              context,
-              new AdminCall(
-                  request.method().name(), path, ByteBufUtil.getBytes(request.content())));
-        } else {
-          sendResponse(context, refusal);
+    try {
+      switch (match.route().handler()) {
+        case AdminRoute.HealthHandler health ->
+            sendHealth(context, health.fieldName(), health.check().test(backend));
+        case AdminRoute.DocumentHandler handler -> serveDocument(context, uri, handler);
+        case AdminRoute.RequestHandler handler -> {
+          Failure refusal = findRefusal(request, uri);
+          if (refusal == null) {
+            var call =
+                new AdminCall(
+                    request.method().name(),
+                    uri.rawPath(),
+                    ByteBufUtil.getBytes(request.content()));
+            executeRequest(context, parser.parseRequest(call, match, handler.type()));
+          } else {
+            sendResponse(context, refusal);
+          }
         }
       }
+    } catch (IllegalArgumentException e) {
+      sendResponse(
+          context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
     }
+  }
+
+  /** Load balancers also check health with HEAD or OPTIONS. */
+  private static AdminRoutes.@Nullable Match findMatch(HttpMethod method, String rawPath) {
+    AdminRoutes.Match query = AdminRoutes.findMatch(HttpMethod.GET, rawPath);
+    return query != null && query.route().handler() instanceof AdminRoute.HealthHandler
+        ? query
+        : AdminRoutes.findMatch(method, rawPath);
   }
 
   private static @Nullable Failure findRefusal(FullHttpRequest request, QueryStringDecoder uri) {
@@ -108,22 +124,11 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     var _ = context.close();
   }
 
-  /** Returns false, and sends nothing, if {@code uri} names no document. */
-  private boolean serveDocument(ChannelHandlerContext context, QueryStringDecoder uri) {
-    Optional<CompletableFuture<Document>> loading;
-    try {
-      loading = backend.loadDocument(uri, context.executor());
-    } catch (IllegalArgumentException e) {
-      sendResponse(
-          context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
-      return true;
-    }
-    if (loading.isEmpty()) {
-      return false;
-    }
+  private void serveDocument(
+      ChannelHandlerContext context, QueryStringDecoder uri, AdminRoute.DocumentHandler handler) {
     var _ =
-        loading
-            .get()
+        handler
+            .loadDocument(backend.getDocuments(), uri, context.executor())
             .whenComplete(
                 (document, error) -> {
                   if (error == null) {
@@ -135,26 +140,12 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     sendResponse(context, new Failure(FailureKind.UNAVAILABLE, message));
                   }
                 });
-    return true;
   }
 
-  private void executeCall(ChannelHandlerContext context, AdminCall call) {
-    Optional<AdminRequest> request;
-    try {
-      request = parser.parseRequest(call);
-    } catch (IllegalArgumentException e) {
-      sendResponse(
-          context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
-      return;
-    }
-    if (request.isEmpty()) {
-      String message = "no such endpoint: %s %s".formatted(call.method(), call.path());
-      sendResponse(context, new Failure(FailureKind.NOT_FOUND, message));
-      return;
-    }
+  private void executeRequest(ChannelHandlerContext context, AdminRequest request) {
     // The response is encoded on this connection's event loop, to keep the node thread free.
     backend.executeRequest(
-        request.get(),
+        request,
         new ChannelSender(
             context.channel(),
             HTTP_RESPONSE,

@@ -1,8 +1,6 @@
 package io.flotilla.server.admin;
 
 import io.flotilla.common.log.ClusterView;
-import io.flotilla.common.log.Topic;
-import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.network.SharedBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
@@ -27,19 +25,6 @@ final class AdminResponseLimits extends ChannelDuplexHandler {
 
   /** How long a client may take to read its response while other requests wait. */
   private static final int STALL_TIMEOUT_SECONDS = 5;
-
-  /** The memory for one partition, topic, user or grant: as objects, as JSON and in the socket. */
-  private static final int ELEMENT_BYTES = 512;
-
-  private static final int NODE_STATUS_BYTES = 4 << 10;
-
-  /** The same for the latency history of one node. */
-  private static final int NODE_ACTIVITY_BYTES = 128 << 10;
-
-  /** The same for 1,100 operations that each show eight long names. The view has no count. */
-  private static final int OPERATION_LIST_BYTES = 4 << 20;
-
-  private static final String TOPIC_PATH_PREFIX = "/v1/topics/";
 
   private final SharedBudget budget;
   private final Supplier<@Nullable ClusterView> views;
@@ -122,33 +107,9 @@ final class AdminResponseLimits extends ChannelDuplexHandler {
   }
 
   private static long estimateResponseBytes(ClusterView view, QueryStringDecoder uri) {
-    String path = uri.rawPath();
-    if (path.startsWith(TOPIC_PATH_PREFIX)) {
-      Topic topic = findTopic(view, path.substring(TOPIC_PATH_PREFIX.length()));
-      return topic == null ? 0 : (long) ELEMENT_BYTES * topic.partitionIds().length;
-    }
-    return switch (path) {
-      case "/v1/topics" -> (long) ELEMENT_BYTES * view.getTopics().size();
-      case "/v1/users" -> ELEMENT_BYTES * countUsersAndGrants(view.findAccessPolicy());
-      case "/v1/status", "/v1/problems" -> (long) NODE_STATUS_BYTES * view.getBrokers().size();
-      case "/v1/operations" -> OPERATION_LIST_BYTES;
-      case "/v1/activity" -> (long) NODE_ACTIVITY_BYTES * view.getBrokers().size();
-      default -> 0;
-    };
-  }
-
-  private static @Nullable Topic findTopic(ClusterView view, String encodedName) {
-    try {
-      return view.getTopics().get(QueryStringDecoder.decodeComponent(encodedName));
-    } catch (IllegalArgumentException _) {
-      // The parser of the request reports the malformed name.
-      return null;
-    }
-  }
-
-  private static long countUsersAndGrants(@Nullable AccessPolicy policy) {
-    return policy == null
+    AdminRoutes.Match match = AdminRoutes.findMatch(HttpMethod.GET, uri.rawPath());
+    return match == null
         ? 0
-        : policy.usersByName().values().stream().mapToLong(user -> 1 + user.grants().size()).sum();
+        : match.route().responseSize().estimateBytes(view, match.encodedParameters());
   }
 }

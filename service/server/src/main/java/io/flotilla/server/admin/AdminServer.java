@@ -27,7 +27,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -82,11 +81,19 @@ public final class AdminServer implements AutoCloseable {
       return null;
     }
 
-    /** See {@link io.flotilla.server.monitoring.MonitoringDocuments#loadDocument}. */
-    default Optional<CompletableFuture<Document>> loadDocument(
-        QueryStringDecoder uri, Executor adminThread) {
-      return Optional.empty();
+    default Documents getDocuments() {
+      throw new UnsupportedOperationException("This backend has no metrics and no status page");
     }
+  }
+
+  /** The metrics, the status page and its data. A future fails if the node thread is too slow. */
+  public interface Documents {
+    CompletableFuture<Document> collectMetrics(Executor adminThread);
+
+    /** Throws {@link IllegalArgumentException} if a parameter of {@code uri} is malformed. */
+    CompletableFuture<Document> collectActivity(QueryStringDecoder uri, Executor adminThread);
+
+    CompletableFuture<Document> readResource(String name, String contentType);
   }
 
   private final EventLoopGroup eventLoop;

@@ -10,13 +10,13 @@ import io.flotilla.node.Node;
 import io.flotilla.node.monitoring.NodeActivity;
 import io.flotilla.node.monitoring.NodeSample;
 import io.flotilla.server.admin.AdminJson;
+import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.admin.Document;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * The metrics, the status page and its data. The node thread only copies state; everything else
  * runs on the admin thread.
  */
-public final class MonitoringDocuments {
+public final class MonitoringDocuments implements AdminServer.Documents {
   private static final long NODE_TIMEOUT_SECONDS = 5;
 
   /** A catalog leader that has just lost its quorum still exports its own series in time. */
@@ -40,27 +40,8 @@ public final class MonitoringDocuments {
     this.node = node;
   }
 
-  /**
-   * Returns empty if no document has the path of {@code uri}. The future fails if the node thread
-   * does not answer in time.
-   *
-   * @throws IllegalArgumentException if a parameter is malformed
-   */
-  public Optional<CompletableFuture<Document>> loadDocument(
-      QueryStringDecoder uri, Executor adminThread) {
-    return Optional.ofNullable(
-        switch (uri.rawPath()) {
-          case "/metrics" -> collectMetrics(adminThread);
-          case "/v1/activity" -> collectActivity(parseSinceMillis(uri), adminThread);
-          case "/" -> readResource("index.html", "text/html");
-          case "/status-page.css" -> readResource("status-page.css", "text/css");
-          case "/status-page.js", "/latency-chart.js", "/elements.js" ->
-              readResource(uri.rawPath().substring(1), "text/javascript");
-          default -> null;
-        });
-  }
-
-  private CompletableFuture<Document> collectMetrics(Executor adminThread) {
+  @Override
+  public CompletableFuture<Document> collectMetrics(Executor adminThread) {
     var output = new Exposition();
     return this.<NodeSample>callNode(callback -> callback.accept(node.getObserver().takeSample()))
         .thenComposeAsync(
@@ -99,7 +80,9 @@ public final class MonitoringDocuments {
             adminThread);
   }
 
-  private CompletableFuture<Document> collectActivity(long sinceMillis, Executor adminThread) {
+  @Override
+  public CompletableFuture<Document> collectActivity(QueryStringDecoder uri, Executor adminThread) {
+    long sinceMillis = parseSinceMillis(uri);
     long nowMillis = System.currentTimeMillis();
     long firstEpochSecond =
         Math.max(sinceMillis / 1000, nowMillis / 1000 - LatencyHistory.SECOND_COUNT);
@@ -131,7 +114,8 @@ public final class MonitoringDocuments {
     }
   }
 
-  private static CompletableFuture<Document> readResource(String name, String contentType) {
+  @Override
+  public CompletableFuture<Document> readResource(String name, String contentType) {
     try (InputStream input = MonitoringDocuments.class.getResourceAsStream(name)) {
       return CompletableFuture.completedFuture(
           new Document(

@@ -33,12 +33,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class AdminAccessTest {
-  /** Fails for a new request that changes the cluster and is sent as a GET. */
+  /**
+   * Fails for a new request that has no route, or that changes the cluster and is sent as a GET.
+   */
   @ParameterizedTest
   @MethodSource("listRequestTypes")
   void onlyQueriesAreOpenToTheReadOnlyRole(Class<?> type) throws ReflectiveOperationException {
     AdminCall call = AdminCall.encodeRequest(createRequest(type));
-    Role role = AdminAccessHandler.getRequiredRole(HttpMethod.valueOf(call.method()), call.path());
+    Role role = AdminRoutes.getRequiredRole(HttpMethod.valueOf(call.method()), call.path());
     boolean isQuery = type.getSimpleName().matches("(Get|List|Describe)[A-Z].*");
     assertThat(role).isGreaterThanOrEqualTo(isQuery ? Role.READ_ONLY : Role.OPERATOR);
   }
