@@ -4,4 +4,4 @@ import sys
 from pathlib import Path
 
 # The admin client and the polling functions are those of the fault tests.
-sys.path.append(str(Path(__file__).resolve().parents[2] / "system-tests/fault-tests"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "system-tests"))

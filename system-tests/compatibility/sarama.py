@@ -10,8 +10,9 @@ import statistics
 import time
 
 from client_run import KCAT, SARAMA_DRIVER, DriverProcess, read_stored_keys
-from harness.support import check_condition, log_event, run_test, wait_until
 from local_cluster import TIMEOUT_SECONDS, parse_arguments, run_command, start_cluster
+
+from harness.support import check_condition, log_event, run_test, wait_until
 
 TOPIC = "sarama"
 GROUP_ID = 1

@@ -1,0 +1,122 @@
+"""Both directories of node 2 return to earlier blocks, while node 1 has the only other copy."""
+
+import time
+
+from harness import network, wire
+from harness.file_systems import LoopFileSystem
+from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_slow
+from harness.support import check_condition, poll_until
+
+CONTACT_LOSS_SECONDS = 5
+
+
+def initialize_cluster(cluster):
+    """Returns the file system of both directories of node 2. Each node has its own /dev/shm."""
+    disk = LoopFileSystem(cluster, 2, 600)
+    cluster.nodes[2].state_directory = disk.mount_point / "state"
+    for node_id in (1, 2, 3):
+        cluster.get_node(node_id).change_boot_id()
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    check_condition(wire.append_values(cluster, 0, [b"first"]), "The first append failed")
+    return disk
+
+
+def append_on_two_nodes(cluster):
+    values = wire.create_values("after-snapshot", 100)
+    acknowledged = wire.append_values(cluster, 0, values, 40, node_ids=[1, 2])
+    check_condition(acknowledged, "Nodes 1 and 2 acknowledge no append")
+    return acknowledged
+
+
+def check_no_loss(cluster, acknowledged):
+    """Node 1 returns unless nodes 2 and 3 serve without it within 15 s."""
+    if not wire.append_values(cluster, 0, wire.create_values("after-rollback", 20), 15):
+        cluster.start_nodes([1])
+        poll_until(cluster.is_healthy, 20)
+    stored = wire.read_values(cluster, 0)
+    check_condition(stored, "The partition is unreadable")
+    check_equal(f"lost_count={wire.count_lost_values(acknowledged, stored)}", "lost_count=0")
+
+
+@mark_ci
+@mark_expected_failure
+def test_former_machine_without_witness(cluster):
+    """Node 2 moves to a new machine while node 3 is down, and later starts on the former one.
+
+    A control run reboots the former machine first.
+    """
+    disk, moved = initialize_cluster(cluster), cluster.nodes[2]
+    cluster.kill_nodes([3])
+    time.sleep(CONTACT_LOSS_SECONDS)
+    cluster.stop_nodes([2])
+    former_prefix, former_image = moved.command_prefix, disk.take_snapshot()
+    moved.change_boot_id()
+    cluster.start_nodes([2])
+    acknowledged = append_on_two_nodes(cluster)
+
+    cluster.kill_nodes([1, 2])
+    disk.mount_snapshot(former_image)
+    moved.command_prefix = former_prefix
+    if cluster.is_control:
+        moved.change_boot_id()
+    cluster.start_nodes([2, 3])
+    check_no_loss(cluster, acknowledged)
+
+
+def reboot_from_snapshot(cluster, disk, snapshot):
+    """Kills nodes 1 and 2, which are cut off from node 3, and ends that partition."""
+    cluster.kill_nodes([1, 2])
+    # The kernel would deliver the unsent data of the killed processes, unlike after a reboot.
+    rules = [
+        network.create_drop_rule([node_id], [3], f"tcp sport {port}")
+        for node_id in (1, 2)
+        for port in network.count_sent_segments(node_id, 3, cluster.nodes[3].ports["peer"])
+    ]
+    network.set_rules(rules)
+    disk.mount_snapshot(snapshot)
+    cluster.nodes[2].change_boot_id()
+    cluster.start_nodes([2])
+
+
+@mark_ci
+@mark_expected_failure
+def test_snapshot_at_start_of_partition(cluster):
+    """Node 1 is down at the snapshot, and node 3 hears nothing from then until the reboot.
+
+    In a control run, node 3 hears the return of node 1.
+    """
+    disk = initialize_cluster(cluster)
+    cluster.kill_nodes([1])
+    time.sleep(CONTACT_LOSS_SECONDS)
+    snapshot = disk.take_snapshot()
+    if cluster.is_control:
+        cluster.add_nodes([1])
+    cluster.cut_links([3])
+    if not cluster.is_control:
+        cluster.start_nodes([1])
+    acknowledged = append_on_two_nodes(cluster)
+    time.sleep(CONTACT_LOSS_SECONDS)
+    reboot_from_snapshot(cluster, disk, snapshot)
+    check_no_loss(cluster, acknowledged)
+
+
+def roll_back_idle_voter(cluster, exit_delay_seconds):
+    """Returns the appends that node 2 loses. Node 3 is cut off from before them until the exits."""
+    disk = initialize_cluster(cluster)
+    cluster.run_command("node maintenance start 3 --wait")
+    time.sleep(CONTACT_LOSS_SECONDS)
+    snapshot = disk.take_snapshot()
+    cluster.cut_links([3])
+    acknowledged = append_on_two_nodes(cluster)
+    time.sleep(exit_delay_seconds)
+    reboot_from_snapshot(cluster, disk, snapshot)
+    return acknowledged
+
+
+@mark_slow
+@mark_expected_failure
+def test_exits_in_short_partition(cluster):
+    """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
+    acknowledged = roll_back_idle_voter(cluster, CONTACT_LOSS_SECONDS if cluster.is_control else 0)
+    check_no_loss(cluster, acknowledged)

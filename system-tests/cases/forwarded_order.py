@@ -1,0 +1,73 @@
+"""An operation neither repeats nor reorders the records of kafka-python 2.0.2 and kafkajs."""
+
+import collections
+import itertools
+import json
+import time
+
+from harness import wire
+from harness.drivers import start_kafkajs, start_python
+from harness.packet_delay import delay_packets
+from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.support import log_event, wait_until
+
+
+def produce_across_moves(cluster, partition_count, move_count, settings, delay_seconds=0):
+    """Moves auth:0 every 2 s. Returns the acknowledged numbers in the order of the log."""
+    cluster.initialize(3, 2)
+    cluster.create_topic("auth", partition_count)
+    cluster.wait_for_distinct_leaders()
+    if delay_seconds:
+        delay_packets([1, 2, 3], delay_seconds)
+    arguments = cluster.get_bootstrap(), json.dumps(settings)
+    producer = start_python("pipelining_producer.py", *arguments, interpreter="/usr/bin/python3")
+    wait_until("the producer appends", lambda: cluster.count_records("auth") > 500, 30)
+    for _ in range(move_count):
+        group_id = cluster.list_partitions("auth")[0]["group"]
+        if not cluster.is_control:
+            cluster.run_command(f"move auth:0 --to-group {3 - group_id} --wait")
+        time.sleep(2)
+    results = producer.read_remaining_lines(60)
+    log_event(f"results={collections.Counter(results)}")
+    numbers = [int(value) for _, value in sorted(wire.read_values(cluster, 0).items())]
+    return [number for number in numbers if results[number] == "ok"]
+
+
+def test_duplicates_after_move_of_last_partition(cluster):
+    """The source's leader leads no partition after the move. The control moves nothing."""
+    settings = {"retries": 1000, "max_in_flight_requests_per_connection": 1}
+    numbers = produce_across_moves(cluster, 1, 1, settings)
+    check_equal(f"duplicate_count={len(numbers) - len(set(numbers))}", "duplicate_count=0")
+
+
+@mark_slow
+def test_order_at_metadata_refresh(cluster):
+    """A producer without retries refreshes after each move. Round trips between nodes take 5 ms."""
+    numbers = produce_across_moves(cluster, 4, 12, {"metadata_max_age_ms": 1500}, 0.0025)
+    inversions = [pair for pair in itertools.pairwise(numbers) if pair[0] >= pair[1]]
+    check_equal(inversions, [])
+
+
+def check_kafkajs_duplicates(cluster, command):
+    """Each call has one partition. The command names the leader, or in a control a follower."""
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.create_topic("auth", 8)
+    producer = start_kafkajs("kafkajs_batch_producer.js", cluster.get_bootstrap(), "single", 200)
+    wait_until("the producer appends", lambda: cluster.count_records("auth") > 40, 30)
+    node = cluster.list_followers()[0] if cluster.is_control else cluster.get_leader()
+    cluster.run_command(command.format(node.node_id))
+    time.sleep(3)
+    producer.read_remaining_lines(60)
+    values = [value for index in range(8) for value in wire.read_values(cluster, index).values()]
+    check_equal(f"duplicate_count={len(values) - len(set(values))}", "duplicate_count=0")
+
+
+@mark_expected_failure
+def test_kafkajs_duplicates_in_maintenance(cluster):
+    check_kafkajs_duplicates(cluster, "node maintenance start {} --wait")
+
+
+@mark_expected_failure
+def test_kafkajs_duplicates_in_retirement(cluster):
+    check_kafkajs_duplicates(cluster, "node replace {} --with 4 --yes --wait")

@@ -1,0 +1,50 @@
+"""Runs the nodes of a case on an earlier release, and upgrades them."""
+
+import contextlib
+import os
+from pathlib import Path
+from unittest.mock import patch
+
+from harness.network import run_command
+from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
+
+
+def get_launcher(format_version):
+    script = ROOT_DIRECTORY / "system-tests/compatibility/build-previous"
+    return Path(run_command(script, str(format_version)).strip())
+
+
+@contextlib.contextmanager
+def use_previous_command(format_version):
+    """Runs the cluster's commands with that release. Nodes of 0.1 refuse a later `init`."""
+    with (
+        patch("harness.case_cluster.LAUNCHER", get_launcher(format_version)),
+        patch.dict(os.environ),
+    ):
+        del os.environ["FLOTILLA_BUILD"]
+        yield
+
+
+def select_previous_release(cluster, node_ids, format_version=2):
+    """Applies to later starts. FLOTILLA_BUILD would select the jars of this checkout."""
+    launcher = get_launcher(format_version)
+    for node in map(cluster.get_node, node_ids):
+        node.launcher_command = ["env", "--unset=FLOTILLA_BUILD", launcher]
+
+
+def restart_with_current_release(cluster, node_ids):
+    cluster.stop_nodes(node_ids)
+    for node in map(cluster.get_node, node_ids):
+        node.launcher_command = [LAUNCHER]
+    cluster.start_nodes(node_ids)
+
+
+def upgrade_nodes(cluster, node_ids):
+    for node_id in node_ids:
+        restart_with_current_release(cluster, [node_id])
+        cluster.wait_until_healthy()
+
+
+def check_format_version(cluster, expected):
+    actual = cluster.get_status().get("format_version")
+    check_condition(actual == expected, f"format_version={actual}, expected {expected}")
