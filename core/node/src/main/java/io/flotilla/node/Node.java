@@ -19,14 +19,14 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.coordinator.Coordinator;
 import io.flotilla.coordinator.CoordinatorContext;
+import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
-import io.flotilla.node.data.AppendForwarder;
-import io.flotilla.node.data.DataGroup;
-import io.flotilla.node.data.DataRequestHandler;
 import io.flotilla.node.data.PartitionRouter;
-import io.flotilla.node.data.ProducerIdAllocator;
-import io.flotilla.node.data.SegmentTrimmer;
+import io.flotilla.node.forward.AppendForwarder;
+import io.flotilla.node.group.DataGroup;
+import io.flotilla.node.group.DataRequestHandler;
 import io.flotilla.node.monitoring.NodeObserver;
 import io.flotilla.node.read.OwnershipQueryHandler;
 import io.flotilla.node.read.ReadService;
@@ -39,6 +39,7 @@ import io.flotilla.node.replica.RecoveredStorage;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.node.replica.ReplicaRecovery;
+import io.flotilla.node.retention.SegmentTrimmer;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.reserve.ReservingRuntime;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -62,6 +63,7 @@ public final class Node {
   private final Cluster cluster;
   private final ReplicaHost host;
   private final PartitionRouter router;
+  private final AppendService appends;
   private final MembershipHandler membership;
   private final NodeReporter reporter;
   private final NodeObserver observer;
@@ -74,16 +76,17 @@ public final class Node {
     this.cluster = cluster;
     host = new ReplicaHost(context, storage);
     router = new PartitionRouter(context, host::findReplica);
+    appends = AppendService.create(context, router, host::findReplica);
     membership = new MembershipHandler(context, host);
     observer = new NodeObserver(context, cluster, host, storage.getWal());
     logService =
         new NodeLogService(
             context,
             host,
-            router,
+            appends,
             ReadService.create(context, router),
             new ProducerIdAllocator(context),
-            new AppendForwarder(context, router, cluster.getProcessId()));
+            new AppendForwarder(context, router, appends, cluster.getProcessId()));
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
@@ -224,7 +227,7 @@ public final class Node {
   private HostedGroup createGroup(Replica replica) {
     return replica.getGroupId() == Topology.CATALOG_GROUP_ID
         ? new HostedCatalog(catalog.createService(replica))
-        : new DataGroup(context, replica, router, getTopicService());
+        : new DataGroup(context, replica, router, appends, getTopicService());
   }
 
   private void handleGroupRequest(GroupRequest request, Consumer<GroupResponse> responder) {

@@ -2,11 +2,11 @@ package io.flotilla.node;
 
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.AppendForwarder;
-import io.flotilla.node.data.DataGroup;
-import io.flotilla.node.data.PartitionRouter;
-import io.flotilla.node.data.ProducerIdAllocator;
+import io.flotilla.node.forward.AppendForwarder;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
@@ -19,14 +19,14 @@ import java.util.function.Consumer;
 record NodeLogService(
     NodeContext context,
     ReplicaHost host,
-    PartitionRouter router,
+    AppendService appends,
     ReadService reads,
     ProducerIdAllocator producerIds,
     AppendForwarder forwarder)
     implements LogService {
   @Override
   public void append(int partitionId, byte[] batch, AppendCallback callback) {
-    router.append(partitionId, batch, callback);
+    appends.append(partitionId, batch, callback);
   }
 
   @Override

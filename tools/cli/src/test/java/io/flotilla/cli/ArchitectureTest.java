@@ -15,6 +15,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -83,6 +84,21 @@ final class ArchitectureTest {
   @FieldSource("MODULES")
   void moduleDependsOnlyOnEarlierModules(String module) {
     assertDependencies(module, MODULES.subList(0, MODULES.indexOf(module) + 1));
+  }
+
+  @Test
+  void nodePackagesHaveNoCycle() {
+    slices().matching("io.flotilla.node.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void appendsDoNotDependOnReads() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.flotilla.node.append..")
+        .should()
+        .dependOnClassesThat(resideInAPackage("io.flotilla.node.read.."))
+        .check(CLASSES);
   }
 
   @Test

@@ -16,14 +16,14 @@ import java.util.List;
 import java.util.Map;
 
 /** The endpoints between data groups. */
-final class DataEndpoints {
+public final class DataEndpoints {
   /** Asks a group's leader to commit a command. The response carries a {@link CommandResult}. */
-  static final Endpoint<CommandRequest, GroupResponse> COMMIT =
+  public static final Endpoint<CommandRequest, GroupResponse> COMMIT =
       Endpoint.create(
           "commit-command", Lane.REPLICATION, CommandRequest.class, GroupResponse.class);
 
   /** Asks a voter how much remote history it lacks. Only the named replica answers. */
-  static final Endpoint<HistoryQuery, HistoryProgress> HISTORY_PROGRESS =
+  public static final Endpoint<HistoryQuery, HistoryProgress> HISTORY_PROGRESS =
       Endpoint.create(
           "history-progress", Lane.REPLICATION, HistoryQuery.class, HistoryProgress.class);
 
@@ -33,7 +33,7 @@ final class DataEndpoints {
   private DataEndpoints() {}
 
   /** A leader whose generation is below {@code minGeneration} answers NotLeader. */
-  record CommandRequest(int groupId, GroupCommand command, @Since(2) long minGeneration) {}
+  public record CommandRequest(int groupId, GroupCommand command, @Since(2) long minGeneration) {}
 
   /**
    * What a committed command has produced.
@@ -42,22 +42,23 @@ final class DataEndpoints {
    * @param routes after Activate
    * @param firstProducerId after AllocateProducerIds
    */
-  record CommandResult(
+  public record CommandResult(
       List<GroupCommand.PreparedMove> preparedMoves, List<Route> routes, long firstProducerId) {
-    static final CommandResult EMPTY = new CommandResult(List.of(), List.of(), -1);
+    public static final CommandResult EMPTY = new CommandResult(List.of(), List.of(), -1);
 
-    GroupResponse toResponse() {
+    public GroupResponse toResponse() {
       return new GroupResponse.Encoded(RESULT_CODEC.encode(this));
     }
   }
 
-  record HistoryQuery(int groupId, long replicaId) {}
+  public record HistoryQuery(int groupId, long replicaId) {}
 
   /** The bytes left to copy, for each ownership that has remote history; 0 once all are durable. */
-  record HistoryProgress(Map<PartitionEpoch, Long> uncopiedBytes, @Since(2) int historyVersion) {}
+  public record HistoryProgress(
+      Map<PartitionEpoch, Long> uncopiedBytes, @Since(2) int historyVersion) {}
 
   /** Commits {@code command} in a group. {@code callback} gets null if the outcome is unknown. */
-  static void commitCommand(
+  public static void commitCommand(
       NodeContext context,
       int groupId,
       long minGeneration,
@@ -81,7 +82,7 @@ final class DataEndpoints {
    * Like {@link #commitCommand}, for Activate and ReleaseRange. A deleted group counts as having
    * committed them: it was deleted only when no move to it was open and it held nothing.
    */
-  static void deliverCommand(
+  public static void deliverCommand(
       NodeContext context,
       int groupId,
       GroupCommand command,

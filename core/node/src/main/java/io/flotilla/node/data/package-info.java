@@ -1,4 +1,4 @@
-/** The data groups of a node: appends, routing of requests, and the steps of a move. */
+/** What appends, reads and moves share: the served partitions, their segments, and endpoints. */
 @NullMarked
 package io.flotilla.node.data;
 

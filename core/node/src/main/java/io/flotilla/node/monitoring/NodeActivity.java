@@ -1,7 +1,7 @@
 package io.flotilla.node.monitoring;
 
 import io.flotilla.common.metrics.LatencyHistory;
-import io.flotilla.node.data.IncomingMove;
+import io.flotilla.node.group.IncomingMove;
 import java.util.List;
 
 /**

@@ -5,13 +5,14 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.data.SegmentReads;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Runs an {@link EpochEndSearch} on the segments of a partition that {@code group} serves. */
-record EpochEndRead(NodeContext context, DataGroup group, OwnedPartition partition) {
+record EpochEndRead(NodeContext context, ServingGroup group, OwnedPartition partition) {
   /** See {@link LogService#findEpochEnd}. */
   void findEpochEnd(int leaderEpoch, Consumer<LogService.Offsets> callback) {
     Route route = group.getRoute(partition.getPartitionId());

@@ -5,6 +5,7 @@ import io.flotilla.common.log.LogReader.PartitionData;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ReadResult;

@@ -8,8 +8,8 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -40,7 +40,7 @@ final class PollingReader implements LogReader {
     final Consumer<List<PartitionData>> callback;
 
     /** The outcome of the ReadIndex check of each group, made after the poll began. */
-    final Map<DataGroup, Boolean> confirmations = new LinkedHashMap<>();
+    final Map<ServingGroup, Boolean> confirmations = new LinkedHashMap<>();
 
     int pendingConfirmationCount;
 
@@ -72,7 +72,7 @@ final class PollingReader implements LogReader {
   private final ArrayDeque<Cursor> queue = new ArrayDeque<>();
 
   /** The local leaders of the cursors' partitions. */
-  private final Set<DataGroup> groups = new LinkedHashSet<>();
+  private final Set<ServingGroup> groups = new LinkedHashSet<>();
 
   private @Nullable Poll currentPoll;
 
@@ -170,16 +170,16 @@ final class PollingReader implements LogReader {
   /** Returns whether ReadIndex checks were started; the last one to end resumes the poll. */
   private boolean startConfirmations(Poll poll) {
     for (Cursor cursor : queue) {
-      DataGroup group = router.findServingGroup(cursor.partitionId);
+      ServingGroup group = router.findServingGroup(cursor.partitionId);
       if (group != null) {
         groups.add(group);
       }
     }
     groups.removeIf(group -> !group.getReplica().isLeading());
-    List<DataGroup> unconfirmed =
+    List<ServingGroup> unconfirmed =
         groups.stream().filter(group -> !poll.confirmations.containsKey(group)).toList();
     poll.pendingConfirmationCount = unconfirmed.size();
-    for (DataGroup group : unconfirmed) {
+    for (ServingGroup group : unconfirmed) {
       group
           .getReplica()
           .confirmRead(
@@ -200,7 +200,7 @@ final class PollingReader implements LogReader {
   }
 
   private CursorState examineCursor(Cursor cursor, Poll poll, PollResponse response) {
-    DataGroup group = router.findServingGroup(cursor.partitionId);
+    ServingGroup group = router.findServingGroup(cursor.partitionId);
     if (group == null || !poll.confirmations.getOrDefault(group, false)) {
       return examineUnservedCursor(cursor, response);
     }

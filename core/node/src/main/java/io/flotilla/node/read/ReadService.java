@@ -6,8 +6,8 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -35,9 +35,6 @@ public final class ReadService {
   public static ReadService create(NodeContext context, PartitionRouter router) {
     ReadService service = new ReadService(context, router);
     router.addChangeListener(service::wakeCursors);
-    var verifier = new RetryVerifier(context, router);
-    router.setRetryVerifier(verifier::verifyRetry);
-    router.setAppendFilter(new DuplicateFilter(context, router, verifier));
     return service;
   }
 
@@ -145,7 +142,7 @@ public final class ReadService {
       int expectedLeaderEpoch,
       long holdDeadlineNanos,
       BiConsumer<LogError, @Nullable Route> errorHandler,
-      BiConsumer<DataGroup, OwnedPartition> reader) {
+      BiConsumer<ServingGroup, OwnedPartition> reader) {
     Runnable holdOrRedirect =
         () -> {
           boolean routePending =
@@ -166,7 +163,7 @@ public final class ReadService {
             errorHandler.accept(LogError.NOT_LEADER, router.findRemoteRoute(partitionId));
           }
         };
-    DataGroup group = router.findServingGroup(partitionId);
+    ServingGroup group = router.findServingGroup(partitionId);
     if (group == null) {
       holdOrRedirect.run();
       return;

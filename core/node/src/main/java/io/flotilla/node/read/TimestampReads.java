@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogService;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.read.TimestampSummaries.Summary;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.HistoryRange;

@@ -3,7 +3,7 @@ package io.flotilla.server.monitoring;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.metrics.DurationHistogram;
 import io.flotilla.common.metrics.LatencyHistory;
-import io.flotilla.node.data.IncomingMove;
+import io.flotilla.node.group.IncomingMove;
 import io.flotilla.node.monitoring.NodeActivity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

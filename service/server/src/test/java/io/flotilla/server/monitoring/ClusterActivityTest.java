@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.metrics.LatencyHistory;
-import io.flotilla.node.data.IncomingMove;
+import io.flotilla.node.group.IncomingMove;
 import io.flotilla.node.monitoring.NodeActivity;
 import java.util.List;
 import java.util.UUID;

@@ -3,7 +3,7 @@ package io.flotilla.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Recovery;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupRecoveryState;
 import io.flotilla.partition.OwnedPartition;

@@ -1,6 +1,6 @@
 package io.flotilla.simulator.fault;
 
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.simulated.Latency;
 import io.flotilla.simulated.NetworkConditions;
 import io.flotilla.simulated.SimulatedNetwork;

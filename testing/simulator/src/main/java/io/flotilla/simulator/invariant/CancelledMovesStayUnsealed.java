@@ -1,7 +1,7 @@
 package io.flotilla.simulator.invariant;
 
 import io.flotilla.cluster.protocol.Recovery;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.MoveTable;
 import io.flotilla.partition.OwnedPartition;

@@ -1,6 +1,6 @@
 package io.flotilla.simulator.invariant;
 
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.MoveTable;

@@ -2,7 +2,7 @@ package io.flotilla.simulator.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;

@@ -5,7 +5,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;

@@ -9,7 +9,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.schema.FormatVersion;

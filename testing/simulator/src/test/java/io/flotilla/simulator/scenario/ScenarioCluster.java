@@ -15,7 +15,7 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.context.NodeTuning;
-import io.flotilla.node.data.DataGroup;
+import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.raft.Configuration;

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.move;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.GroupResponse.MoveState;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * keeps nothing durable: the controller repeats its request, and {@link ActivationSender} takes
  * over from the committed seal.
  */
-final class HandoffDriver {
+public final class HandoffDriver {
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
   private record WaitingRequest(List<PartitionEpoch> moves, Consumer<GroupResponse> responder) {}
@@ -42,7 +43,7 @@ final class HandoffDriver {
   private final List<WaitingRequest> requests = new ArrayList<>();
   private boolean stopped;
 
-  HandoffDriver(
+  public HandoffDriver(
       NodeContext context, Replica replica, GroupState state, ActivationSender activationSender) {
     this.context = context;
     this.replica = replica;
@@ -50,7 +51,7 @@ final class HandoffDriver {
     this.activationSender = activationSender;
   }
 
-  void startMoves(
+  public void startMoves(
       int destinationGroupId,
       long destinationGeneration,
       List<PartitionEpoch> moves,
@@ -67,11 +68,11 @@ final class HandoffDriver {
     answerFinishedRequests();
   }
 
-  GroupResponse describeMoves(List<PartitionEpoch> moves) {
+  public GroupResponse describeMoves(List<PartitionEpoch> moves) {
     return new GroupResponse.Moves(moves.stream().map(this::getMoveState).toList());
   }
 
-  void answerFinishedRequests() {
+  public void answerFinishedRequests() {
     for (WaitingRequest request : List.copyOf(requests)) {
       if (request.moves.stream()
           .map(this::getMoveState)
@@ -82,7 +83,7 @@ final class HandoffDriver {
     }
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
     requests.forEach(request -> request.responder.accept(replica.createRedirect()));
     requests.clear();

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.retention;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * every step of the clock: format version 1 cannot store them, and the replicated steps can be too
  * long for a later limit.
  */
-final class AgeDriver {
+public final class AgeDriver {
   /** Also applies without an age limit, so that a later limit covers the earlier records. */
   private static final long MAX_STEP_INTERVAL_MILLIS = MINUTES.toMillis(10);
 
@@ -39,7 +39,7 @@ final class AgeDriver {
 
   private boolean proposing;
 
-  AgeDriver(NodeContext context, Replica replica, Supplier<GroupState> state) {
+  public AgeDriver(NodeContext context, Replica replica, Supplier<GroupState> state) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -57,13 +57,13 @@ final class AgeDriver {
   }
 
   /** Called when the replicated ages can include the time until now. */
-  void restartInterval() {
+  public void restartInterval() {
     intervalStartMillis = context.getAgeClock().getStartMillis();
     checkedElapsedMillis = 0;
   }
 
   /** Called periodically on every replica. */
-  void advanceAges() {
+  public void advanceAges() {
     advanceLocalAges();
     if (context.getMessenger().getFormatVersion() >= 2) {
       proposeStep();

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.append;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

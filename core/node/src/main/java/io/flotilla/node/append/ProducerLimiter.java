@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.append;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -20,8 +20,10 @@ import io.flotilla.partition.OwnedPartition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * replica sends its limits to the others, and the leader enforces the lowest before it proposes, so
  * applying an entry does not depend on them.
  */
-final class ProducerLimiter {
+public final class ProducerLimiter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerLimiter.class);
   private static final Endpoint<GroupLimits, ?> LIMITS =
       Endpoint.createOneWay("producer-limits", Lane.REPLICATION, GroupLimits.class);
@@ -91,7 +93,8 @@ final class ProducerLimiter {
     nextFullTableNanos = nextSendNanos;
   }
 
-  static void serveEndpoint(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
+  public static void serveEndpoint(
+      NodeContext context, IntFunction<@Nullable ProducerLimiter> limitersByGroupId) {
     context
         .getMessenger()
         .serve(
@@ -108,9 +111,9 @@ final class ProducerLimiter {
         .serve(
             LIMITS,
             (senderNodeId, message, _) -> {
-              Replica replica = replicas.findReplica(message.groupId);
-              if (replica != null && replica.getGroup() instanceof DataGroup group) {
-                group.getProducerLimiter().peerLimits.put(senderNodeId, message.limits);
+              ProducerLimiter limiter = limitersByGroupId.apply(message.groupId);
+              if (limiter != null) {
+                limiter.peerLimits.put(senderNodeId, message.limits);
               }
             });
   }
@@ -143,7 +146,7 @@ final class ProducerLimiter {
   }
 
   /** A repeated Prepare adds no rows, so that its own ones cannot block it. */
-  long countAddedRows(GroupCommand.Prepare prepare) {
+  public long countAddedRows(GroupCommand.Prepare prepare) {
     MoveTable moveTable = state.get().getMoveTable();
     return prepare.bases().stream()
         .filter(base -> moveTable.findBase(base.move().partitionId()) == null)
@@ -156,7 +159,7 @@ final class ProducerLimiter {
    * exceed the limit, because nothing would make room for them while the group is below it. Other
    * groups can do so at the same time, so each node that answers must then reserve them too.
    */
-  void admitMovedRows(long movedRowCount, Runnable onAdmitted, Runnable onRefused) {
+  public void admitMovedRows(long movedRowCount, Runnable onAdmitted, Runnable onRefused) {
     if (movedRowCount > 0 && rowCount + admittedRowCount >= limits.sharedRowCount()) {
       onRefused.run();
       return;
@@ -191,12 +194,12 @@ final class ProducerLimiter {
         });
   }
 
-  void releaseMovedRows(long movedRowCount) {
+  public void releaseMovedRows(long movedRowCount) {
     unappliedMovedRowCount -= movedRowCount;
   }
 
   /** {@code pendingRowCount} admitted producers are in appends that have not been applied. */
-  void runMaintenance(int pendingRowCount) {
+  public void runMaintenance(int pendingRowCount) {
     if (closed) {
       return;
     }

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.retention;
 
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Proposes, on a group's leader, the deletions that its topics' retention limits call for. */
-final class RetentionDriver {
+public final class RetentionDriver {
   private final NodeContext context;
   private final Replica replica;
   private final Supplier<GroupState> state;
@@ -23,7 +23,7 @@ final class RetentionDriver {
   private long lastCheckNanos;
   private boolean expiring;
 
-  RetentionDriver(
+  public RetentionDriver(
       NodeContext context,
       Replica replica,
       Supplier<GroupState> state,
@@ -37,7 +37,7 @@ final class RetentionDriver {
     lastCheckNanos = context.getNanoTime();
   }
 
-  void enforceRetention() {
+  public void enforceRetention() {
     if (expiring
         || context.getNanoTime() - lastCheckNanos < context.getTuning().retentionIntervalNanos()) {
       return;

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.group;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,10 +7,21 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.node.append.AppendQueue;
+import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.ProducerLimiter;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.ServingGroup;
+import io.flotilla.node.move.ActivationSender;
+import io.flotilla.node.move.AdoptionDriver;
+import io.flotilla.node.move.HandoffDriver;
+import io.flotilla.node.move.HistoryCopier;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.StateSegments;
+import io.flotilla.node.retention.AgeDriver;
+import io.flotilla.node.retention.RetentionDriver;
 import io.flotilla.partition.AppendCommand;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupListener;
@@ -31,10 +42,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A local replica of a data group: its replicated state and the parts that act on it. */
-public final class DataGroup implements HostedGroup, GroupListener {
+public final class DataGroup implements HostedGroup, ServingGroup, GroupListener {
   private final NodeContext context;
   private final Replica replica;
   private final PartitionRouter router;
+  private final AppendService appendService;
   private final ProducerLimiter producerLimiter;
   private final AppendQueue appends;
   private final HistoryCopier copier;
@@ -51,13 +63,18 @@ public final class DataGroup implements HostedGroup, GroupListener {
   record LeaderDrivers(HandoffDriver handoff, AdoptionDriver adoption) {}
 
   public DataGroup(
-      NodeContext context, Replica replica, PartitionRouter router, TopicService catalog) {
+      NodeContext context,
+      Replica replica,
+      PartitionRouter router,
+      AppendService appendService,
+      TopicService catalog) {
     this.context = context;
     this.replica = replica;
     this.router = router;
     state = new GroupState(replica.getGroupId(), context.getStore(), new byte[0]);
-    producerLimiter = new ProducerLimiter(context, replica, this::getState);
-    appends = new AppendQueue(context, replica, router, producerLimiter);
+    this.appendService = appendService;
+    appends = appendService.openQueue(this);
+    producerLimiter = appends.getProducerLimiter();
     copier = new HistoryCopier(context, replica);
     ages = new AgeDriver(context, replica, this::getState);
     retention = new RetentionDriver(context, replica, this::getState, ages, catalog);
@@ -69,16 +86,14 @@ public final class DataGroup implements HostedGroup, GroupListener {
     return context;
   }
 
+  @Override
   public Replica getReplica() {
     return replica;
   }
 
+  @Override
   public GroupState getState() {
     return state;
-  }
-
-  AppendQueue getAppends() {
-    return appends;
   }
 
   ProducerLimiter getProducerLimiter() {
@@ -101,15 +116,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
     return drivers;
   }
 
-  /**
-   * On the leader: returns whether the producer of {@code batch} can have an unapplied append of an
-   * earlier epoch. Takes linear time in the number of unapplied appends.
-   */
-  public boolean mayApplyFormerEpoch(int partitionId, byte[] batch) {
-    return appends.mayApplyFormerEpoch(partitionId, batch);
-  }
-
-  /** On the leader: returns the route of an owned partition. */
+  @Override
   public Route getRoute(int partitionId) {
     OwnedPartition partition = requireNonNull(state.findPartition(partitionId));
     return createRoute(partition, replica.getAppliedTerm(), context.getNodeId());
@@ -216,8 +223,7 @@ public final class DataGroup implements HostedGroup, GroupListener {
 
   @Override
   public void close() {
-    producerLimiter.close();
-    appends.abandonProposals();
+    appendService.closeQueue(this);
     copier.cancelDownloads();
   }
 

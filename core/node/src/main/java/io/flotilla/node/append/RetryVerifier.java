@@ -1,13 +1,13 @@
-package io.flotilla.node.read;
+package io.flotilla.node.append;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataGroup;
 import io.flotilla.node.data.PartitionRouter;
-import io.flotilla.node.data.RetriedAppend;
+import io.flotilla.node.data.SegmentReads;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ReadResult;
@@ -86,7 +86,7 @@ final class RetryVerifier {
     }
 
     private void readStoredBatch(RetriedAppend retry) {
-      DataGroup group = router.findServingGroup(retry.partitionId());
+      ServingGroup group = router.findServingGroup(retry.partitionId());
       OwnedPartition partition = findPartition(retry);
       if (group == null
           || partition == null
@@ -111,13 +111,13 @@ final class RetryVerifier {
       }
     }
 
-    private void searchLog(RetriedAppend retry, DataGroup group, OwnedPartition partition) {
+    private void searchLog(RetriedAppend retry, ServingGroup group, OwnedPartition partition) {
       long deadlineNanos = context.getNanoTime() + SEARCH_TIMEOUT_NANOS;
       SequenceSearch.BatchSource source =
           (offset, callback) -> {
             if (deadlineNanos - context.getNanoTime() <= 0
                 || offset < partition.getStartOffset()
-                || router.findServingGroup(retry.partitionId()) != group) {
+                || !group.equals(router.findServingGroup(retry.partitionId()))) {
               callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
               return;
             }
@@ -203,7 +203,7 @@ final class RetryVerifier {
   }
 
   private @Nullable OwnedPartition findPartition(RetriedAppend retry) {
-    DataGroup group = router.findServingGroup(retry.partitionId());
+    ServingGroup group = router.findServingGroup(retry.partitionId());
     return group == null ? null : group.getState().findPartition(retry.partitionId());
   }
 

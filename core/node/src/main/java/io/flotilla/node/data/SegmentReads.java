@@ -1,4 +1,4 @@
-package io.flotilla.node.read;
+package io.flotilla.node.data;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an offset of a partition from the local store or, failing that, from other nodes. */
-final class SegmentReads {
+public final class SegmentReads {
   private SegmentReads() {}
 
   /** A closed segment and the group that must have it, if that is not the owner. */
@@ -27,7 +27,7 @@ final class SegmentReads {
   /**
    * Estimates the bytes from {@code offset} to the end of its segment, from the mean record size.
    */
-  static long estimateBytes(OwnedPartition partition, long offset) {
+  public static long estimateBytes(OwnedPartition partition, long offset) {
     ActiveSegment active = findActiveSegment(partition, offset);
     if (active != null) {
       return prorateBytes(active.getId(), active.getEndOffset(), active.getSizeBytes(), offset);
@@ -41,7 +41,7 @@ final class SegmentReads {
   }
 
   /** {@code offset} must lie between the start offset and the end offset of {@code partition}. */
-  static void readBatches(
+  public static void readBatches(
       NodeContext context,
       Replica replica,
       OwnedPartition partition,
@@ -90,7 +90,7 @@ final class SegmentReads {
   }
 
   /** Returns the nodes that can have a segment: those of its holder, if any, then the owner's. */
-  static List<Integer> listSources(
+  public static List<Integer> listSources(
       NodeContext context, Replica replica, @Nullable Integer holderGroupId) {
     List<Integer> sources = new ArrayList<>();
     if (holderGroupId != null) {

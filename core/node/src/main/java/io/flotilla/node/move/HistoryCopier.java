@@ -1,6 +1,7 @@
-package io.flotilla.node.data;
+package io.flotilla.node.move;
 
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.HistoryRange;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Downloads the closed segments that a replica's state refers to and the node lacks: remote history
  * before its adoption, and history that was adopted while this replica was no voter.
  */
-final class HistoryCopier {
+public final class HistoryCopier {
   /** Stands for the holder of a segment that only the replica's peers have. */
   private static final int NO_HOLDER = -1;
 
@@ -56,7 +57,7 @@ final class HistoryCopier {
   private boolean stateChanged;
   private boolean suspended;
 
-  HistoryCopier(NodeContext context, Replica replica) {
+  public HistoryCopier(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
   }
@@ -66,7 +67,7 @@ final class HistoryCopier {
    * verified, and at least 1 until all are durable. Adoption requires 0. Syncs are too rare for the
    * durable length to show progress.
    */
-  long getUncopiedBytes(OwnedPartition partition) {
+  public long getUncopiedBytes(OwnedPartition partition) {
     SegmentStore store = context.getStore();
     long startSequence = getStartSequence(partition);
     long uncopiedBytes = 0;
@@ -82,7 +83,7 @@ final class HistoryCopier {
   }
 
   /** Starts and cancels downloads to match {@code state}. */
-  void reconcileDownloads(GroupState state) {
+  public void reconcileDownloads(GroupState state) {
     stateChanged = false;
     startSequences
         .keySet()
@@ -115,26 +116,26 @@ final class HistoryCopier {
    * Leaves the reconciliation to the next maintenance, because it visits every segment, and the
    * command may be a step of a handoff for which appends wait.
    */
-  void handleStateChange() {
+  public void handleStateChange() {
     stateChanged = true;
   }
 
   /** Follows changes of the state and the sources, and suspends downloads on a full disk. */
-  void runMaintenance(GroupState state) {
+  public void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
     if (stateChanged || suspended != context.isDiskFull()) {
       reconcileDownloads(state);
     }
   }
 
-  /** See {@link DataGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */
-  boolean mayLackStoredSegments() {
+  /** See {@link HostedGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */
+  public boolean mayLackStoredSegments() {
     return suspended
         || copiesById.values().stream()
             .anyMatch(copy -> copy.needs.getFirst().holderGroupId == NO_HOLDER);
   }
 
-  void cancelDownloads() {
+  public void cancelDownloads() {
     copiesById.values().forEach(copy -> copy.download.cancel());
     copiesById.clear();
   }

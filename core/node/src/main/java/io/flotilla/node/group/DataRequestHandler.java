@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.group;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,8 +7,12 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.node.append.ProducerLimiter;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.data.DataEndpoints.CommandResult;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.move.AdoptionDriver;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -37,7 +41,6 @@ public final class DataRequestHandler {
   /** Serves the endpoints between data groups. */
   public static void serveEndpoints(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
     DataRequestHandler handler = new DataRequestHandler(replicas);
-    ProducerLimiter.serveEndpoint(context, replicas);
     Messenger messenger = context.getMessenger();
     messenger.serve(
         DataEndpoints.COMMIT,

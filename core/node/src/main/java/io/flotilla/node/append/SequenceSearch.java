@@ -1,4 +1,4 @@
-package io.flotilla.node.read;
+package io.flotilla.node.append;
 
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.storage.segment.ReadResult;

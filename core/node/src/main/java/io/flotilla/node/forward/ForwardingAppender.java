@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.forward;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -7,7 +7,10 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
+import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.ForwardedAppendCallback;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.PartitionRouter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ final class ForwardingAppender implements LogService.Appender {
 
   private final NodeContext context;
   private final PartitionRouter router;
+  private final AppendService appendService;
   private final AppendForwarder forwarder;
 
   /** By partition ID. Has only the partitions with open appends. */
@@ -45,9 +49,14 @@ final class ForwardingAppender implements LogService.Appender {
   /** After a silent leader, the client is redirected, because it may reach that node itself. */
   private long resumptionNanos;
 
-  ForwardingAppender(NodeContext context, PartitionRouter router, AppendForwarder forwarder) {
+  ForwardingAppender(
+      NodeContext context,
+      PartitionRouter router,
+      AppendService appendService,
+      AppendForwarder forwarder) {
     this.context = context;
     this.router = router;
+    this.appendService = appendService;
     this.forwarder = forwarder;
     resumptionNanos = context.getNanoTime();
   }
@@ -55,7 +64,7 @@ final class ForwardingAppender implements LogService.Appender {
   @Override
   public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
     if (!canForward() || resumptionNanos - context.getNanoTime() > 0) {
-      router.append(partitionId, batch, callback);
+      appendService.append(partitionId, batch, callback);
     } else {
       pipelines.computeIfAbsent(partitionId, Pipeline::new).addAppend(batch, callback);
     }
@@ -167,7 +176,7 @@ final class ForwardingAppender implements LogService.Appender {
 
     void sendTo(@Nullable Route route) {
       if (route == null) {
-        router.append(pipeline.partitionId, batch, this);
+        appendService.append(pipeline.partitionId, batch, this);
       } else {
         forwarder.forwardAppend(
             route.leaderNodeId(),

@@ -1,9 +1,10 @@
-package io.flotilla.node.data;
+package io.flotilla.node.move;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.data.DataEndpoints.HistoryProgress;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
@@ -24,7 +25,7 @@ import java.util.stream.Collectors;
  * Adopts remote history once every voter has it, then has the former holders release their copies.
  * It lasts for one leadership and resumes from the replicated state alone.
  */
-final class AdoptionDriver {
+public final class AdoptionDriver {
   private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
@@ -43,7 +44,7 @@ final class AdoptionDriver {
   private long scannedIndex;
   private boolean stopped;
 
-  AdoptionDriver(NodeContext context, Replica replica, GroupState state) {
+  public AdoptionDriver(NodeContext context, Replica replica, GroupState state) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -53,12 +54,12 @@ final class AdoptionDriver {
     lastHistoryReplacementIndex = lastAdoptionIndex;
   }
 
-  long getLastAdoptionIndex() {
+  public long getLastAdoptionIndex() {
     return lastAdoptionIndex;
   }
 
   /** Like an adoption, a proposed replacement of a history can add to the stored segments. */
-  void handleHistoryReplacement() {
+  public void handleHistoryReplacement() {
     lastAdoptionIndex = replica.getStatus().lastIndex();
     lastHistoryReplacementIndex = lastAdoptionIndex;
   }
@@ -67,7 +68,7 @@ final class AdoptionDriver {
    * Returns whether another replacement can have followed the plan of {@code replacement}, or the
    * removal of a surveyed voter has begun. A later promotion waits for the added segments.
    */
-  boolean isOutdated(Recovery.Step.ReplaceHistories replacement) {
+  public boolean isOutdated(Recovery.Step.ReplaceHistories replacement) {
     return replacement.inventoryIndex() < lastHistoryReplacementIndex
         || !replica.getStatus().configuration().voters().containsAll(replacement.surveyedVoters());
   }
@@ -77,18 +78,18 @@ final class AdoptionDriver {
    * the last ones, if the history has since moved to a lost group. The reconciliation drops the
    * others.
    */
-  void discardReleases() {
+  public void discardReleases() {
     List<Release> releases = List.copyOf(state.getMoveTable().getUndeliveredReleases());
     if (!releases.isEmpty()) {
       replica.propose(new GroupCommand.ConfirmRelease(releases).encode(), _ -> {});
     }
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
   }
 
-  void advanceAdoption() {
+  public void advanceAdoption() {
 
     deliverReleases();
     if (scannedIndex == replica.getAppliedIndex()) {
@@ -107,7 +108,7 @@ final class AdoptionDriver {
   }
 
   /** Returns the bytes of remote history that the slowest voter lacks, as far as is known. */
-  long getUncopiedBytes(OwnedPartition partition) {
+  public long getUncopiedBytes(OwnedPartition partition) {
     if (partition.getRemoteHistory().isEmpty()) {
       return 0;
     }
@@ -118,7 +119,7 @@ final class AdoptionDriver {
   }
 
   /** Returns the nodes of the voters that have not reported all remote history as durable. */
-  List<Integer> listBlockingNodes() {
+  public List<Integer> listBlockingNodes() {
     List<OwnedPartition> unadopted = listUnadopted();
     return reportVoters.stream()
         .filter(

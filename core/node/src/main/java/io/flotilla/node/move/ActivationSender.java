@@ -1,9 +1,10 @@
-package io.flotilla.node.data;
+package io.flotilla.node.move;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -20,7 +21,7 @@ import java.util.function.Supplier;
  * Delivers committed seals to their destinations. The leader does so at once. A follower does so
  * when a seal stays undelivered, so the partition resumes even if the source loses its quorum.
  */
-final class ActivationSender {
+public final class ActivationSender {
   private static final long FOLLOWER_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   private static final class Delivery {
@@ -41,7 +42,7 @@ final class ActivationSender {
   private final Map<PartitionEpoch, Delivery> deliveries = new LinkedHashMap<>();
   private boolean confirming;
 
-  ActivationSender(
+  public ActivationSender(
       NodeContext context,
       Replica replica,
       Supplier<GroupState> state,
@@ -59,7 +60,7 @@ final class ActivationSender {
         || !state.get().getMoveTable().getUndeliveredHandoffs().containsKey(move);
   }
 
-  void deliverSeals() {
+  public void deliverSeals() {
     Map<PartitionEpoch, Handoff> handoffs = state.get().getMoveTable().getUndeliveredHandoffs();
     deliveries.keySet().retainAll(handoffs.keySet());
     long nowNanos = context.getNanoTime();

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.append;
 
 import static io.flotilla.common.log.RecordBatches.getProducerEpoch;
 import static io.flotilla.common.log.RecordBatches.getProducerId;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A group's appends from arrival to acknowledgment. All that arrive in one burst of the node thread
  * share a log entry; there is no batching timer.
  */
-final class AppendQueue {
+public final class AppendQueue {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /** Under overload, a new append waits several times as long as the oldest one has waited. */
@@ -65,7 +65,7 @@ final class AppendQueue {
 
   private final NodeContext context;
   private final Replica replica;
-  private final PartitionRouter router;
+  private final AppendService service;
   private final ProducerLimiter producerLimiter;
   private final ArrayDeque<Burst> unproposed = new ArrayDeque<>();
 
@@ -86,12 +86,16 @@ final class AppendQueue {
   AppendQueue(
       NodeContext context,
       Replica replica,
-      PartitionRouter router,
+      AppendService service,
       ProducerLimiter producerLimiter) {
     this.context = context;
     this.replica = replica;
-    this.router = router;
+    this.service = service;
     this.producerLimiter = producerLimiter;
+  }
+
+  public ProducerLimiter getProducerLimiter() {
+    return producerLimiter;
   }
 
   void enqueueAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
@@ -132,13 +136,15 @@ final class AppendQueue {
   }
 
   /** Returns the number of unapplied appends that will add a producer to a partition. */
-  int countNewProducers() {
+  public int countNewProducers() {
     return Stream.concat(unproposed.stream(), proposed.stream())
         .mapToInt(burst -> burst.newProducerCount)
         .sum();
   }
 
-  /** See {@link DataGroup#mayApplyFormerEpoch}. */
+  /**
+   * Returns whether the producer of {@code batch} can have an unapplied append of an earlier epoch.
+   */
   boolean mayApplyFormerEpoch(int partitionId, byte[] batch) {
     return (expiredTerm == replica.getTerm() && expiredIndex > replica.getAppliedIndex())
         || Stream.concat(unproposed.stream(), proposed.stream())
@@ -146,7 +152,7 @@ final class AppendQueue {
   }
 
   /** Proposes queued bursts while the log has room. The rest hold their clients' sockets back. */
-  void proposeBursts() {
+  public void proposeBursts() {
     while (!unproposed.isEmpty() && replica.hasRoomForAppends()) {
       Burst burst = unproposed.removeFirst();
       if (!replica.hasDiskSpace()) {
@@ -170,7 +176,7 @@ final class AppendQueue {
    * Called when the application of entries has reached {@code term}. An unapplied proposal of an
    * earlier term can no longer be committed, so its forwarded appends can be repeated.
    */
-  void refuseSupersededProposals(long term) {
+  public void refuseSupersededProposals(long term) {
     while (!proposed.isEmpty() && proposed.getFirst().term < term) {
       Burst burst = proposed.removeFirst();
       failDirectAppends(burst);
@@ -183,7 +189,7 @@ final class AppendQueue {
   }
 
   /** Selects the callbacks for the entry that is about to be applied. */
-  void beginEntry(long index, long term) {
+  public void beginEntry(long index, long term) {
     while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
       Burst burst = proposed.removeFirst();
       if (burst.index == index && burst.term == term) {
@@ -202,11 +208,11 @@ final class AppendQueue {
   }
 
   /** Releases the applied entry, which an idle group would otherwise keep in memory. */
-  void endEntry() {
+  public void endEntry() {
     applying = null;
   }
 
-  void completeAppend(
+  public void completeAppend(
       int batchIndex, LogError error, long baseOffset, @Nullable OwnedPartition partition) {
     if (applying == null) {
       return;
@@ -225,9 +231,9 @@ final class AppendQueue {
   }
 
   /** Has the batch compared with the stored one. See {@link RetriedAppend} for the parameters. */
-  void verifyRetry(int batchIndex, long baseOffset, boolean late) {
+  public void verifyRetry(int batchIndex, long baseOffset, boolean late) {
     if (applying != null) {
-      router.verifyRetry(
+      service.verifyRetry(
           new RetriedAppend(
               applying.command.getPartitionId(batchIndex),
               applying.command.getBatch(batchIndex),
@@ -237,7 +243,7 @@ final class AppendQueue {
     }
   }
 
-  void handleLeadershipLoss() {
+  public void handleLeadershipLoss() {
     long deadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
     proposed.forEach(burst -> burst.deadlineNanos = deadlineNanos);
     while (!unproposed.isEmpty()) {
@@ -248,7 +254,7 @@ final class AppendQueue {
     }
   }
 
-  void expireBursts() {
+  public void expireBursts() {
     long nowNanos = context.getNanoTime();
     // A forwarded append waits for its outcome also after the loss of the leadership.
     proposed.stream()
@@ -269,12 +275,12 @@ final class AppendQueue {
   }
 
   /** Fails the proposed appends, whose entries this replica will not apply. */
-  void abandonProposals() {
+  public void abandonProposals() {
     beginEntry(Long.MAX_VALUE, 0);
   }
 
   private void redirectAppend(Burst burst, int batchIndex) {
-    router.redirectAppend(
+    service.redirectAppend(
         burst.command.getPartitionId(batchIndex),
         burst.command.getBatch(batchIndex),
         burst.callbacks.get(batchIndex));

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.group;
 
 import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupRequest;

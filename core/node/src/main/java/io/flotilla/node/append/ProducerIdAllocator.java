@@ -1,6 +1,7 @@
-package io.flotilla.node.data;
+package io.flotilla.node.append;
 
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import java.util.ArrayDeque;

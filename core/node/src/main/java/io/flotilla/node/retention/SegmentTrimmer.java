@@ -1,8 +1,10 @@
-package io.flotilla.node.data;
+package io.flotilla.node.retention;
 
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.coordinator.CoordinatorContext;
+import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.SegmentInfo;
@@ -13,7 +15,7 @@ import java.util.stream.Stream;
 public record SegmentTrimmer(PartitionRouter router) implements CoordinatorContext.LogTrimmer {
   @Override
   public void trimLog(int partitionId, long offset) {
-    DataGroup group = router.findServingGroup(partitionId);
+    ServingGroup group = router.findServingGroup(partitionId);
     if (group == null) {
       return;
     }

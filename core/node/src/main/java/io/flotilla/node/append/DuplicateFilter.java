@@ -1,4 +1,4 @@
-package io.flotilla.node.read;
+package io.flotilla.node.append;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -7,9 +7,8 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataGroup;
-import io.flotilla.node.data.PartitionRouter;
-import io.flotilla.node.data.RetriedAppend;
+import io.flotilla.node.data.SegmentReads;
+import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ReadResult;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Looks in the log, before a batch is proposed, for the retries that the producer state would take
  * for new batches: those of a producer that has expired, and those that a client has renumbered.
  */
-final class DuplicateFilter implements PartitionRouter.AppendFilter {
+final class DuplicateFilter {
   /**
    * No producer expires within 15 minutes, so an affected retry has old timestamps. The clocks only
    * decide whether to search.
@@ -32,21 +31,21 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
   private record Key(int partitionId, long producerId) {}
 
   private final NodeContext context;
-  private final PartitionRouter router;
+  private final AppendService service;
   private final RetryVerifier verifier;
 
   /** The producers with a running check. Their later batches must not overtake it. */
   private final Set<Key> checkedProducers = new HashSet<>();
 
-  DuplicateFilter(NodeContext context, PartitionRouter router, RetryVerifier verifier) {
+  DuplicateFilter(NodeContext context, AppendService service, RetryVerifier verifier) {
     this.context = context;
-    this.router = router;
+    this.service = service;
     this.verifier = verifier;
   }
 
-  @Override
-  public boolean tryTakeAppend(
-      DataGroup group, int partitionId, byte[] batch, LogService.AppendCallback callback) {
+  /** Returns true if it will answer the append itself, or resume it later. */
+  boolean tryTakeAppend(
+      ServingGroup group, int partitionId, byte[] batch, LogService.AppendCallback callback) {
     long producerId = RecordBatches.getProducerId(batch, 0);
     if (producerId <= RecordBatches.NO_PRODUCER_ID) {
       return false;
@@ -65,7 +64,7 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
       return true;
     }
     if (RecordBatches.getBaseSequence(batch, 0) == 0 && partition.hasNewEpoch(batch)) {
-      if (group.mayApplyFormerEpoch(partitionId, batch)) {
+      if (service.getQueue(group).mayApplyFormerEpoch(partitionId, batch)) {
         // That append can be the original, which the comparison would miss.
         refuseAppend(callback, LogError.UNAVAILABLE);
         return true;
@@ -88,14 +87,14 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
   }
 
   private final class Check implements LogService.AppendCallback {
-    private final DataGroup group;
+    private final ServingGroup group;
     private final OwnedPartition partition;
     private final byte[] batch;
     private final LogService.AppendCallback callback;
     private final Key key;
 
     Check(
-        DataGroup group,
+        ServingGroup group,
         OwnedPartition partition,
         byte[] batch,
         LogService.AppendCallback callback) {
@@ -183,7 +182,7 @@ final class DuplicateFilter implements PartitionRouter.AppendFilter {
 
     private void resumeAppend() {
       checkedProducers.remove(key);
-      router.resumeAppend(key.partitionId, batch, callback);
+      service.resumeAppend(key.partitionId, batch, callback);
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.flotilla.node.data;
+package io.flotilla.node.forward;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -6,7 +6,10 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.ForwardedAppendCallback;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.schema.Tag;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -56,6 +59,7 @@ public final class AppendForwarder {
 
   private final NodeContext context;
   private final PartitionRouter router;
+  private final AppendService appendService;
   private final long senderId;
 
   /** The latest request of each node. A batch without a producer ID must not be appended twice. */
@@ -71,16 +75,18 @@ public final class AppendForwarder {
   private long nextRunId;
 
   /** {@code processId} differs between the starts of the node. */
-  public AppendForwarder(NodeContext context, PartitionRouter router, long processId) {
+  public AppendForwarder(
+      NodeContext context, PartitionRouter router, AppendService appendService, long processId) {
     this.context = context;
     this.router = router;
+    this.appendService = appendService;
     senderId = processId;
     context.getMessenger().serve(FORWARD, this::handleRequest);
   }
 
   /** See {@link LogService#createForwardingAppender}. */
   public LogService.Appender createAppender() {
-    return new ForwardingAppender(context, router, this);
+    return new ForwardingAppender(context, router, appendService, this);
   }
 
   long allocateRunId() {
@@ -123,7 +129,7 @@ public final class AppendForwarder {
               };
           responder.accept(new Response(outcome, baseOffset, startOffset));
         };
-    router.append(request.partitionId, request.batch, callback);
+    appendService.append(request.partitionId, request.batch, callback);
   }
 
   /** The budget has the size of the log tail's, which follows the heap. */

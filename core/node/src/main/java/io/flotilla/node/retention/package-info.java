@@ -1,0 +1,5 @@
+/** The deletion of old segments. */
+@NullMarked
+package io.flotilla.node.retention;
+
+import org.jspecify.annotations.NullMarked;
