@@ -114,6 +114,11 @@ final class ArchitectureTest {
   }
 
   @Test
+  void kafkaPackagesHaveNoCycle() {
+    slices().matching("io.flotilla.kafka.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void raftDependsOnlyOnAnnotations() {
     classes()
         .that()

@@ -7,12 +7,12 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 
 /** Translates a principal's permissions into Kafka's bit fields of ACL operations (KIP-430). */
-final class AuthorizedOperations {
+public final class AuthorizedOperations {
   /** The value of a field that the client has not requested. */
-  static final int OMITTED = Integer.MIN_VALUE;
+  public static final int OMITTED = Integer.MIN_VALUE;
 
   /** These need no grant, and no other operation on the cluster is supported. */
-  static final int CLUSTER_OPERATIONS =
+  public static final int CLUSTER_OPERATIONS =
       encodeOperations(
           AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
 
@@ -37,11 +37,11 @@ final class AuthorizedOperations {
 
   private AuthorizedOperations() {}
 
-  static int getTopicOperations(Request request, String topicName) {
+  public static int getTopicOperations(Request request, String topicName) {
     return selectOperations(request, TOPIC_OPERATIONS, ResourceType.TOPIC, topicName);
   }
 
-  static int getGroupOperations(Request request, String groupId) {
+  public static int getGroupOperations(Request request, String groupId) {
     return selectOperations(request, GROUP_OPERATIONS, ResourceType.CONSUMER_GROUP, groupId);
   }
 

@@ -4,7 +4,7 @@ import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 
 /** Decides what the principal of one connection may do. Confined to its event loop. */
-interface Authorizer {
+public interface Authorizer {
   /** The authorizer of a server without authentication. */
   Authorizer ALLOW_ALL = (_, _, _) -> true;
 

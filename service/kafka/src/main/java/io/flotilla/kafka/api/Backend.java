@@ -20,24 +20,24 @@ public record Backend(
     int localNodeId) {
 
   /** Called on an event loop, where the exception closes the connection. */
-  ConsumerGroupService requireConsumerGroups() {
+  public ConsumerGroupService requireConsumerGroups() {
     if (consumerGroups == null) {
       throw new InvalidRequestException("This server has no consumer groups; remove group.id");
     }
     return consumerGroups;
   }
 
-  OffsetService createOffsetService() {
+  public OffsetService createOffsetService() {
     return new OffsetService(requireConsumerGroups(), topicService, clusterViews);
   }
 
-  long countPartitions() {
+  public long countPartitions() {
     return getView().getTopics().values().stream()
         .mapToLong(topic -> topic.partitionIds().length)
         .sum();
   }
 
-  ClusterView getView() {
+  public ClusterView getView() {
     return clusterViews.get();
   }
 }

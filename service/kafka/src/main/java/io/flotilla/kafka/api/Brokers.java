@@ -11,12 +11,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How nodes and the cluster are presented to clients. */
-final class Brokers {
-  static final int NO_NODE = -1;
+public final class Brokers {
+  public static final int NO_NODE = -1;
 
   private Brokers() {}
 
-  static @Nullable Broker findBroker(ClusterView view, int nodeId) {
+  public static @Nullable Broker findBroker(ClusterView view, int nodeId) {
     List<Broker> brokers = view.getBrokers();
     int low = 0;
     int high = brokers.size() - 1;
@@ -35,14 +35,14 @@ final class Brokers {
   }
 
   /** A route outlives its leader's quorum, because only an election replaces it. */
-  static int getLeaderId(ClusterView view, @Nullable Route route) {
+  public static int getLeaderId(ClusterView view, @Nullable Route route) {
     return route == null || view.getGroupHealth(route.groupId()).leaderless()
         ? NO_NODE
         : route.leaderNodeId();
   }
 
   /** Every node accepts admin requests, so each names itself if clients may use it. */
-  static int getControllerId(ClusterView view, int localNodeId) {
+  public static int getControllerId(ClusterView view, int localNodeId) {
     if (findBroker(view, localNodeId) != null) {
       return localNodeId;
     }
@@ -50,16 +50,16 @@ final class Brokers {
   }
 
   /** Returns null until the node has joined an initialized cluster. */
-  static @Nullable String formatClusterId(ClusterView view) {
+  public static @Nullable String formatClusterId(ClusterView view) {
     return view.getClusterId() == 0 ? null : HexFormat.of().toHexDigits(view.getClusterId());
   }
 
-  static @Nullable String getRack(Broker broker) {
+  public static @Nullable String getRack(Broker broker) {
     return broker.zone().isEmpty() ? null : broker.zone();
   }
 
   /** Writes the broker array of Metadata, or the endpoints of leader hints in Produce. */
-  static void writeBrokers(
+  public static void writeBrokers(
       ByteBuf output, Collection<Broker> brokers, boolean flexible, boolean includeRack) {
     var writer = new WireWriter(output, flexible);
     writer.writeArrayLength(brokers.size());

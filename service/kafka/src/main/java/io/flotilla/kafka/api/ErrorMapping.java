@@ -6,11 +6,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses for each outcome the error code that makes the stock clients act safely. */
-final class ErrorMapping {
+public final class ErrorMapping {
   private ErrorMapping() {}
 
   /** Only an unknown outcome gets a code that clients treat as possibly stored. */
-  static Errors mapAppendError(LogError error, @Nullable Route route) {
+  public static Errors mapAppendError(LogError error, @Nullable Route route) {
     return switch (error) {
       case NONE -> Errors.NONE;
       // librdkafka treats the two leader epoch codes as permanent in Produce.
@@ -34,7 +34,7 @@ final class ErrorMapping {
    * @param offsetNotAvailableKnown whether the request's version implies that the client knows the
    *     code OFFSET_NOT_AVAILABLE
    */
-  static Errors mapReadError(LogError error, boolean offsetNotAvailableKnown) {
+  public static Errors mapReadError(LogError error, boolean offsetNotAvailableKnown) {
     return switch (error) {
       case NONE -> Errors.NONE;
       case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;

@@ -23,10 +23,11 @@ import org.apache.kafka.common.protocol.Readable;
  *
  * @param frame positioned after the correlation ID; valid until the handler returns
  */
-record Request(ClientSession client, Api api, short version, int correlationId, ByteBuf frame) {
+public record Request(
+    ClientSession client, Api api, short version, int correlationId, ByteBuf frame) {
   private static final int MAX_RESPONSE_HEADER_BYTES = 9;
 
-  Connection getConnection() {
+  public Connection getConnection() {
     return client.connection;
   }
 
@@ -34,17 +35,17 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
    * Called on the event loop, before the existence of the topic is revealed. A handler answers
    * false with TOPIC_AUTHORIZATION_FAILED, or omits the topic from a listing.
    */
-  boolean isTopicAllowed(Permission permission, String topicName) {
+  public boolean isTopicAllowed(Permission permission, String topicName) {
     return client.authorizer.isAllowed(permission, ResourceType.TOPIC, topicName);
   }
 
   /** As {@link #isTopicAllowed}, for a consumer group and GROUP_AUTHORIZATION_FAILED. */
-  boolean isGroupAllowed(Permission permission, String groupId) {
+  public boolean isGroupAllowed(Permission permission, String groupId) {
     return client.authorizer.isAllowed(permission, ResourceType.CONSUMER_GROUP, groupId);
   }
 
   /** Returns a reader that is positioned at the body. */
-  WireReader openBody() {
+  public WireReader openBody() {
     var reader = new WireReader(frame, api.isFlexible(version));
     reader.skipHeaderRemainder();
     return reader;
@@ -56,7 +57,7 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
   }
 
   /** Parses the body with a constructor of a generated class, which checks lengths itself. */
-  <T> T parseBody(BiFunction<Readable, Short, T> parser) {
+  public <T> T parseBody(BiFunction<Readable, Short, T> parser) {
     var _ = openBody();
     try {
       short bodyVersion = getBodyVersion();
@@ -78,7 +79,7 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
    * Starts {@code call} on the node thread, and passes the result that it reports to {@code
    * continuation} on the event loop, unless the connection has closed.
    */
-  <T> void callNode(Consumer<Consumer<T>> call, Consumer<T> continuation) {
+  public <T> void callNode(Consumer<Consumer<T>> call, Consumer<T> continuation) {
     Connection connection = getConnection();
     Consumer<T> resultConsumer =
         result ->
@@ -92,7 +93,7 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
   }
 
   /** Runs {@code step} once the request may copy {@code sizeBytes} of the node's state. */
-  void reserveCopiedState(long sizeBytes, Runnable step) {
+  public void reserveCopiedState(long sizeBytes, Runnable step) {
     if (sizeBytes == 0) {
       step.run();
     } else {
@@ -105,18 +106,18 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
    * Runs a later step of this request on the event loop, unless the connection has closed or its
    * user has lost a permission.
    */
-  void runIfOpen(Runnable step) {
+  public void runIfOpen(Runnable step) {
     if (getConnection().isOpen()
-        && (client.authenticator == null || client.authenticator.confirmAccess())) {
+        && (client.accessCheck == null || client.accessCheck.getAsBoolean())) {
       getConnection().runGuarded(step);
     }
   }
 
-  void sendResponse(ApiMessage body) {
+  public void sendResponse(ApiMessage body) {
     sendResponse(body, getBodyVersion());
   }
 
-  void sendResponse(ApiMessage body, short bodyVersion) {
+  public void sendResponse(ApiMessage body, short bodyVersion) {
     var cache = new ObjectSerializationCache();
     int bodyBytes = body.size(cache, bodyVersion);
     sendResponse(
@@ -133,7 +134,7 @@ record Request(ClientSession client, Api api, short version, int correlationId, 
    * Sends the response and resumes the connection. A large response first waits for its budget. Not
    * for Produce, which is pipelined.
    */
-  void sendResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
+  public void sendResponse(int expectedBodyBytes, Consumer<ByteBuf> bodyWriter) {
     // A Fetch has waited for the budget of its event loop before it read.
     client.memory.reserveResponse(
         api == Api.FETCH ? 0 : expectedBodyBytes,

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * or, if the connection closes, when the node thread has finished the request's calls. Confined to
  * the event loop.
  */
-final class RequestMemory {
+public final class RequestMemory {
   /** A response of at most this size needs no reservation. */
   static final int UNBUDGETED_RESPONSE_BYTES = 16 * 1024;
 
@@ -39,7 +39,7 @@ final class RequestMemory {
   }
 
   /** Returns whether the request needs a reservation. The connection is suspended until then. */
-  boolean reserveParsedRequest(Api api, int requestBytes) {
+  public boolean reserveParsedRequest(Api api, int requestBytes) {
     long heapBytes = (long) requestBytes * getExpansionFactor(api);
     if (heapBytes <= UNBUDGETED_HEAP_BYTES) {
       return false;
@@ -80,7 +80,7 @@ final class RequestMemory {
   }
 
   /** Runs {@code step} on the event loop after the grant, unless the connection has closed. */
-  void reserveBytes(SharedBudget budget, long sizeBytes, Consumer<Reservation> step) {
+  public void reserveBytes(SharedBudget budget, long sizeBytes, Consumer<Reservation> step) {
     reservations.add(
         budget.reserveBytes(
             sizeBytes,
@@ -94,7 +94,7 @@ final class RequestMemory {
   }
 
   /** Runs {@code step} once a response of about {@code sizeBytes} may be encoded. */
-  void reserveResponse(long sizeBytes, Runnable step) {
+  public void reserveResponse(long sizeBytes, Runnable step) {
     if (sizeBytes <= UNBUDGETED_RESPONSE_BYTES || responseReservation != null) {
       step.run();
       return;
@@ -121,7 +121,7 @@ final class RequestMemory {
    * Ends the current reservations once the node thread has run the tasks submitted so far. For a
    * request that then waits for other clients, and whose state has another limit meanwhile.
    */
-  void releaseAfterSubmittedTasks() {
+  public void releaseAfterSubmittedTasks() {
     if (!reservations.isEmpty()) {
       List<Reservation> current = List.copyOf(reservations);
       connection.submitToNodeThread(() -> current.forEach(Reservation::release));
@@ -137,7 +137,7 @@ final class RequestMemory {
     releaseIfAbandoned();
   }
 
-  void close() {
+  public void close() {
     closed = true;
     releaseIfAbandoned();
   }

@@ -13,38 +13,38 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed whether the catalog confirmed the view's topics after the request arrived. Only
  *     then may a client be told that a topic does not exist, which makes it fail its records.
  */
-record TopicLookup(ClusterView view, boolean confirmed) {
-  static final int NO_PARTITION = -1;
+public record TopicLookup(ClusterView view, boolean confirmed) {
+  public static final int NO_PARTITION = -1;
 
-  @Nullable Topic findTopic(String name) {
+  public @Nullable Topic findTopic(String name) {
     return view.getTopics().get(name);
   }
 
-  @Nullable Topic findTopic(Uuid topicId) {
+  public @Nullable Topic findTopic(Uuid topicId) {
     return view.findTopic(convertTopicId(topicId));
   }
 
-  static int findPartitionId(@Nullable Topic topic, int partitionIndex) {
+  public static int findPartitionId(@Nullable Topic topic, int partitionIndex) {
     return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionIds().length
         ? topic.partitionIds()[partitionIndex]
         : NO_PARTITION;
   }
 
   /** Returns the error for a partition that was not found, in Produce and in the read APIs. */
-  Errors getMissingPartitionError() {
+  public Errors getMissingPartitionError() {
     return confirmed ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NOT_LEADER_OR_FOLLOWER;
   }
 
   /** No topic can have an invalid name, so the catalog need not be asked about one. */
-  static boolean isValidName(String name) {
+  public static boolean isValidName(String name) {
     return org.apache.kafka.common.internals.Topic.isValid(name);
   }
 
-  static UUID convertTopicId(Uuid topicId) {
+  public static UUID convertTopicId(Uuid topicId) {
     return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
   }
 
-  static Uuid convertTopicId(UUID topicId) {
+  public static Uuid convertTopicId(UUID topicId) {
     return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Asks the catalog about topics that the local view lacks. Requests share a refresh, but only one
  * that starts after they arrived, since the topic may have been created just before. Thread-safe.
  */
-final class TopicResolver {
+public final class TopicResolver {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Short, because the later requests of a connection wait too and do not need the catalog. */
@@ -31,7 +31,7 @@ final class TopicResolver {
   private boolean refreshRunning;
   private long lastStartNanos = System.nanoTime() - MIN_REFRESH_INTERVAL_NANOS;
 
-  TopicResolver(Backend backend, ScheduledExecutorService timer) {
+  public TopicResolver(Backend backend, ScheduledExecutorService timer) {
     this.backend = backend;
     this.timer = timer;
   }
@@ -40,7 +40,7 @@ final class TopicResolver {
    * Calls {@code continuation} at once if the current view satisfies {@code isComplete}, and
    * otherwise after a refresh, unless the connection has closed.
    */
-  void resolveTopics(
+  public void resolveTopics(
       Request request, Predicate<TopicLookup> isComplete, Consumer<TopicLookup> continuation) {
     var lookup = new TopicLookup(backend.getView(), /* confirmed= */ false);
     if (isComplete.test(lookup)) {
@@ -53,7 +53,7 @@ final class TopicResolver {
   }
 
   /** Calls {@code continuation} on the event loop of {@code connection}, even if it has closed. */
-  void refreshTopics(Connection connection, Consumer<TopicLookup> continuation) {
+  public void refreshTopics(Connection connection, Consumer<TopicLookup> continuation) {
     var _ =
         getNextRefresh()
             .thenAccept(

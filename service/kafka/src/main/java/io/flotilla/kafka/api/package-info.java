@@ -1,4 +1,6 @@
-/** One handler per Kafka API. Handlers run on the event loop of their connection. */
+/**
+ * What the handlers of all Kafka APIs share. Handlers run on the event loop of their connection.
+ */
 @NullMarked
 package io.flotilla.kafka.api;
 

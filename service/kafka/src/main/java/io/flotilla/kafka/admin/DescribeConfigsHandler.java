@@ -1,0 +1,139 @@
+package io.flotilla.kafka.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.log.ResolvedTopics;
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
+import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.api.TopicResolver;
+import io.flotilla.kafka.protocol.InvalidRequestException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** DescribeConfigs. Topics have fixed settings and their retention, and brokers have none. */
+public final class DescribeConfigsHandler implements ApiHandler {
+  private static final byte TOPIC_RESOURCE_TYPE = 2;
+  private static final byte TOPIC_CONFIG_SOURCE = 1;
+  private static final byte DEFAULT_CONFIG_SOURCE = 5;
+  private static final int MAX_RESOURCE_COUNT = 100_000;
+
+  /** Shared by all results, since encoding does not modify them. */
+  private final List<DescribeConfigsResourceResult> fixedConfigs =
+      new TreeMap<>(TopicConfigs.FIXED_VALUES)
+          .entrySet().stream()
+              .map(config -> describeFixedValue(config.getKey(), config.getValue()))
+              .toList();
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+
+  public DescribeConfigsHandler(Backend backend, TopicResolver topicResolver) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    List<DescribeConfigsResource> resources =
+        request.parseBody(DescribeConfigsRequestData::new).resources();
+    InvalidRequestException.checkRange("resourceCount", resources.size(), MAX_RESOURCE_COUNT);
+    Map<String, Integer> maxIndexesByName = new LinkedHashMap<>();
+    resources.stream()
+        .filter(resource -> resource.resourceType() == TOPIC_RESOURCE_TYPE)
+        .map(DescribeConfigsResource::resourceName)
+        .filter(name -> request.isTopicAllowed(Permission.DESCRIBE, name))
+        .forEach(name -> maxIndexesByName.put(name, 0));
+    Consumer<ResolvedTopics> responder =
+        resolved ->
+            request.sendResponse(
+                new DescribeConfigsResponseData()
+                    .setResults(
+                        resources.stream()
+                            .map(
+                                resource ->
+                                    describeResource(resource, maxIndexesByName.keySet(), resolved))
+                            .toList()));
+    // Only the catalog knows the latest retention. The owners of a topic confirm only its identity.
+    topicResolver.resolveTopics(
+        request,
+        _ -> maxIndexesByName.isEmpty(),
+        lookup -> {
+          if (lookup.confirmed()) {
+            responder.accept(new ResolvedTopics(lookup.view().getTopics(), /* complete= */ true));
+          } else if (lookup.view().isRecent()) {
+            request.callNode(
+                callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
+                responder);
+          } else {
+            responder.accept(new ResolvedTopics(Map.of(), /* complete= */ false));
+          }
+        });
+  }
+
+  private DescribeConfigsResult describeResource(
+      DescribeConfigsResource resource, Set<String> allowedNames, ResolvedTopics resolved) {
+    Topic topic = resolved.topics().get(resource.resourceName());
+    var result =
+        new DescribeConfigsResult()
+            .setResourceType(resource.resourceType())
+            .setResourceName(resource.resourceName())
+            .setErrorMessage(null);
+    if (resource.resourceType() == TOPIC_RESOURCE_TYPE
+        && !allowedNames.contains(resource.resourceName())) {
+      result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE && topic == null) {
+      Errors error =
+          resolved.complete() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
+      boolean validName = TopicLookup.isValidName(resource.resourceName());
+      result.setErrorCode((validName ? error : Errors.INVALID_TOPIC_EXCEPTION).code());
+    } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE) {
+      Retention retention = requireNonNull(topic).retention();
+      int minInSyncReplicas =
+          TopicConfigs.getMinInSyncReplicas(backend.getView().getReplicationFactor());
+      List<String> keys = resource.configurationKeys();
+      result.setConfigs(
+          Stream.concat(
+                  fixedConfigs.stream(),
+                  Stream.of(
+                      describeFixedValue(
+                          TopicConfigs.MIN_IN_SYNC_REPLICAS, String.valueOf(minInSyncReplicas)),
+                      describeLimit(TopicConfigs.RETENTION_BYTES, retention.maxBytes()),
+                      describeLimit(TopicConfigs.RETENTION_MS, retention.maxAgeMillis())))
+              .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
+              .toList());
+    }
+    return result;
+  }
+
+  private static DescribeConfigsResourceResult describeFixedValue(String name, String value) {
+    return new DescribeConfigsResourceResult()
+        .setName(name)
+        .setValue(value)
+        .setReadOnly(true)
+        .setConfigSource(DEFAULT_CONFIG_SOURCE);
+  }
+
+  private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
+    return new DescribeConfigsResourceResult()
+        .setName(name)
+        .setValue(String.valueOf(limit))
+        .setConfigSource(
+            limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
+  }
+}

@@ -1,0 +1,275 @@
+package io.flotilla.kafka.fetch;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
+import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.api.TopicResolver;
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.network.MemoryBudget;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetch, for one connection. A session belongs to its connection and ends with it, so sessions need
+ * no eviction. Any doubt about a session is answered with a session error, after which the client
+ * sends a full request.
+ */
+public final class FetchHandler implements ApiHandler {
+  private static final int NEW_SESSION_EPOCH = 0;
+  private static final int SESSIONLESS_EPOCH = -1;
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final int MAX_WAIT_MILLIS = 30_000;
+
+  /** The longest pause of a connection whose poll found no records and could not wait. */
+  private static final int MAX_PAUSE_MILLIS = 250;
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final Semaphore sessionPartitionPermits;
+  private final Semaphore waitingPartitionPermits;
+  private final FetchResultGate resultGate;
+  private final FetchState state;
+
+  public FetchHandler(
+      Backend backend,
+      TopicResolver topicResolver,
+      Semaphore sessionPartitionPermits,
+      Semaphore waitingPartitionPermits,
+      FetchResultGate resultGate,
+      FetchState state) {
+    this.resultGate = resultGate;
+    this.state = state;
+    this.waitingPartitionPermits = waitingPartitionPermits;
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+    this.sessionPartitionPermits = sessionPartitionPermits;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    FetchRequestData fetch = request.parseBody(FetchRequestData::new);
+    if (fetch.sessionEpoch() == NEW_SESSION_EPOCH || fetch.sessionEpoch() == SESSIONLESS_EPOCH) {
+      topicResolver.resolveTopics(
+          request,
+          lookup -> hasAllPartitions(request, fetch, lookup),
+          lookup -> handleFullFetch(request, fetch, lookup));
+    } else {
+      handleIncrementalFetch(request, fetch, new TopicLookup(backend.getView(), false));
+    }
+  }
+
+  public boolean isLongPolling() {
+    return state.isLongPolling();
+  }
+
+  /** Makes the client name all its partitions in its next request. */
+  public void closeSession() {
+    state.closeSession();
+  }
+
+  public void close() {
+    state.closeSession();
+    state.finishPoll(0);
+  }
+
+  private void handleFullFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
+    var session =
+        new FetchSession(
+            request.getConnection(),
+            backend.logService(),
+            sessionPartitionPermits,
+            waitingPartitionPermits);
+    state.replaceSession(session);
+    var response = new FetchResponseBuilder(request.version());
+    setPositions(request, fetch, lookup, session, response);
+    session.rotatePositions(state.deferredPartitionId);
+    // A session would have to repeat the errors of missing partitions in every response.
+    if (fetch.sessionEpoch() == NEW_SESSION_EPOCH && response.isEmpty() && !session.isEmpty()) {
+      var _ = session.tryRetain();
+    }
+    pollSession(request, fetch, session, response);
+  }
+
+  private void handleIncrementalFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
+    FetchSession session = state.getSession();
+    if (session == null
+        || session.getSessionId() != fetch.sessionId()
+        || session.hasDeletedTopic(lookup.view())) {
+      sendSessionError(request, Errors.FETCH_SESSION_ID_NOT_FOUND);
+      return;
+    }
+    if (!session.tryAdvanceEpoch(fetch.sessionEpoch())) {
+      sendSessionError(request, Errors.INVALID_FETCH_SESSION_EPOCH);
+      return;
+    }
+    for (ForgottenTopic forgotten : fetch.forgottenTopicsData()) {
+      Topic topic = findTopic(request, lookup, forgotten.topic(), forgotten.topicId());
+      for (int partitionIndex : forgotten.partitions()) {
+        session.removePartition(TopicLookup.findPartitionId(topic, partitionIndex));
+      }
+    }
+    var response = new FetchResponseBuilder(request.version());
+    setPositions(request, fetch, lookup, session, response);
+    if (response.isEmpty() && session.tryRetain()) {
+      pollSession(request, fetch, session, response);
+    } else {
+      sendSessionError(request, Errors.FETCH_SESSION_ID_NOT_FOUND);
+    }
+  }
+
+  private void sendSessionError(Request request, Errors error) {
+    state.closeSession();
+    request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
+  }
+
+  private static boolean hasAllPartitions(
+      Request request, FetchRequestData fetch, TopicLookup lookup) {
+    for (FetchTopic fetchTopic : fetch.topics()) {
+      Topic topic = findTopic(request, lookup, fetchTopic.topic(), fetchTopic.topicId());
+      for (FetchPartition position : fetchTopic.partitions()) {
+        if (TopicLookup.findPartitionId(topic, position.partition()) == TopicLookup.NO_PARTITION) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Passes the request's positions to {@code session}, and missing partitions to the response. */
+  private static void setPositions(
+      Request request,
+      FetchRequestData fetch,
+      TopicLookup lookup,
+      FetchSession session,
+      FetchResponseBuilder response) {
+    for (FetchTopic fetchTopic : fetch.topics()) {
+      Topic topic = findTopic(request, lookup, fetchTopic.topic(), fetchTopic.topicId());
+      boolean denied = isDenied(request, fetchTopic, topic);
+      Errors missingPartitionError =
+          topic == null && lookup.confirmed() && usesTopicIds(request)
+              ? Errors.UNKNOWN_TOPIC_ID
+              : lookup.getMissingPartitionError();
+      for (FetchPartition position : fetchTopic.partitions()) {
+        int partitionId = TopicLookup.findPartitionId(topic, position.partition());
+        if (denied) {
+          response.addMissingPartition(
+              fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
+        } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
+          response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
+        } else {
+          session.setPosition(topic, partitionId, position);
+        }
+      }
+    }
+  }
+
+  /** An unknown topic ID has no name to authorize, and is reported as unknown. */
+  private static boolean isDenied(Request request, FetchTopic requested, @Nullable Topic topic) {
+    return topic != null
+        ? !request.isTopicAllowed(Permission.READ, topic.name())
+        : !usesTopicIds(request) && !request.isTopicAllowed(Permission.READ, requested.topic());
+  }
+
+  private static @Nullable Topic findTopic(
+      Request request, TopicLookup lookup, String name, Uuid topicId) {
+    return usesTopicIds(request) ? lookup.findTopic(topicId) : lookup.findTopic(name);
+  }
+
+  private static boolean usesTopicIds(Request request) {
+    return request.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+  }
+
+  private void pollSession(
+      Request request,
+      FetchRequestData fetch,
+      FetchSession session,
+      FetchResponseBuilder response) {
+    if (session.isEmpty()) {
+      sendResults(request, session, response, List.of());
+      return;
+    }
+    MemoryBudget responseBudget = request.getConnection().getResponseBudget();
+
+    if (responseBudget.isExhausted() && !state.readingTail) {
+      responseBudget.addWaiter(
+          () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
+      return;
+    }
+    int requestedWaitMillis =
+        response.isEmpty() ? Math.clamp(fetch.maxWaitMs(), 0, MAX_WAIT_MILLIS) : 0;
+    int maxWaitMillis =
+        requestedWaitMillis > 0 && session.tryPermitWait() ? requestedWaitMillis : 0;
+    int pauseMillis = Math.min(requestedWaitMillis - maxWaitMillis, MAX_PAUSE_MILLIS);
+    int requestedBytes =
+        responseBudget.isExhausted()
+            ? Math.min(fetch.maxBytes(), FetchResultGate.UNLIMITED_BYTES)
+            : fetch.maxBytes();
+    int maxBytes = state.startPoll(requestedBytes, maxWaitMillis);
+    int minBytes = Math.clamp(fetch.minBytes(), 0, Math.max(1, maxBytes));
+
+    long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
+    Connection connection = request.getConnection();
+    FetchResultGate.ResultConsumer sender =
+        (results, budgeted) ->
+            request.runIfOpen(
+                () -> {
+                  state.readingTail = !budgeted;
+                  sendResults(request, session, response, results);
+                  if (pauseMillis > 0 && response.getBatchBytes() == 0) {
+                    pauseConnection(connection, pauseMillis);
+                  }
+                });
+    connection.submitToNodeThread(
+        () ->
+            session.pollReader(
+                minBytes,
+                maxBytes,
+                maxWaitNanos,
+                results -> resultGate.passResults(connection, results, sender)));
+    if (maxWaitMillis > 0) {
+      request.client().memory.releaseAfterSubmittedTasks();
+    }
+  }
+
+  /** Keeps a client from repeating an empty poll at once, and holds no memory meanwhile. */
+  private static void pauseConnection(Connection connection, int pauseMillis) {
+    connection.suspendProcessing();
+    var _ =
+        connection
+            .getChannel()
+            .eventLoop()
+            .schedule(connection::resumeProcessing, pauseMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void sendResults(
+      Request request,
+      FetchSession session,
+      FetchResponseBuilder response,
+      List<LogReader.PartitionData> results) {
+    ClusterView view = backend.getView();
+    for (LogReader.PartitionData result : results) {
+      response.addResult(session.getPartition(result.partitionId()), result, view);
+    }
+
+    state.finishPoll(response.getBatchBytes());
+    if (session.getSessionId() == FetchSession.NO_SESSION_ID) {
+      state.deferredPartitionId = session.findDeferredPartitionId(results);
+      state.closeSession();
+    }
+    request.sendResponse(response.build(session.getSessionId()));
+  }
+}

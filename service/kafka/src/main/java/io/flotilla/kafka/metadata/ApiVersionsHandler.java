@@ -1,0 +1,40 @@
+package io.flotilla.kafka.metadata;
+
+import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.protocol.Api;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.Errors;
+
+/** ApiVersions. */
+public final class ApiVersionsHandler implements ApiHandler {
+  private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+
+  @Override
+  public void handleRequest(Request request) {
+    boolean served = Api.API_VERSIONS.isServed(request.version());
+    String softwareName =
+        served ? request.parseBody(ApiVersionsRequestData::new).clientSoftwareName() : "";
+    if (request.version() >= FIRST_VERSION_WITH_SOFTWARE_NAME) {
+      request.client().profile.recordSoftwareName(softwareName);
+    }
+    var response = new ApiVersionsResponseData();
+    for (Api api : Api.values()) {
+      response
+          .apiKeys()
+          .add(
+              new ApiVersion()
+                  .setApiKey(api.getKey())
+                  .setMinVersion(api.getMinAdvertisedVersion())
+                  .setMaxVersion(api.getMaxVersion()));
+    }
+    if (served) {
+      request.sendResponse(response);
+    } else {
+      // Every client can parse version 0, and then retries within the listed range.
+      request.sendResponse(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()), (short) 0);
+    }
+  }
+}

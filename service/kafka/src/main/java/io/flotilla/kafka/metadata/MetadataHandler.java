@@ -1,0 +1,279 @@
+package io.flotilla.kafka.metadata;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.ResolvedTopics;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
+import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.AuthorizedOperations;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.api.TopicResolver;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Metadata. Known topics are answered on the event loop, and no topic is created.
+ *
+ * <p>A partition count also claims that no higher partition exists, and producers fail or drop the
+ * records for one. So a node that has had no contact with the cluster first asks the catalog. An
+ * isolated node that has such contact can be cut off together with its peers, and also needs an
+ * answer from the catalog or from the owner of a topic.
+ */
+public final class MetadataHandler implements ApiHandler {
+  /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
+  private static final int FIRST_FLEXIBLE_VERSION = 9;
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
+  private @Nullable ClusterView encodedView;
+
+  public MetadataHandler(Backend backend, TopicResolver topicResolver) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    MetadataRequestData body = request.parseBody(MetadataRequestData::new);
+    Map<String, Integer> maxIndexesByName = new HashMap<>();
+    findTopicsToConfirm(request, body).forEach(topic -> maxIndexesByName.put(topic.name(), 0));
+    if (maxIndexesByName.isEmpty()) {
+      answerRequest(request, body, /* cutOff= */ false);
+    } else {
+      request.<ResolvedTopics>callNode(
+          callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
+          resolved ->
+              answerRequest(request, body, !resolved.complete() && resolved.topics().isEmpty()));
+    }
+  }
+
+  private Stream<Topic> findTopicsToConfirm(Request request, MetadataRequestData body) {
+    ClusterView view = backend.getView();
+    if (!view.getConnectivity().mayBeIsolated()
+        || !view.isRecent()
+        || !canRefuseTopics(request, body)) {
+      return Stream.empty();
+    }
+    var lookup = new TopicLookup(view, /* confirmed= */ false);
+    return isListing(request, body)
+        ? view.getTopics().values().stream()
+        : body.topics().stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic)));
+  }
+
+  private static boolean isListing(Request request, MetadataRequestData body) {
+    return body.topics() == null || (request.version() == 0 && body.topics().isEmpty());
+  }
+
+  /** Returns whether the client gets an error instead of a partition count that can be outdated. */
+  private static boolean canRefuseTopics(Request request, MetadataRequestData body) {
+    if (isListing(request, body)) {
+      // Sarama routes by a listing. Java and librdkafka producers name their topics.
+      return !request.client().profile.isSoftwareNamed()
+          && !canBeKafkaPython(request.version(), body);
+    }
+    // Admin tools still get the stored topics, which show an outage. Our own client also
+    // disallows topic creation, but sends no ApiVersions.
+    return request.version() < FIRST_FLEXIBLE_VERSION
+        || body.allowAutoTopicCreation()
+        || !request.client().profile.isSoftwareNamed();
+  }
+
+  /** With {@code cutOff}, the view does not count as recent. */
+  private void answerRequest(Request request, MetadataRequestData body, boolean cutOff) {
+    List<MetadataRequestTopic> topics = body.topics();
+    if (isListing(request, body)) {
+      // Omitting a topic also claims that it does not exist, so a listing tries a refresh first.
+      topicResolver.resolveTopics(
+          request,
+          _ -> false,
+          lookup ->
+              reserveResponse(
+                  request,
+                  lookup,
+                  lookup.view().getTopics().values().stream()
+                      .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
+                  current -> sendAllTopics(request, body, current, cutOff)));
+    } else {
+      boolean recent = topics.isEmpty() || (!cutOff && backend.getView().isRecent());
+      topicResolver.resolveTopics(
+          request,
+          lookup ->
+              recent
+                  && topics.stream()
+                      .allMatch(topic -> findTopic(lookup, topic) != null || hasInvalidName(topic)),
+          lookup ->
+              reserveResponse(
+                  request,
+                  lookup,
+                  topics.stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
+                  current -> sendRequestedTopics(request, body, current, recent)));
+    }
+  }
+
+  /** Waits before the topics are encoded, and holds no view meanwhile. */
+  private void reserveResponse(
+      Request request, TopicLookup lookup, Stream<Topic> topics, Consumer<TopicLookup> step) {
+    boolean confirmed = lookup.confirmed();
+    request
+        .client()
+        .memory
+        .reserveResponse(
+            topics.mapToLong(MetadataEncoding::estimateBytes).sum(),
+            () -> step.accept(new TopicLookup(backend.getView(), confirmed)));
+  }
+
+  private void sendAllTopics(
+      Request request, MetadataRequestData body, TopicLookup lookup, boolean cutOff) {
+    boolean recent = !cutOff && lookup.view().isRecent();
+    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
+    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+    encoding.sendResponse(
+        request,
+        lookup.view().getTopics().values().stream()
+            .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name()))
+            .map(
+                topic ->
+                    refusing && !isServedWithoutPeers(lookup.view(), topic)
+                        ? encoding.encodeMissingTopic(
+                            Errors.LEADER_NOT_AVAILABLE, topic.name(), topic.topicId())
+                        : encodeTopic(request, body, encoding, topic))
+            .toList(),
+        body.includeClusterAuthorizedOperations());
+    checkIsolation(request, lookup.view());
+  }
+
+  /**
+   * kafka-python omits a listed topic that has an error, and raises none. Sarama shares version 7
+   * with it, but disallows topic creation in a listing.
+   */
+  private static boolean canBeKafkaPython(short version, MetadataRequestData body) {
+    return switch (version) {
+      case 0, 1, 8 -> true;
+      case 7 -> body.allowAutoTopicCreation();
+      default -> false;
+    };
+  }
+
+  private static void checkIsolation(Request request, ClusterView view) {
+    // A disconnection can make kafkajs lose the records of a call.
+    if (view.getConnectivity().isolated()
+        && !request.client().profile.canBeKafkajsProducer(request)) {
+      request.client().recordFailedDiscovery();
+    }
+  }
+
+  private void sendRequestedTopics(
+      Request request, MetadataRequestData body, TopicLookup lookup, boolean recent) {
+    boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
+    boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
+    boolean refused = false;
+    List<MetadataRequestTopic> requestedTopics = body.topics();
+    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+    List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
+    // Without deduplication, a short request could ask for gigabytes.
+    Set<String> includedNames = HashSet.newHashSet(requestedTopics.size());
+    for (MetadataRequestTopic requested : requestedTopics) {
+      Topic topic = findTopic(lookup, requested);
+      String name = topic == null ? requested.name() : topic.name();
+      if (name != null && !request.isTopicAllowed(Permission.DESCRIBE, name)) {
+        encodedTopics.add(
+            encoding.encodeMissingTopic(
+                Errors.TOPIC_AUTHORIZATION_FAILED,
+                requested.name(),
+                TopicLookup.convertTopicId(requested.topicId())));
+      } else if (topic == null) {
+        encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+      } else if (refusing && !isServedWithoutPeers(lookup.view(), topic)) {
+        refused = true;
+        encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));
+      } else if (includedNames.add(topic.name())) {
+        encodedTopics.add(encodeTopic(request, body, encoding, topic));
+      }
+    }
+    if (refused && canBeKafkaPython(request.version(), body)) {
+      // kafka-python would drop the topic until its next periodic refresh. Without brokers, it
+      // keeps its cache and repeats the request.
+      encoding.sendResponseWithoutBrokers(request, encodedTopics);
+    } else {
+      encoding.sendResponse(request, encodedTopics, body.includeClusterAuthorizedOperations());
+    }
+    if (refused && flexible) {
+      // The Java client keeps asking a node that it is connected to.
+      request.getConnection().closeAfterResponses();
+    } else if (!requestedTopics.isEmpty()) {
+      checkIsolation(request, lookup.view());
+    }
+  }
+
+  /** Returns whether the local node is the only voter of an owner of {@code topic}. */
+  private boolean isServedWithoutPeers(ClusterView view, Topic topic) {
+    List<Integer> localNodeIds = List.of(backend.localNodeId());
+    return Arrays.stream(topic.partitionIds())
+        .mapToObj(view::findRoute)
+        .anyMatch(
+            route -> route != null && view.getVoterNodeIds(route.groupId()).equals(localNodeIds));
+  }
+
+  private static byte[] encodeTopic(
+      Request request, MetadataRequestData body, MetadataEncoding encoding, Topic topic) {
+    return body.includeTopicAuthorizedOperations()
+        ? encoding.encodeTopicWithOperations(
+            topic, AuthorizedOperations.getTopicOperations(request, topic.name()))
+        : encoding.getTopic(topic);
+  }
+
+  private static byte[] encodeMissingTopic(
+      MetadataEncoding encoding, MetadataRequestTopic requested, TopicLookup lookup) {
+    if (hasInvalidName(requested)) {
+      return encoding.encodeMissingTopic(
+          Errors.INVALID_TOPIC_EXCEPTION,
+          requested.name(),
+          TopicLookup.convertTopicId(requested.topicId()));
+    }
+    boolean byId = isRequestedById(requested);
+    Errors absentError = byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return encoding.encodeMissingTopic(
+        lookup.confirmed() ? absentError : Errors.LEADER_NOT_AVAILABLE,
+        requested.name(),
+        TopicLookup.convertTopicId(requested.topicId()));
+  }
+
+  private static @Nullable Topic findTopic(TopicLookup lookup, MetadataRequestTopic requested) {
+    return isRequestedById(requested)
+        ? lookup.findTopic(requested.topicId())
+        : lookup.findTopic(requested.name());
+  }
+
+  private static boolean hasInvalidName(MetadataRequestTopic requested) {
+    return !isRequestedById(requested) && !TopicLookup.isValidName(requested.name());
+  }
+
+  private static boolean isRequestedById(MetadataRequestTopic requested) {
+    return requested.name() == null || !requested.topicId().equals(Uuid.ZERO_UUID);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Views are immutable, and comparing them is expensive.
+  private MetadataEncoding getEncoding(ClusterView view, short version) {
+    if (view != encodedView) {
+      encodedView = view;
+      encodingsByVersion.clear();
+    }
+    return encodingsByVersion.computeIfAbsent(
+        version, _ -> new MetadataEncoding(view, version, backend.localNodeId()));
+  }
+}

@@ -1,0 +1,104 @@
+package io.flotilla.kafka.produce;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Route;
+import io.flotilla.kafka.api.ErrorMapping;
+import io.flotilla.kafka.api.TopicLookup;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The batch of one partition in a Produce request, and its outcome. */
+final class PartitionAppend implements LogService.AppendCallback {
+  private static final byte[] NO_BATCH = {};
+
+  private final ProduceOperation operation;
+
+  final String topicName;
+
+  final int partitionIndex;
+  int partitionId = TopicLookup.NO_PARTITION;
+  byte[] batch;
+  long producerId = RecordBatches.NO_PRODUCER_ID;
+  short producerEpoch;
+  int baseSequence;
+
+  /** Set if {@link #refuse} has refused a batch that follows others of its producer. */
+  RefusalTracker.@Nullable BatchId refusedBatchId;
+
+  Errors error = Errors.NONE;
+  @Nullable String errorMessage;
+  LogError outcome = LogError.NONE;
+
+  /** Whether a batch without a producer ID is stored, even if the client gets an error. */
+  boolean stored;
+
+  long baseOffset = -1;
+  long startOffset = -1;
+  @Nullable Route route;
+
+  PartitionAppend(ProduceOperation operation, String topicName, int partitionIndex, byte[] batch) {
+    this.operation = operation;
+    this.topicName = topicName;
+    this.partitionIndex = partitionIndex;
+    this.batch = batch;
+  }
+
+  boolean hasError() {
+    return error != Errors.NONE;
+  }
+
+  void refuse(Errors error, @Nullable String errorMessage) {
+    this.error = error;
+    this.errorMessage = errorMessage;
+    refusedBatchId = RefusalTracker.BatchId.findSuccessorId(batch);
+    batch = NO_BATCH;
+  }
+
+  /** Hands the validated batch to {@code appender}, which owns it afterwards. */
+  void submitTo(LogService.Appender appender) {
+    byte[] submittedBatch = batch;
+    batch = NO_BATCH;
+    producerId = RecordBatches.getProducerId(submittedBatch, 0);
+    producerEpoch = RecordBatches.getProducerEpoch(submittedBatch, 0);
+    baseSequence = RecordBatches.getBaseSequence(submittedBatch, 0);
+    appender.append(partitionId, submittedBatch, this);
+  }
+
+  @Override
+  public void completeAppend(
+      LogError outcome, long baseOffset, long startOffset, @Nullable Route route) {
+    error = ErrorMapping.mapAppendError(outcome, route);
+    if (outcome == LogError.POSSIBLE_DUPLICATE) {
+      errorMessage =
+          "producerId=%d has stored equal records with equal timestamps before producerEpoch=%d"
+              .formatted(producerId, producerEpoch);
+    }
+    this.outcome = outcome;
+    stored = baseOffset >= 0;
+    this.baseOffset = outcome == LogError.NONE ? baseOffset : -1;
+    this.startOffset = startOffset;
+    this.route = route;
+    operation.finishAppend();
+  }
+
+  @Override
+  public long getTimeoutNanos() {
+    return operation.acks != 0 && operation.timeoutMillis > 0
+        ? TimeUnit.MILLISECONDS.toNanos(operation.timeoutMillis)
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    operation.compareRecords(batch, storedBatch, callback);
+  }
+
+  @Override
+  public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
+    operation.detectOverlap(batch, storedBatch, callback);
+  }
+}

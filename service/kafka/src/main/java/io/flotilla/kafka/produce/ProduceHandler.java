@@ -1,0 +1,129 @@
+package io.flotilla.kafka.produce;
+
+import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.security.Permission;
+import io.flotilla.kafka.api.ApiHandler;
+import io.flotilla.kafka.api.ApiLimits;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.api.TopicResolver;
+import io.flotilla.kafka.api.Transactions;
+import io.flotilla.kafka.network.Connection;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Produce, for one connection. Appends reach the log service in the order in which a connection
+ * sent them. acks=1 is treated as acks=all. After a positive {@code timeout_ms}, all appends of an
+ * unanswered request are reported as having an unknown outcome.
+ */
+public final class ProduceHandler implements ApiHandler {
+  /** An estimate of the heap that a request or an append takes besides the received bytes. */
+  private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+  private final Backend backend;
+  private final TopicResolver topicResolver;
+  private final ProduceValidator validator;
+  private final ProduceState state;
+
+  public ProduceHandler(
+      Backend backend, TopicResolver topicResolver, ProduceValidator validator, ApiLimits limits) {
+    this.backend = backend;
+    this.topicResolver = topicResolver;
+    this.validator = validator;
+    state = new ProduceState(limits);
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    int frameBytes = request.frame().readableBytes();
+    var operation = new ProduceOperation(request, backend, validator, state);
+    ProduceCodec.parseRequest(request.openBody(), operation);
+    operation.detectKafkajs(request);
+    Connection connection = request.getConnection();
+    connection.addPipelinedResponse(
+        operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);
+    if (operation.acks != 0 && operation.timeoutMillis > 0) {
+      connection.setResponseTimeout(operation, operation.timeoutMillis);
+    }
+    if (request.client().accessCheck != null) {
+      refuseUnauthorizedAppends(request, operation);
+      // An append that waited for a leader would be stored when the node regains its peers.
+      if (backend.getView().getConnectivity().accessPolicyExpired()) {
+        refuseAll(operation, Errors.LEADER_NOT_AVAILABLE, "This node's users have expired");
+      }
+    }
+    if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
+      validator.validateAndSubmit(operation);
+      return;
+    }
+    connection.suspendProcessing();
+    topicResolver.refreshTopics(
+        connection,
+        lookup -> {
+          refuseMissingPartitions(operation, lookup);
+          validator.validateAndSubmit(operation);
+          connection.resumeProcessing();
+        });
+  }
+
+  private static void refuseUnauthorizedAppends(Request request, ProduceOperation operation) {
+    for (int i = 0; i < operation.appends.size(); i++) {
+      PartitionAppend append = operation.appends.get(i);
+      if (!request.isTopicAllowed(Permission.WRITE, append.topicName)) {
+        append.refuse(Errors.TOPIC_AUTHORIZATION_FAILED, null);
+      }
+    }
+  }
+
+  /** Returns whether the whole request was refused. */
+  private static boolean refuseIfUnsupported(ProduceOperation operation) {
+    if (operation.transactional) {
+      refuseAll(operation, Transactions.ERROR, Transactions.MESSAGE);
+      return true;
+    }
+    if (operation.acks < -1 || operation.acks > 1) {
+      refuseAll(
+          operation,
+          Errors.INVALID_REQUIRED_ACKS,
+          "acks=%d is not -1, 0 or 1".formatted(operation.acks));
+      return true;
+    }
+    return false;
+  }
+
+  private static void refuseAll(ProduceOperation operation, Errors error, String message) {
+    operation.appends.forEach(append -> append.refuse(error, message));
+  }
+
+  /** Returns whether {@code view} has all the partitions. */
+  private static boolean resolvePartitions(ProduceOperation operation, ClusterView view) {
+    Map<String, Topic> topics = view.getTopics();
+    boolean resolved = true;
+    for (int i = 0; i < operation.appends.size(); i++) {
+      PartitionAppend append = operation.appends.get(i);
+      if (OffsetsTopic.NAME.equals(append.topicName)) {
+        append.refuse(Errors.INVALID_TOPIC_EXCEPTION, OffsetsTopic.READ_ONLY_MESSAGE);
+      }
+      append.partitionId =
+          TopicLookup.findPartitionId(topics.get(append.topicName), append.partitionIndex);
+      resolved &= append.partitionId != TopicLookup.NO_PARTITION;
+    }
+    return resolved;
+  }
+
+  private static void refuseMissingPartitions(ProduceOperation operation, TopicLookup lookup) {
+    if (resolvePartitions(operation, lookup.view())) {
+      return;
+    }
+    for (PartitionAppend append : operation.appends) {
+      if (append.partitionId == TopicLookup.NO_PARTITION
+          && append.error != Errors.TOPIC_AUTHORIZATION_FAILED) {
+        append.refuse(lookup.getMissingPartitionError(), null);
+      }
+    }
+  }
+}
