@@ -54,13 +54,15 @@ public final class Controller {
     Scheduler scheduler = environment.scheduler();
     StepExecutor steps = new StepExecutor(environment, state, log, this::requestPass);
     var nodes = new NodeMonitor(scheduler, environment.tuning().downTimeoutNanos());
+    var stalls = new StallMonitor(state, environment, nodes);
     context =
         new ControllerContext(
             state,
             scheduler,
             environment.tuning(),
             nodes,
-            new StallMonitor(state, environment, nodes),
+            stalls,
+            new OutageDetector(state, environment, nodes, stalls),
             new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
@@ -71,9 +73,11 @@ public final class Controller {
         List.of(
             context.lostEntries()::reconcile,
             context.stalls()::reconcile,
+            context.outages()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
             replacements::reconcile,
+            suspendDuringRecovery(new ZoneSpreadRepair(context, replacements)::reconcile),
             suspendDuringRecovery(starter::reconcile),
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),

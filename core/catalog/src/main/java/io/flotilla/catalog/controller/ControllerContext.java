@@ -27,6 +27,7 @@ record ControllerContext(
     CatalogTuning tuning,
     NodeMonitor nodes,
     StallMonitor stalls,
+    OutageDetector outages,
     LostEntryDetector lostEntries,
     PartitionMonitor descriptions,
     StepExecutor steps)
@@ -40,6 +41,7 @@ record ControllerContext(
         tuning,
         nodes,
         stalls,
+        outages,
         lostEntries,
         descriptions,
         new StepExecutor(steps, admitsCommand));
@@ -76,7 +78,12 @@ record ControllerContext(
 
   /** Returns whether operations have stopped waiting for the node. */
   boolean hasTimedOut(int nodeId) {
-    return nodes.isSilentFor(nodeId, tuning.blockingTimeoutNanos());
+    return nodes.isSilentFor(nodeId, tuning.blockingTimeoutNanos()) && !outages.hasRecentOutage();
+  }
+
+  /** Returns whether the node is not expected to return. */
+  boolean isDead(int nodeId) {
+    return nodes.isSilentFor(nodeId, getDeadTimeoutNanos()) && !outages.isOutage();
   }
 
   /**

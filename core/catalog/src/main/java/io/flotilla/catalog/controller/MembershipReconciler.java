@@ -91,14 +91,15 @@ final class MembershipReconciler {
 
   /**
    * One lost voter is enough to block the first election: another, on a node that started without
-   * its marker, waits for the answers of all. The group holds nothing yet, so it is replaced.
+   * its marker, waits for the answers of all. The group holds nothing yet, so it is replaced, even
+   * during an outage.
    */
   private void recreateIfLost(CatalogGroup group) {
     if (context.lostEntries().findIdBlocker() != null
         || group.configuration().voters().stream()
             .allMatch(
                 voter ->
-                    !context.hasTimedOut(voter.nodeId())
+                    !nodes.isSilentFor(voter.nodeId(), context.tuning().blockingTimeoutNanos())
                         && !context.getNodeGroupTable().hasLostDirectory(voter))) {
       return;
     }

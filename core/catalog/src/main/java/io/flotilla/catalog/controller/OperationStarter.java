@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans and starts each pending operation when its turn has come. */
 final class OperationStarter {
-  /** An accepted operation outlasts a restart of a node that its plan needs. */
+  /** An accepted operation outlasts an outage, and a restart of a node that its plan needs. */
   private static final int REFUSAL_TIMEOUT_FACTOR = 3;
 
   private record Refusal(String reason, long firstNanos, long lastNanos) {}
@@ -85,7 +85,8 @@ final class OperationStarter {
         context.getOperations().listUnfinished().stream()
             .filter(other -> other.operationId() < operation.operationId())
             .toList();
-    CatalogOperation predecessor = OperationOrder.findPredecessor(earlier, operation.spec());
+    CatalogOperation predecessor =
+        OperationOrder.findPredecessor(earlier, operation.spec(), context.nodes());
     if (predecessor != null) {
       return "Waiting for operation %d, which is %s"
           .formatted(
@@ -144,7 +145,7 @@ final class OperationStarter {
       AdminResponse.Failure failure = e.toFailure();
       long now = context.scheduler().getNanoTime();
       Refusal last = refusals.get(operationId);
-      long firstNanos = last == null ? now : last.firstNanos();
+      long firstNanos = last == null || context.outages().isOutage() ? now : last.firstNanos();
       refusals.put(operationId, new Refusal(failure.message(), firstNanos, now));
       if (failure.kind() == AdminResponse.FailureKind.REFUSED
           && now - firstNanos < REFUSAL_TIMEOUT_FACTOR * context.tuning().blockingTimeoutNanos()) {

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which voters are replaced and by which nodes, for repairs and for operations. */
 final class ReplacementScheduler {
-  /** With more of the fleet down, the cause is likely an outage that copying would not cure. */
-  private static final double MAX_DOWN_FRACTION = 0.2;
-
   private final ControllerContext context;
   private final NodeMonitor nodes;
 
@@ -263,7 +260,7 @@ final class ReplacementScheduler {
     NodeInfo target = getPlacer().findSuccessor(group, voter);
     // Only a retirement is worth the loss of a zone.
     if (target != null
-        && (plan.retiredNodeIds().contains(voter.nodeId())
+        && ((plan.retiredNodeIds().contains(voter.nodeId()) && !awaitsZone(group, voter, target))
             || getPlacer().compareZones(group, voter, target) <= 0)) {
       return target;
     }
@@ -286,8 +283,7 @@ final class ReplacementScheduler {
           : beginOnBestNode(group, voter);
     }
     boolean blocking = context.hasTimedOut(nodeId) && needsAllVoters(group, leader, running);
-    boolean dead = nodes.isSilentFor(nodeId, context.getDeadTimeoutNanos()) && !isOutage();
-    return (blocking || dead)
+    return (blocking || context.isDead(nodeId))
         && !hasRecentMaintenance(nodeId)
         && !leader.isResponsive(voter)
         && (beginOnBestNode(group, voter) || redirectReplacement(group, leader, voter));
@@ -328,7 +324,7 @@ final class ReplacementScheduler {
     boolean dead =
         full
             ? nodes.isFullFor(nodeId, deadNanos)
-            : context.stalls().hasHungDiskFor(nodeId, deadNanos) && !isOutage();
+            : context.stalls().hasHungDiskFor(nodeId, deadNanos) && !context.outages().isOutage();
     return (dead || needsAllVoters(group, leader, running))
         && (beginOnBestNode(group, voter) || redirectReplacement(group, leader, voter));
   }
@@ -351,19 +347,6 @@ final class ReplacementScheduler {
     return false;
   }
 
-  private boolean isOutage() {
-    List<Integer> memberNodeIds =
-        context.getNodeGroupTable().listGroups().stream()
-            .flatMap(group -> group.configuration().voters().stream())
-            .map(Member::nodeId)
-            .distinct()
-            .toList();
-    return memberNodeIds.stream()
-            .filter(id -> nodes.isDown(id) || context.stalls().hasHungDiskFor(id, 0))
-            .count()
-        > Math.max(1, MAX_DOWN_FRACTION * memberNodeIds.size());
-  }
-
   /** A successor on the node of {@code voter} reuses its segments, also during maintenance. */
   private boolean canRebuild(CatalogGroup group, Member voter) {
     ExclusionReason reason = getPlacer().findExclusion(group, voter, voter.nodeId());
@@ -380,8 +363,20 @@ final class ReplacementScheduler {
   }
 
   private boolean beginOnBestNode(CatalogGroup group, Member outgoing) {
-    return beginOnTarget(
-        group, outgoing, getPlacer().findSuccessor(group, outgoing), Replacement.REPAIR);
+    NodeInfo target = getPlacer().findSuccessor(group, outgoing);
+    return target != null
+        && !awaitsZone(group, outgoing, target)
+        && beginOnTarget(group, outgoing, target, Replacement.REPAIR);
+  }
+
+  /** No automatic choice gives up a zone for the absence of nodes that are expected to return. */
+  private boolean awaitsZone(CatalogGroup group, Member outgoing, NodeInfo target) {
+    return getPlacer().compareZones(group, outgoing, target) > 0
+        && getPlacer()
+            .streamNodesInBetterZones(group, outgoing, target)
+            .map(NodeInfo::nodeId)
+            .anyMatch(
+                id -> hasRecentMaintenance(id) || !(nodes.isServing(id) || context.isDead(id)));
   }
 
   private boolean beginOnTarget(
@@ -393,7 +388,7 @@ final class ReplacementScheduler {
     return beginOnNode(group, outgoing, target.nodeId(), operationId);
   }
 
-  private boolean beginOnNode(CatalogGroup group, Member outgoing, int nodeId, long operationId) {
+  boolean beginOnNode(CatalogGroup group, Member outgoing, int nodeId, long operationId) {
     context
         .steps()
         .propose(

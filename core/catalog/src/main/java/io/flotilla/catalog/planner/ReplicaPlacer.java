@@ -116,7 +116,7 @@ public final class ReplicaPlacer {
     return placer;
   }
 
-  int getReplicaCount(int nodeId) {
+  public int getReplicaCount(int nodeId) {
     return replicaCounts.get(nodeId);
   }
 
@@ -141,7 +141,7 @@ public final class ReplicaPlacer {
   /** Returns the nodes for the substitute of {@code group}, which has never had a leader. */
   public List<Integer> placeSubstitute(CatalogGroup group) throws RefusalException {
     return chooseNodes(
-        group.initialVoters().size(), budget.releaseGroup(group), /* checksZones= */ false);
+        group.initialVoters().size(), budget.releaseGroup(group), /* checksZones= */ true);
   }
 
   /** Returns the nodes for the new group {@code groupId} of a plan. */
@@ -177,7 +177,13 @@ public final class ReplicaPlacer {
 
   /** Returns the best other node to succeed {@code outgoing}, or null if none is eligible. */
   public @Nullable NodeInfo findSuccessor(CatalogGroup group, Member outgoing) {
-    return findBestNode(createConstraints(group, outgoing), outgoing);
+    return findSuccessor(group, outgoing, _ -> true);
+  }
+
+  public @Nullable NodeInfo findSuccessor(
+      CatalogGroup group, Member outgoing, Predicate<NodeInfo> filter) {
+    return findBestNode(
+        createConstraints(group, outgoing), filter.and(node -> node.nodeId() != outgoing.nodeId()));
   }
 
   /** Returns whether a node other than the incoming one could carry out {@code replacement}. */
@@ -197,10 +203,10 @@ public final class ReplicaPlacer {
     // No node has a negative ID, so every member stays.
     var absent = new Member(Long.MAX_VALUE, -1, 0);
     Constraints constraints = createConstraints(group, absent);
-    NodeInfo node = findBestNode(constraints, absent);
+    NodeInfo node = findBestNode(constraints, _ -> true);
     return node != null
         ? node
-        : findBestNode(new Constraints(constraints.peers, constraints.occupiedHosts, 0), absent);
+        : findBestNode(new Constraints(constraints.peers, constraints.occupiedHosts, 0), _ -> true);
   }
 
   /** Returns why {@code nodeId} can take no replica of any group, or null. */
@@ -278,6 +284,26 @@ public final class ReplicaPlacer {
     return countInZone(peers, target) - countInZone(peers, getNode(outgoing.nodeId()));
   }
 
+  /**
+   * Returns the nodes, eligible or not, whose zone has fewer other voters than {@code target}'s.
+   */
+  public Stream<NodeInfo> streamNodesInBetterZones(
+      CatalogGroup group, Member outgoing, NodeInfo target) {
+    List<NodeInfo> peers = createConstraints(group, outgoing).peers;
+    return candidates.values().stream()
+        .filter(node -> countInZone(peers, node) < countInZone(peers, target));
+  }
+
+  /** Returns whether an outage of the zone of {@code voter} would leave no quorum. */
+  public boolean dependsOnZone(CatalogGroup group, Member voter) {
+    List<NodeInfo> peers = createConstraints(group, voter).peers;
+    return dependsOnZone(peers, getNode(voter.nodeId()), peers.size() + 1);
+  }
+
+  private static boolean dependsOnZone(List<NodeInfo> peers, NodeInfo node, int voterCount) {
+    return !node.zone().isEmpty() && voterCount - (countInZone(peers, node) + 1) <= voterCount / 2;
+  }
+
   boolean sharesHost(CatalogGroup group, Member voter) {
     String host = getNode(voter.nodeId()).host();
     return createConstraints(group, voter).peers.stream()
@@ -292,7 +318,7 @@ public final class ReplicaPlacer {
   private void checkZone(Constraints constraints, NodeInfo target, int voterCount)
       throws RefusalException {
     int peerCount = countInZone(constraints.peers, target);
-    if (target.zone().isEmpty() || voterCount - (peerCount + 1) > voterCount / 2) {
+    if (!dependsOnZone(constraints.peers, target, voterCount)) {
       return;
     }
     String exclusions =
@@ -324,11 +350,8 @@ public final class ReplicaPlacer {
     return new Constraints(peers, hosts, budget.getReplicaBytes(group.groupId()));
   }
 
-  private @Nullable NodeInfo findBestNode(Constraints constraints, Member outgoing) {
-    List<NodeInfo> best =
-        listBestNodes(
-            constraints,
-            candidates.values().stream().filter(node -> node.nodeId() != outgoing.nodeId()));
+  private @Nullable NodeInfo findBestNode(Constraints constraints, Predicate<NodeInfo> filter) {
+    List<NodeInfo> best = listBestNodes(constraints, candidates.values().stream().filter(filter));
     return best.isEmpty() ? null : best.getFirst();
   }
 
