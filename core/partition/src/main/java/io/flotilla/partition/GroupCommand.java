@@ -1,4 +1,5 @@
 package io.flotilla.partition;
+import org.jspecify.annotations.Nullable;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.schema.Since;
@@ -47,13 +48,20 @@ public sealed interface GroupCommand {
   record AllocateProducerIds(long wallClockMillis) implements GroupCommand {}
 
   /**
-   * Drops the partitions' producers that are idle for over {@code idleMillis}, and advances the
+   * Expires the partitions' producers that are idle for over {@code idleMillis}, and advances the
    * clock as appends do.
+   *
+   * @param maxExpiredCount the number of {@link ExpiredProducers} that each partition can keep
    */
   @Tag(20)
   @Since(2)
-  record ExpireProducers(long wallClockMillis, long idleMillis, int[] partitionIds)
+  record ExpireProducers(long wallClockMillis, long idleMillis, int[] partitionIds, @Since(4) @Nullable Integer maxExpiredCount)
       implements GroupCommand {}
+
+  /** Gives a producer whose state was dropped the {@code window} that the leader found in the log. */
+  @Tag(4600)
+  @Since(4)
+  record RestoreProducer(PartitionEpoch ownership, long producerId, ProducerWindow window) implements GroupCommand {}
 
   /**
    * In the destination: stores producer state ahead of the seal. The first base of a move stays.

@@ -185,6 +185,7 @@ public final class GroupState {
                       nextProducerNumber,
                       Math.min(allocate.wallClockMillis(), MAX_PRODUCER_ID_TIME_MILLIS));
       case GroupCommand.ExpireProducers expire -> expireProducers(expire);
+      case GroupCommand.RestoreProducer restore -> restoreProducer(restore);
       case GroupCommand.Prepare prepare -> prepare.bases().forEach(this::storeBase);
       case GroupCommand.DiscardPrepared discard -> {
         for (PartitionEpoch move : discard.moves()) {
@@ -287,10 +288,17 @@ public final class GroupState {
     for (int partitionId : command.partitionIds()) {
       OwnedPartition partition = partitions.get(partitionId);
       if (partition != null) {
-        partition.expireProducers(clockMillis - command.idleMillis());
+        partition.expireProducers(clockMillis - command.idleMillis(), command.maxExpiredCount());
       }
     }
     advanceClock(command.wallClockMillis());
+  }
+
+  private void restoreProducer(GroupCommand.RestoreProducer command) {
+    OwnedPartition partition = findPartition(command.ownership());
+    if (partition != null) {
+      partition.restoreProducer(command.producerId(), command.window(), clockMillis);
+    }
   }
 
   private void addPartition(OwnedPartition partition, GroupListener listener) {

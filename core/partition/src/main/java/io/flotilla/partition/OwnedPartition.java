@@ -257,24 +257,33 @@ public final class OwnedPartition {
     return producers.findRow(producerId) != ProducerTable.NO_ROW;
   }
 
-  /** Returns whether the producer has no state here, and can have had some. */
-  public boolean mayHaveExpiredProducer(long producerId) {
-    return producers.mayHaveExpired(producerId);
+  /** Returns whether the next batch of the producer turns its entry into a row again. */
+  public boolean isProducerExpired(long producerId) {
+    return producers.isExpired(producerId);
   }
 
-  /** Returns whether the epoch of {@code batch} exceeds its producer's, which is 0 if unknown. */
-  public boolean hasNewEpoch(byte[] batch) {
-    int row = producers.findRow(RecordBatches.getProducerId(batch, 0));
-    return RecordBatches.getProducerEpoch(batch, 0)
-        > (row == ProducerTable.NO_ROW ? 0 : producers.getEpoch(row));
+  /** Returns whether the log can have batches of a producer that has no state in memory. */
+  public boolean needsProducerSearch(long producerId) {
+    return getProducerSearchLimit() > startOffset && producers.mayHaveDropped(producerId);
   }
 
-  /** Returns the offsets of the batches that {@code batch} can repeat if it begins a new epoch. */
-  public LongList findBatchesOfFormerEpoch(byte[] batch) {
-    return producers.findBatchesOfFormerEpoch(
-        producers.findRow(RecordBatches.getProducerId(batch, 0)),
-        RecordBatches.getProducerEpoch(batch, 0),
-        endOffset);
+  /** Returns the offset below which such batches begin. */
+  public long getProducerSearchLimit() {
+    return producers.getDroppedEndOffset(endOffset);
+  }
+
+  /** Returns whether the partition has {@link ExpiredProducers}. */
+  public boolean keepsExpiredProducers() {
+    return producers.keepsExpiredProducers();
+  }
+
+  /** Returns the part of the producer's window that is in memory. */
+  public ProducerWindow getProducerWindow(long producerId) {
+    return producers.getWindow(producerId, endOffset);
+  }
+
+  ProducerTable getProducers() {
+    return producers;
   }
 
   /** Returns whether a further producer is accepted only if another one expires. */
@@ -287,14 +296,26 @@ public final class OwnedPartition {
     return producers.getMaxIdleMillis(clockBaseMillis + groupClockMillis);
   }
 
-  /** Drops the producers whose last append was before that time of the group's clock. */
-  void expireProducers(long groupCutoffMillis) {
+  /** Expires the producers whose last append was before that time of the group's clock. */
+  void expireProducers(long groupCutoffMillis, @Nullable Integer maxExpiredCount) {
+    if (maxExpiredCount != null) {
+      producers.keepExpiredProducers(endOffset);
+    }
     producers.expireProducers(clockBaseMillis + groupCutoffMillis);
+    if (maxExpiredCount != null) {
+      producers.limitEntries(maxExpiredCount, endOffset);
+    }
+  }
+
+  void restoreProducer(long producerId, ProducerWindow window, long groupClockMillis) {
+    if (needsProducerSearch(producerId)) {
+      producers.restoreProducer(producerId, window, clockBaseMillis + groupClockMillis);
+    }
   }
 
   /** Returns the current producer state, for the Prepare of {@code move}. */
   public ProducerBase createProducerBase(PartitionEpoch move) {
-    return new ProducerBase(move, endOffset, producers.getRowsSince(Long.MIN_VALUE, endOffset));
+    return new ProducerBase(move, endOffset, producers.getAllRows());
   }
 
   static long sumSizes(List<SegmentInfo> segments) {
@@ -317,6 +338,17 @@ public final class OwnedPartition {
       int sequence = RecordBatches.getBaseSequence(batch, 0);
       long nowMillis = clockBaseMillis + context.clockMillis();
       int row = producers.findRow(producerId);
+      if (row == ProducerTable.NO_ROW && keepsExpiredProducers()) {
+        if (producers.isExpired(producerId)) {
+          producers.restoreProducer(producerId, getProducerWindow(producerId), nowMillis);
+          row = producers.findRow(producerId);
+        }
+        // The table is full, or the state was dropped after the leader had checked the batch.
+        if (producers.isExpired(producerId) || needsProducerSearch(producerId)) {
+          context.listener().handleAppend(batchIndex, LogError.UNAVAILABLE, -1, this);
+          return;
+        }
+      }
       LogError error = producers.checkSequence(row, producerId, epoch, sequence);
       if (error == LogError.SEQUENCE_CONFLICT) {
         reportUsedSequence(row, sequence, recordCount, context.listener(), batchIndex);

@@ -1,4 +1,6 @@
 package io.flotilla.partition;
+import org.jspecify.annotations.Nullable;
+import io.flotilla.schema.Since;
 
 import static io.flotilla.partition.ProducerTable.COUNT_BITS;
 import static io.flotilla.partition.ProducerTable.FIRST_BATCH_WORD;
@@ -16,10 +18,11 @@ import java.util.Arrays;
  * the previous row. Then each batch has its record count and the difference of its base offset from
  * that of the previous batch. A count of 0 ends a row with fewer than five batches.
  *
- * @param highestExpiredId a producer without a row and with a higher ID has never appended
+ * @param highestExpiredId the highest ID whose row has expired while {@code expired} was null
+ * @param expired null until an expiry of format version 4, and in a subset of a table's rows
  */
-public record ProducerRows(int rowCount, byte[] packedRows, long highestExpiredId) {
-  static final ProducerRows EMPTY = new ProducerRows(0, new byte[0], RecordBatches.NO_PRODUCER_ID);
+public record ProducerRows(int rowCount, byte[] packedRows, long highestExpiredId, @Since(4) @Nullable ExpiredProducers expired) {
+  static final ProducerRows EMPTY = new ProducerRows(0, new byte[0], RecordBatches.NO_PRODUCER_ID, null);
 
   private static final int MAX_ROW_BYTES = 10 * ROW_WORDS;
 
@@ -42,7 +45,11 @@ public record ProducerRows(int rowCount, byte[] packedRows, long highestExpiredI
       }
     }
     return new ProducerRows(
-        rowCount, Arrays.copyOf(packedRows, target.position()), highestExpiredId);
+        rowCount, Arrays.copyOf(packedRows, target.position()), highestExpiredId, null);
+  }
+
+  ProducerRows withExpired(@Nullable ExpiredProducers expiredProducers) {
+    return new ProducerRows(rowCount, packedRows, highestExpiredId, expiredProducers);
   }
 
   long[] unpackRows() {

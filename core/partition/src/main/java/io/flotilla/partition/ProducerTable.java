@@ -1,4 +1,9 @@
 package io.flotilla.partition;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -23,7 +28,7 @@ final class ProducerTable {
   static final int NO_ROW = -1;
   static final int ROW_WORDS = 8;
 
-  /** Expiry runs when a new producer finds a multiple of this many rows. */
+  /** Without {@link #expired}, expiry runs when a new producer finds a multiple of this many rows. */
   static final int EXPIRY_STEP_ROWS = 1024;
 
   /** Above this, the least recent producers expire early, so that restarts do not fill the heap. */
@@ -35,13 +40,7 @@ final class ProducerTable {
   /** Expiry above {@link #TARGET_ROWS}: still above every client's default delivery timeout. */
   static final long EARLY_EXPIRY_MILLIS = MINUTES.toMillis(15);
 
-  /**
-   * Each refusal raises a producer's epoch. Without this bound, one whose batches are all equal
-   * would be refused forever.
-   */
-  private static final int MAX_EPOCH_DISTANCE = 32;
-
-  private static final int SEQUENCE_WORD = 1;
+  static final int SEQUENCE_WORD = 1;
   private static final int TIME_WORD = 2;
   static final int FIRST_BATCH_WORD = 3;
   static final int COUNT_BITS = 24;
@@ -57,6 +56,7 @@ final class ProducerTable {
   private boolean shared;
 
   private long highestExpiredId;
+  private @Nullable ExpiredProducers expired;
 
   /** No row has an earlier time. It only saves scans, so replicas can differ in it. */
   private long minTimeMillis;
@@ -65,6 +65,7 @@ final class ProducerTable {
     words = rows.unpackRows();
     rowCount = rows.rowCount();
     highestExpiredId = rows.highestExpiredId();
+    expired = rows.expired();
     minTimeMillis = findMinTimeMillis();
     rebuildIndex();
   }
@@ -79,7 +80,34 @@ final class ProducerTable {
   }
 
   int getSizeBytes() {
-    return rowCount * ROW_WORDS * Long.BYTES;
+    return (rowCount * ROW_WORDS + (expired == null ? 0 : expired.entries().length)) * Long.BYTES;
+  }
+
+  int getExpiredCount() {
+    return expired == null ? 0 : expired.getEntryCount();
+  }
+
+  boolean keepsExpiredProducers() {
+    return expired != null;
+  }
+
+  /** Returns whether the table has too many entries, or must begin to keep them. */
+  boolean needsEntryLimit(int maxEntryCount) {
+    return expired == null
+        ? rowCount >= EXPIRY_STEP_ROWS / 2 || highestExpiredId > RecordBatches.NO_PRODUCER_ID
+        : expired.getEntryCount() > maxEntryCount;
+  }
+
+  /** From now on, rows expire only by command, and become entries. */
+  void keepExpiredProducers(long endOffset) {
+    if (expired == null) {
+      long droppedEndOffset = highestExpiredId > RecordBatches.NO_PRODUCER_ID ? endOffset : 0;
+      expired = new ExpiredProducers(new long[0], Map.of(), droppedEndOffset);
+    }
+  }
+
+  void limitEntries(int maxEntryCount, long endOffset) {
+    expired = requireNonNull(expired).dropOldestEntries(maxEntryCount, endOffset);
   }
 
   int findRow(long producerId) {
@@ -126,41 +154,61 @@ final class ProducerTable {
    * the epoch can have earlier batches, or -1.
    */
   long findWindowStartOffset(int row, int baseSequence, long endOffset) {
-    int sequence = addSequences(getLastSequence(row), 1);
-    long batch = 0;
-    for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
-      batch = words[row * ROW_WORDS + word];
-      sequence = addSequences(sequence, -(int) (batch & RecordBatches.MAX_RECORD_COUNT));
-    }
-    return batch != 0 && RecordBatches.subtractSequences(baseSequence, sequence) < 0
-        ? getBaseOffset(batch, endOffset)
+    List<ProducerWindow.Batch> batches = readWindow(copyRow(row), endOffset).batches();
+    ProducerWindow.Batch oldest = batches.getLast();
+    return (oldest.baseSequence() != 0 || batches.size() == ProducerWindow.MAX_BATCH_COUNT)
+            && RecordBatches.subtractSequences(baseSequence, oldest.baseSequence()) < 0
+        ? oldest.baseOffset()
         : -1;
   }
 
-  /** Returns the base offsets of the retained batches, if {@code epoch} closely follows theirs. */
-  LongList findBatchesOfFormerEpoch(int row, short epoch, long endOffset) {
-    LongList offsets = new LongArrayList();
-    if (row != NO_ROW && epoch > getEpoch(row) && epoch - getEpoch(row) <= MAX_EPOCH_DISTANCE) {
-      for (int word = FIRST_BATCH_WORD; word < ROW_WORDS; word++) {
-        long batch = words[row * ROW_WORDS + word];
-        if (batch != 0) {
-          offsets.add(getBaseOffset(batch, endOffset));
-        }
-      }
-    }
-    return offsets;
+  /** Returns the batches of the producer's row, or else of its entry. */
+  ProducerWindow getWindow(long producerId, long endOffset) {
+    int row = findRow(producerId);
+    long[] rowWords = row == NO_ROW ? findExpiredRow(producerId) : copyRow(row);
+    return rowWords == null ? ProducerWindow.EMPTY : readWindow(rowWords, endOffset);
   }
 
-  /** Returns whether the producer has no row, and can have had one. */
-  boolean mayHaveExpired(long producerId) {
-    return producerId <= highestExpiredId && findRow(producerId) == NO_ROW;
+  /** Returns whether the producer has neither a row nor an entry, and can have had one. */
+  boolean mayHaveDropped(long producerId) {
+    return findRow(producerId) == NO_ROW
+        && (producerId <= highestExpiredId || (expired != null && expired.mayHaveDropped(producerId)))
+        && findExpiredRow(producerId) == null;
+  }
+
+  /** Returns an offset above the batches of all producers whose state has been dropped. */
+  long getDroppedEndOffset(long endOffset) {
+    if (expired != null) {
+      return Math.min(expired.droppedEndOffset(), endOffset);
+    }
+    return highestExpiredId > RecordBatches.NO_PRODUCER_ID ? endOffset : 0;
+  }
+
+  /** Returns whether the producer has an entry and no row. */
+  boolean isExpired(long producerId) {
+    return getExpiredCount() > 0 && findRow(producerId) == NO_ROW && findExpiredRow(producerId) != null;
+  }
+
+  /** Adds a row for a producer without one, unless the table is full. */
+  void restoreProducer(long producerId, ProducerWindow window, long nowMillis) {
+    if (rowCount >= MAX_ROWS) {
+      return;
+    }
+    int row = appendRow(producerId);
+    // Every epoch exceeds -1, so a row without batches accepts only sequence 0.
+    words[row * ROW_WORDS + SEQUENCE_WORD] = -1;
+    words[row * ROW_WORDS + TIME_WORD] = nowMillis;
+    minTimeMillis = Math.min(minTimeMillis, nowMillis);
+    for (ProducerWindow.Batch batch : window.batches().reversed()) {
+      recordBatch(row, (short) batch.epoch(), batch.baseSequence(), batch.recordCount(), batch.baseOffset(), nowMillis);
+    }
   }
 
   /** Adds a row for a new producer. Returns NO_ROW if the table is full of recent producers. */
   int addProducer(long producerId, long nowMillis) {
-    if (rowCount >= MAX_ROWS) {
+    if (expired == null && rowCount >= MAX_ROWS) {
       expireProducers(nowMillis - EARLY_EXPIRY_MILLIS);
-    } else if (rowCount % EXPIRY_STEP_ROWS == 0) {
+    } else if (expired == null && rowCount % EXPIRY_STEP_ROWS == 0) {
       expireProducers(Math.max(nowMillis - EXPIRY_MILLIS, findEarlyCutoffMillis(nowMillis)));
     }
     return rowCount >= MAX_ROWS ? NO_ROW : appendRow(producerId);
@@ -189,11 +237,19 @@ final class ProducerTable {
     long[] capturedWords = words;
     int capturedRowCount = rowCount;
     long capturedExpiredId = highestExpiredId;
-    return () -> ProducerRows.packRows(capturedWords, capturedRowCount, capturedExpiredId);
+    ExpiredProducers capturedExpired = expired;
+    return () -> ProducerRows.packRows(capturedWords, capturedRowCount, capturedExpiredId).withExpired(capturedExpired);
   }
 
-  /** Returns the rows of the producers that have appended at or after {@code offset}. */
+  ProducerRows getAllRows() {
+    return ProducerRows.packRows(words, rowCount, highestExpiredId).withExpired(expired);
+  }
+
+  /** Returns the rows of the producers that have appended at or after {@code offset}, or the whole table if one of them has expired. */
   ProducerRows getRowsSince(long offset, long endOffset) {
+    if (expired != null && expired.hasBatchSince(offset, endOffset)) {
+      return getAllRows();
+    }
     LongArrayList changed = new LongArrayList();
     for (int start = 0; start < rowCount * ROW_WORDS; start += ROW_WORDS) {
       if (getBaseOffset(words[start + FIRST_BATCH_WORD], endOffset) >= offset) {
@@ -203,8 +259,13 @@ final class ProducerTable {
     return ProducerRows.packRows(changed.elements(), changed.size() / ROW_WORDS, highestExpiredId);
   }
 
-  /** Adds or replaces the producers in {@code rows}. */
+  /** Adds or replaces the producers in {@code rows}. A whole table replaces this one. */
   void mergeRows(ProducerRows rows) {
+    if (rows.expired() != null) {
+      expired = rows.expired();
+      rowCount = 0;
+      rebuildIndex();
+    }
     unshareWords();
     long[] newWords = rows.unpackRows();
     for (int start = 0; start < newWords.length; start += ROW_WORDS) {
@@ -223,7 +284,27 @@ final class ProducerTable {
     return (sequence + increment) & Integer.MAX_VALUE;
   }
 
-  private static long getBaseOffset(long batch, long endOffset) {
+  private static ProducerWindow readWindow(long[] row, long endOffset) {
+    List<ProducerWindow.Batch> batches = new ArrayList<>();
+    int epoch = (short) (row[SEQUENCE_WORD] >> 32);
+    int sequence = addSequences((int) row[SEQUENCE_WORD], 1);
+    for (int word = FIRST_BATCH_WORD; word < ROW_WORDS && row[word] != 0; word++) {
+      int count = (int) (row[word] & RecordBatches.MAX_RECORD_COUNT);
+      sequence = addSequences(sequence, -count);
+      batches.add(new ProducerWindow.Batch(epoch, sequence, count, getBaseOffset(row[word], endOffset)));
+    }
+    return new ProducerWindow(batches);
+  }
+
+  private long[] copyRow(int row) {
+    return Arrays.copyOfRange(words, row * ROW_WORDS, (row + 1) * ROW_WORDS);
+  }
+
+  private long @Nullable [] findExpiredRow(long producerId) {
+    return expired == null ? null : expired.findRow(producerId);
+  }
+
+  static long getBaseOffset(long batch, long endOffset) {
     return endOffset - ((endOffset - (batch >>> COUNT_BITS)) & OFFSET_MASK);
   }
 
@@ -279,15 +360,16 @@ final class ProducerTable {
         : idleTimes[excessRowCount - 1] + 1;
   }
 
-  /** Drops the producers whose last append was before {@code cutoffMillis}. */
+  /** Removes the rows of the producers whose last append was before {@code cutoffMillis}. */
   void expireProducers(long cutoffMillis) {
     if (minTimeMillis >= cutoffMillis) {
       return;
     }
+    List<long[]> expiredRows = new ArrayList<>();
     int keptCount = 0;
     for (int row = 0; row < rowCount; row++) {
       if (words[row * ROW_WORDS + TIME_WORD] < cutoffMillis) {
-        highestExpiredId = Math.max(highestExpiredId, words[row * ROW_WORDS]);
+        expiredRows.add(copyRow(row));
         continue;
       }
       if (keptCount != row) {
@@ -295,6 +377,11 @@ final class ProducerTable {
         System.arraycopy(words, row * ROW_WORDS, words, keptCount * ROW_WORDS, ROW_WORDS);
       }
       keptCount++;
+    }
+    if (expired == null) {
+      expiredRows.forEach(row -> highestExpiredId = Math.max(highestExpiredId, row[0]));
+    } else {
+      expired = expired.addRows(expiredRows);
     }
     if (keptCount != rowCount) {
       rowCount = keptCount;

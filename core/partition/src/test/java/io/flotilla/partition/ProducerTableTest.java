@@ -121,6 +121,26 @@ class ProducerTableTest {
   }
 
   @Test
+  void dropsTheOldestEntriesAndRemembersTheirIssuers() {
+    long stride = GroupState.PRODUCER_ID_STRIDE;
+    table.keepExpiredProducers(endOffset);
+    for (int number = 20; number > 0; number--) {
+      appendBatch(number * stride, 0, 1, 0);
+      table.expireProducers(1);
+    }
+
+    table.limitEntries(16, endOffset);
+
+    var restored = new ProducerTable(table.captureRows().get());
+    assertThat(restored.getDroppedEndOffset(endOffset)).isEqualTo(6);
+    for (int number = 1; number <= 21; number++) {
+      assertThat(restored.isExpired(number * stride)).isEqualTo(number <= 14);
+      assertThat(restored.mayHaveDropped(number * stride)).isEqualTo(number > 14 && number <= 20);
+      assertThat(restored.mayHaveDropped(number * stride + 1)).isFalse();
+    }
+  }
+
+  @Test
   void keepsACaptureUnchangedByLaterAppends() {
     appendBatch(7, 0, 1, 0);
     Supplier<ProducerRows> capture = table.captureRows();

@@ -107,6 +107,8 @@ public final class ClusterRun {
     var workloads = new Workloads(cluster, topic, checkers);
     if (upgrade != null) {
       workloads.startWorkload(upgrade);
+    } else if (cluster.getRandom().nextBoolean()) {
+      workloads.startProducerExpiry();
     }
     workloads.startAdminWorkloads();
     // A recovery can undo these changes, and an unfinished upgrade fences no request.

@@ -1,4 +1,6 @@
 package io.flotilla.simulator;
+import io.flotilla.common.log.Retention;
+import io.flotilla.simulator.workload.ProducerExpiryWorkload;
 
 import io.flotilla.common.log.Topic;
 import io.flotilla.simulator.checker.Checkers;
@@ -68,6 +70,14 @@ final class Workloads {
     }
   }
 
+  void startProducerExpiry() {
+    startWorkload(new ProducerExpiryWorkload(cluster, topic, retainsRecords()));
+  }
+
+  private boolean retainsRecords() {
+    return topic.retentionMillis() == Retention.UNLIMITED && topic.retentionBytes() == Retention.UNLIMITED;
+  }
+
   void startClients() {
     IntStream.of(topic.partitionIds()).forEach(this::startPartitionClients);
   }
@@ -96,7 +106,7 @@ final class Workloads {
               cluster,
               partitionCheckers,
               partitionId,
-              random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6)));
+              random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6), retainsRecords()));
     }
     startWorkload(new ReaderWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(new StaleRouteWorkload(cluster, partitionCheckers, partitionId));

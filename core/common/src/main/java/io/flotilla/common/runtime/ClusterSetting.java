@@ -1,4 +1,5 @@
 package io.flotilla.common.runtime;
+import io.flotilla.schema.Since;
 
 import io.flotilla.schema.Tag;
 import java.util.Locale;
@@ -11,6 +12,9 @@ public enum ClusterSetting {
       15 * 60_000,
       1000,
       "How long a node is down or full before its replicas are replaced"),
+  @Tag(4600)
+  @Since(4)
+  PRODUCER_EXPIRY(Unit.MILLISECONDS, 15 * 60_000, 1000, "How long an idempotent producer is idle before its state can expire to free memory"),
   /**
    * Delay feedback sees medians, and the tail of WAL latency grew above the default rate while the
    * median hardly did. See journal/decisions/transfer-pacing.md.

@@ -27,8 +27,9 @@ public final class AppendQueue {
   private static final int TIMEOUT_TO_DELAY_RATIO = 4;
 
   /** The appends of one log entry. */
-  private static final class Burst {
+  private final class Burst {
     final AppendCommand command = new AppendCommand();
+    final PendingEpochs.Registration epochs = pendingEpochs.addCommand(command);
     final List<LogService.AppendCallback> callbacks = new ArrayList<>();
     int newProducerCount;
     long precedingBytes;
@@ -45,18 +46,6 @@ public final class AppendQueue {
           : callbacks.size();
     }
 
-    boolean hasFormerEpoch(int partitionId, byte[] batch) {
-      for (int batchIndex = 0; batchIndex < command.getBatchCount(); batchIndex++) {
-        byte[] other = command.getBatch(batchIndex);
-        if (command.getPartitionId(batchIndex) == partitionId
-            && getProducerId(other, 0) == getProducerId(batch, 0)
-            && getProducerEpoch(other, 0) < getProducerEpoch(batch, 0)) {
-          return true;
-        }
-      }
-      return false;
-    }
-
     boolean isExpired(long nowNanos) {
       return directAppendsFailed
           && (countOpenAppends() == 0 || nowNanos - createdNanos >= COMMIT_TIMEOUT_NANOS);
@@ -67,6 +56,7 @@ public final class AppendQueue {
   private final Replica replica;
   private final AppendService service;
   private final ProducerLimiter producerLimiter;
+  private final PendingEpochs pendingEpochs = new PendingEpochs();
   private final ArrayDeque<Burst> unproposed = new ArrayDeque<>();
 
   /** In index order. They outlive the leadership, because the next leader usually commits them. */
@@ -82,6 +72,7 @@ public final class AppendQueue {
   private long expiredIndex;
 
   private long expiredTerm;
+  private int newProducerCount;
 
   AppendQueue(
       NodeContext context,
@@ -120,7 +111,10 @@ public final class AppendQueue {
     if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
       enqueuedBytes += batch.length;
     }
-    burst.newProducerCount += newProducer ? 1 : 0;
+if (newProducer) {
+burst.newProducerCount++;
+newProducerCount++;
+}
   }
 
   /**
@@ -137,9 +131,7 @@ public final class AppendQueue {
 
   /** Returns the number of unapplied appends that will add a producer to a partition. */
   public int countNewProducers() {
-    return Stream.concat(unproposed.stream(), proposed.stream())
-        .mapToInt(burst -> burst.newProducerCount)
-        .sum();
+return newProducerCount;
   }
 
   /**
@@ -147,8 +139,7 @@ public final class AppendQueue {
    */
   boolean mayApplyFormerEpoch(int partitionId, byte[] batch) {
     return (expiredTerm == replica.getTerm() && expiredIndex > replica.getAppliedIndex())
-        || Stream.concat(unproposed.stream(), proposed.stream())
-            .anyMatch(burst -> burst.hasFormerEpoch(partitionId, batch));
+        || pendingEpochs.hasFormerEpoch(partitionId, batch);
   }
 
   /** Proposes queued bursts while the log has room. The rest hold their clients' sockets back. */
@@ -179,6 +170,7 @@ public final class AppendQueue {
   public void refuseSupersededProposals(long term) {
     while (!proposed.isEmpty() && proposed.getFirst().term < term) {
       Burst burst = proposed.removeFirst();
+releaseBurst(burst);
       failDirectAppends(burst);
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         if (burst.callbacks.get(batchIndex) instanceof ForwardedAppendCallback) {
@@ -193,6 +185,7 @@ public final class AppendQueue {
     while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
       Burst burst = proposed.removeFirst();
       if (burst.index == index && burst.term == term) {
+releaseBurst(burst);
         applying = burst;
         context
             .getMetrics()
@@ -248,6 +241,7 @@ public final class AppendQueue {
     proposed.forEach(burst -> burst.deadlineNanos = deadlineNanos);
     while (!unproposed.isEmpty()) {
       Burst burst = unproposed.removeFirst();
+releaseBurst(burst);
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         redirectAppend(burst, batchIndex);
       }
@@ -302,7 +296,14 @@ public final class AppendQueue {
     }
   }
 
+  /** Called once for each burst that has left the queues. */
+  private void releaseBurst(Burst burst) {
+    pendingEpochs.removeCommand(burst.epochs);
+    newProducerCount -= burst.newProducerCount;
+  }
+
   private void failBurst(Burst burst, LogError error) {
+    releaseBurst(burst);
     context.getMetrics().recordAppendErrors(error, burst.countOpenAppends());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
   }

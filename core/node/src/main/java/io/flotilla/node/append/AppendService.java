@@ -40,7 +40,7 @@ public final class AppendService {
     this.context = context;
     this.router = router;
     retryVerifier = new RetryVerifier(context, router);
-    duplicateFilter = new DuplicateFilter(context, this, retryVerifier);
+    duplicateFilter = new DuplicateFilter(context, this);
   }
 
   public static AppendService create(

@@ -1,46 +1,50 @@
 package io.flotilla.node.append;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.ProducerWindow;
 import io.flotilla.storage.segment.ReadResult;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks in the log, before a batch is proposed, for the retries that the producer state would take
- * for new batches: those of a producer that has expired, and those that a client has renumbered.
+ * The slow path of an append, for the batches that the state in memory cannot identify: those of a
+ * producer whose state is only in the log, and the first one of a new epoch, which a client can have
+ * renumbered. Such a batch is proposed only when the log has shown that it is new.
  */
 final class DuplicateFilter {
-  /**
-   * No producer expires within 15 minutes, so an affected retry has old timestamps. The clocks only
-   * decide whether to search.
-   */
-  private static final long MIN_RETRY_AGE_MILLIS = MINUTES.toMillis(10);
+  /** A longer check continues after the answer, so that a later attempt finds its result. */
+  private static final long ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** Each search holds its batch and one read, of up to 1 MiB each. */
+  private static final int MAX_SEARCH_COUNT = 16;
 
   private record Key(int partitionId, long producerId) {}
 
   private final NodeContext context;
   private final AppendService service;
-  private final RetryVerifier verifier;
 
   /** The producers with a running check. Their later batches must not overtake it. */
   private final Set<Key> checkedProducers = new HashSet<>();
 
-  DuplicateFilter(NodeContext context, AppendService service, RetryVerifier verifier) {
+  private int searchCount;
+
+  DuplicateFilter(NodeContext context, AppendService service) {
     this.context = context;
     this.service = service;
-    this.verifier = verifier;
   }
 
   /** Returns true if it will answer the append itself, or resume it later. */
@@ -59,26 +63,22 @@ final class DuplicateFilter {
     if (partition == null) {
       return false;
     }
-    if (partition.mayHaveExpiredProducer(producerId) && isOld(batch)) {
-      new Check(group, partition, batch, callback).searchOriginal();
-      return true;
+    boolean newEpoch = beginsEpoch(batch, 0) && beginsEpoch(batch, partition.getProducerWindow(producerId).getEpoch());
+    if (!newEpoch && !partition.needsProducerSearch(producerId)) {
+      return false;
     }
-    if (RecordBatches.getBaseSequence(batch, 0) == 0 && partition.hasNewEpoch(batch)) {
-      if (service.getQueue(group).mayApplyFormerEpoch(partitionId, batch)) {
-        // That append can be the original, which the comparison would miss.
-        refuseAppend(callback, LogError.UNAVAILABLE);
-        return true;
-      }
-      new Check(group, partition, batch, callback)
-          .compareBatches(partition.findBatchesOfFormerEpoch(batch).iterator());
-      return true;
+    if (service.getQueue(group).mayApplyFormerEpoch(partitionId, batch)) {
+      // That append can be the original, which the comparison would miss.
+      refuseAppend(callback, LogError.UNAVAILABLE);
+    } else {
+      new Check(group, partition, batch, callback).loadWindow();
     }
-    return false;
+    return true;
   }
 
-  private boolean isOld(byte[] batch) {
-    return RecordBatches.getMaxTimestamp(batch, 0)
-        < context.getScheduler().getWallClockMillis() - MIN_RETRY_AGE_MILLIS;
+  private static boolean beginsEpoch(byte[] batch, int formerEpoch) {
+    return RecordBatches.getBaseSequence(batch, 0) == 0
+        && RecordBatches.getProducerEpoch(batch, 0) > formerEpoch;
   }
 
   private void refuseAppend(LogService.AppendCallback callback, LogError error) {
@@ -86,12 +86,26 @@ final class DuplicateFilter {
     callback.completeAppend(error, -1, -1, null);
   }
 
-  private final class Check implements LogService.AppendCallback {
+  /** Keeps the comparisons of an append that has had its answer. */
+  private record AnsweredCallback(LogService.AppendCallback original)
+      implements LogService.AppendCallback {
+    @Override
+    public void completeAppend(
+        LogError error, long baseOffset, long startOffset, @Nullable Route route) {}
+
+    @Override
+    public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> resultHandler) {
+      original.detectOverlap(batch, storedBatch, resultHandler);
+    }
+  }
+
+  private final class Check {
     private final ServingGroup group;
     private final OwnedPartition partition;
+    private final LogScanner log;
     private final byte[] batch;
-    private final LogService.AppendCallback callback;
     private final Key key;
+    private LogService.AppendCallback callback;
 
     Check(
         ServingGroup group,
@@ -102,39 +116,91 @@ final class DuplicateFilter {
       this.partition = partition;
       this.batch = batch;
       this.callback = callback;
+      log = new LogScanner(context, group, partition);
       key = new Key(partition.getPartitionId(), RecordBatches.getProducerId(batch, 0));
       checkedProducers.add(key);
     }
 
-    void searchOriginal() {
-      verifier.verifyRetry(
-          new RetriedAppend(
-              key.partitionId, batch, partition.getEndOffset(), /* late= */ true, this));
+    void loadWindow() {
+      ProducerWindow window = partition.getProducerWindow(key.producerId);
+      if (partition.needsProducerSearch(key.producerId)) {
+        searchLog(window, partition.getProducerSearchLimit(), this::restoreProducer);
+      } else if (window.isComplete() || window.batches().isEmpty()) {
+        checkBatch(window);
+      } else {
+        searchLog(window, window.batches().getLast().baseOffset(), this::checkBatch);
+      }
     }
 
-    /** Takes the result of the search. Most batches that are not found are new. */
-    @Override
-    public void completeAppend(
-        LogError error, long baseOffset, long startOffset, @Nullable Route route) {
-      if (error == LogError.NONE) {
+    private void searchLog(
+        ProducerWindow knownWindow, long limitOffset, Consumer<ProducerWindow> resultHandler) {
+      if (searchCount == MAX_SEARCH_COUNT) {
+        failAppend(LogError.UNAVAILABLE);
+        return;
+      }
+      searchCount++;
+      Scheduler.Timer timer =
+          context.getScheduler().schedule(ANSWER_TIMEOUT_NANOS, this::reportUnknownOutcome);
+      new ProducerSearch(
+              log,
+              key.producerId,
+              knownWindow,
+              window -> {
+                searchCount--;
+                timer.cancel();
+                if (window == null || !log.isCurrent()) {
+                  failAppend(LogError.UNAVAILABLE);
+                } else {
+                  resultHandler.accept(window);
+                }
+              })
+          .searchLog(limitOffset);
+    }
+
+    private void reportUnknownOutcome() {
+      refuseAppend(callback, LogError.OUTCOME_UNKNOWN);
+      callback = new AnsweredCallback(callback);
+    }
+
+    /** No batch of the producer is stored before the command, so {@code window} stays current. */
+    private void restoreProducer(ProducerWindow window) {
+      if (!partition.keepsExpiredProducers()) {
+        checkBatch(window);
+      } else if (!group.getReplica().hasDiskSpace()
+          || !service.getQueue(group).getProducerLimiter().admitProducer(key.partitionId)) {
+        failAppend(LogError.UNAVAILABLE);
+      } else {
+        var command =
+            new GroupCommand.RestoreProducer(partition.getOwnership(), key.producerId, window);
+        group.getReplica().propose(command.encode(), applied -> {
+          if (applied) {
+            checkBatch(window);
+          } else {
+            failAppend(LogError.UNAVAILABLE);
+          }
+        });
+      }
+    }
+
+    private void checkBatch(ProducerWindow window) {
+      if (beginsEpoch(batch, window.getEpoch())) {
+        compareBatches(window.batches().iterator());
+      } else if (window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0))) {
         checkedProducers.remove(key);
-        callback.completeAppend(error, baseOffset, startOffset, route);
+        long limitOffset = window.batches().getFirst().baseOffset() + 1;
+        service.verifyRetry(
+            new RetriedAppend(key.partitionId, batch, limitOffset, /* late= */ true, callback));
       } else {
         resumeAppend();
       }
     }
 
-    @Override
-    public void compareRecords(byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
-      callback.compareRecords(retry, storedBatch, resultHandler);
-    }
-
     /**
-     * Refuses the batch if it overlaps one at {@code offsets}. It is never acknowledged in its
-     * place, because an application can send equal records with equal timestamps.
+     * Refuses the batch if it overlaps one of {@code storedBatches}. It never gets that one's offset,
+     * because an application can send equal records with equal timestamps.
      */
-    void compareBatches(LongIterator offsets) {
-      long offset = offsets.hasNext() ? offsets.nextLong() : -1;
+    private void compareBatches(Iterator<ProducerWindow.Batch> storedBatches) {
+      long offset = storedBatches.hasNext() ? storedBatches.next().baseOffset() : -1;
       // The offsets descend, so retention has deleted the rest too.
       if (offset < partition.getStartOffset()) {
         resumeAppend();
@@ -146,32 +212,30 @@ final class DuplicateFilter {
           partition,
           offset,
           /* maxBytes= */ 1,
-          stored -> {
-            if (stored.status() != ReadResult.Status.DATA) {
-              failAppend(LogError.UNAVAILABLE);
-            } else {
-              checkOverlap(
-                  stored.batches(),
-                  overlapping -> {
-                    if (overlapping) {
-                      failAppend(LogError.POSSIBLE_DUPLICATE);
-                    } else {
-                      compareBatches(offsets);
-                    }
-                  });
-            }
-          });
+          stored -> compareBatch(stored, () -> compareBatches(storedBatches)));
     }
 
-    /** librdkafka forms another batch if the leading records of the original have expired. */
-    private void checkOverlap(byte[] storedBatch, Consumer<Boolean> resultHandler) {
-      if (RecordBatches.haveEqualRecordBytes(batch, storedBatch)) {
-        resultHandler.accept(true);
+    private void compareBatch(ReadResult stored, Runnable onDistinct) {
+      if (stored.status() != ReadResult.Status.DATA) {
+        failAppend(LogError.UNAVAILABLE);
+      } else if (RecordBatches.haveEqualRecordBytes(batch, stored.batches())) {
+        failAppend(LogError.POSSIBLE_DUPLICATE);
       } else if (RecordBatches.getBaseTimestamp(batch, 0)
-          > RecordBatches.getMaxTimestamp(storedBatch, 0)) {
-        resultHandler.accept(false);
+          > RecordBatches.getMaxTimestamp(stored.batches(), 0)) {
+        onDistinct.run();
       } else {
-        callback.detectOverlap(batch, storedBatch, resultHandler);
+        callback.detectOverlap(
+            batch,
+            stored.batches(),
+            overlapping -> {
+              if (overlapping) {
+                // librdkafka forms such a batch when the leading records of the original have timed
+                // out. It retries until the other stored ones have too, and then sends the new ones.
+                failAppend(LogError.OUTCOME_UNKNOWN);
+              } else {
+                onDistinct.run();
+              }
+            });
       }
     }
 
@@ -180,9 +244,14 @@ final class DuplicateFilter {
       refuseAppend(callback, error);
     }
 
+    /** Another leader can have stored batches that the check has not seen. */
     private void resumeAppend() {
       checkedProducers.remove(key);
-      service.resumeAppend(key.partitionId, batch, callback);
+      if (log.isCurrent()) {
+        service.resumeAppend(key.partitionId, batch, callback);
+      } else {
+        service.redirectAppend(key.partitionId, batch, callback);
+      }
     }
   }
 }

@@ -1,4 +1,6 @@
 package io.flotilla.node.append;
+import io.flotilla.node.context.ProducerBudget;
+import io.flotilla.partition.OwnedPartition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,10 +10,13 @@ import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.ProducerExpiryPolicy;
 
-/** Expires idle producers while a node of the group is short of memory for their state. */
+/** Expires idle producers of large tables, and of all while a node of the group is short of memory. */
 final class ProducerExpiryDriver {
   /** Only entries advance the group's clock, so a group that refuses all appends needs these. */
   private static final long CLOCK_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  /** A move carries them in one entry. */
+  private static final int MAX_EXPIRED_COUNT = 32_768;
 
   private final NodeContext context;
   private final Replica replica;
@@ -25,17 +30,24 @@ final class ProducerExpiryDriver {
   }
 
   /** On the leader, proposes the next step unless one is in progress. */
-  void expireProducers(GroupState state) {
-    if (proposing
-        || !replica.isLeading()
-        || !replica.hasDiskSpace()
-        || context.getMessenger().getFormatVersion() < 2) {
+  void expireProducers(GroupState state, boolean memoryLow) {
+    boolean clockDue = context.getNanoTime() - nextClockNanos >= 0;
+    if (proposing || !replica.isLeading() || !replica.hasDiskSpace() || !(memoryLow || clockDue)) {
       return;
     }
-    GroupCommand.ExpireProducers command =
-        ProducerExpiryPolicy.planExpiry(state, context.getSteadyClockMillis());
-    if (command.partitionIds().length > 0 || context.getNanoTime() - nextClockNanos >= 0) {
+    if (clockDue) {
       nextClockNanos = context.getNanoTime() + CLOCK_INTERVAL_NANOS;
+    }
+    ProducerBudget budget = context.getProducerBudget();
+    Integer maxExpiredCount =
+        context.getMessenger().getFormatVersion() < 4
+            ? null
+            : Math.clamp(budget.getMaxExpiredCount() / Math.max(1, state.getPartitions().size()), 0, MAX_EXPIRED_COUNT);
+    GroupCommand.ExpireProducers command =
+        new ProducerExpiryPolicy(budget.getMinIdleMillis(), memoryLow, maxExpiredCount)
+            .planExpiry(state, context.getSteadyClockMillis());
+    boolean refusing = memoryLow || state.getPartitions().stream().anyMatch(OwnedPartition::isProducerTableFull);
+    if (command.partitionIds().length > 0 || (clockDue && refusing)) {
       proposing = true;
       replica.propose(command.encode(), _ -> proposing = false);
     }

@@ -1,4 +1,5 @@
 package io.flotilla.node.append;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.DataEndpoints;
@@ -14,10 +15,14 @@ import java.util.function.Consumer;
  * discarded on restart, because a reissued ID would make a new append look like a duplicate.
  */
 public final class ProducerIdAllocator {
+  /** An ID from an old block can be below those of expired producers, and cause a search. */
+  private static final long BLOCK_LIFETIME_NANOS = MINUTES.toNanos(5);
+
   private final NodeContext context;
   private final ArrayDeque<Consumer<OptionalLong>> callbacks = new ArrayDeque<>();
   private long nextId;
   private int remainingCount;
+  private long blockStartNanos;
   private boolean requesting;
 
   public ProducerIdAllocator(NodeContext context) {
@@ -25,6 +30,9 @@ public final class ProducerIdAllocator {
   }
 
   public void allocateProducerId(Consumer<OptionalLong> callback) {
+    if (context.getNanoTime() - blockStartNanos > BLOCK_LIFETIME_NANOS) {
+      remainingCount = 0;
+    }
     callbacks.add(callback);
     serveCallbacks();
   }
@@ -58,6 +66,7 @@ public final class ProducerIdAllocator {
           if (result == null) {
             failCallbacks();
           } else {
+            blockStartNanos = context.getNanoTime();
             nextId = result.firstProducerId();
             remainingCount = GroupState.PRODUCER_ID_BLOCK_SIZE;
             serveCallbacks();

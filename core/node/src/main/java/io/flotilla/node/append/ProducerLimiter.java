@@ -118,15 +118,14 @@ public final class ProducerLimiter {
             });
   }
 
-  /** Returns whether storing {@code batch} would add a row. Only sequence 0 needs a lookup. */
+  /** Returns whether storing {@code batch} would add a row.  */
   boolean isNewProducer(int partitionId, byte[] batch) {
     long producerId = RecordBatches.getProducerId(batch, 0);
-    if (RecordBatches.getBaseSequence(batch, 0) != 0
-        || producerId == RecordBatches.NO_PRODUCER_ID) {
+if (producerId == RecordBatches.NO_PRODUCER_ID) {
       return false;
     }
     OwnedPartition partition = state.get().findPartition(partitionId);
-    return partition != null && !partition.hasProducer(producerId);
+    return partition != null && (RecordBatches.getBaseSequence(batch, 0) == 0 ? !partition.hasProducer(producerId) : partition.isProducerExpired(producerId));
   }
 
   /** Reserves a row in an owned partition, or returns false. */
@@ -215,10 +214,7 @@ public final class ProducerLimiter {
             ? budget.computeInitialLimits()
             : budget.computeLimits(rowCount));
     limits = peerLimits.values().stream().reduce(localLimits, Limits::intersectLimits);
-    if (rowCount > 0
-        && (rowCount > limits.expiryRowCount() || rowCount >= limits.sharedRowCount())) {
-      expiry.expireProducers(state.get());
-    }
+    expiry.expireProducers(state.get(), rowCount > 0 && (rowCount > limits.expiryRowCount() || rowCount >= limits.sharedRowCount()));
   }
 
   void close() {

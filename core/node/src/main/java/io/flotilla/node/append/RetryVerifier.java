@@ -27,7 +27,6 @@ final class RetryVerifier {
 
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private static final int SEARCH_READ_BYTES = 256 * 1024;
   private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private static final int MAX_FOUND_OFFSET_COUNT = 4096;
@@ -113,22 +112,14 @@ final class RetryVerifier {
 
     private void searchLog(RetriedAppend retry, ServingGroup group, OwnedPartition partition) {
       long deadlineNanos = context.getNanoTime() + SEARCH_TIMEOUT_NANOS;
+      var log = new LogScanner(context, group, partition);
       SequenceSearch.BatchSource source =
           (offset, callback) -> {
-            if (deadlineNanos - context.getNanoTime() <= 0
-                || offset < partition.getStartOffset()
-                || !group.equals(router.findServingGroup(retry.partitionId()))) {
+            if (deadlineNanos - context.getNanoTime() <= 0) {
               callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
-              return;
+            } else {
+              log.readBatches(offset, callback);
             }
-            SegmentReads.readBatches(
-                context,
-                group.getReplica(),
-                partition,
-                offset,
-                SEARCH_READ_BYTES,
-                // A read from memory completes at once, so the search would recurse and not yield.
-                result -> context.getScheduler().schedule(0, () -> callback.accept(result)));
           };
       var key = new BatchKey(retry.partitionId(), retry.batch());
       Long foundOffset = foundOffsets.get(key);

@@ -1,4 +1,5 @@
 package io.flotilla.node.context;
+import io.flotilla.common.runtime.ClusterSetting;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,6 +39,7 @@ public final class ProducerBudget {
   private final long maxRowCount;
   private long rowCount;
   private int replicaCount;
+  private long minIdleMillis = ClusterSetting.PRODUCER_EXPIRY.getDefaultValue();
   private final Map<Integer, Long> rowCountsByGroup = new HashMap<>();
 
   /** By group ID, the rows of the snapshot that a catch-up is to install. */
@@ -54,6 +56,21 @@ public final class ProducerBudget {
 
   ProducerBudget(long maxRowCount) {
     this.maxRowCount = maxRowCount;
+  }
+
+  public long getMinIdleMillis() {
+    return minIdleMillis;
+  }
+
+  /** Takes {@link ClusterSetting#PRODUCER_EXPIRY} from the {@code settings} that are set. */
+  public void applySettings(Map<ClusterSetting, Long> settings) {
+    long millis = settings.getOrDefault(ClusterSetting.PRODUCER_EXPIRY, ClusterSetting.PRODUCER_EXPIRY.getDefaultValue());
+    minIdleMillis = millis == ClusterSetting.UNLIMITED ? Long.MAX_VALUE : millis;
+  }
+
+  /** Returns the number of expired producers that one replica can keep, at 24 bytes each. */
+  public long getMaxExpiredCount() {
+    return maxRowCount / replicaCount;
   }
 
   public long getRowCount() {

@@ -1,4 +1,5 @@
 package io.flotilla.simulator.workload;
+import java.util.ArrayList;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After an unknown outcome it sometimes rebuilds the batches, with other record counts and bytes
  * under the same sequences, as Sarama and kafkajs do. Only a stored version may be acknowledged.
+ * Before it changes its ID, it repeats a stored batch under a new epoch, as librdkafka can.
  */
 public final class ProducerWorkload implements Workload {
   /** The number of batches for which a node retains offsets. */
@@ -50,6 +52,12 @@ public final class ProducerWorkload implements Workload {
   /** From the oldest unacknowledged batch on. */
   private final Deque<ProducedBatch> window = new ArrayDeque<>();
 
+  /** The latest acknowledged batches of the producer ID. */
+  private final List<ProducedBatch> repeatableBatches = new ArrayList<>();
+
+  /** A deleted batch can be stored again, which breaks the order unless it is the last one. */
+  private final int maxRepeatableCount;
+
   private final Set<Integer> acknowledgedSequences = new HashSet<>();
   private long producerId = RecordBatches.NO_PRODUCER_ID;
   private int nextSequence;
@@ -65,7 +73,8 @@ public final class ProducerWorkload implements Workload {
   private boolean finalBatchSent;
 
   public ProducerWorkload(
-      SimulatedCluster cluster, Checkers checkers, int partitionId, int maxIntervalMillis) {
+      SimulatedCluster cluster, Checkers checkers, int partitionId, int maxIntervalMillis, boolean retainsRecords) {
+maxRepeatableCount = retainsRecords ? MAX_IN_FLIGHT_BATCHES : 1;
     this.cluster = cluster;
     this.checkers = checkers;
     this.partitionId = partitionId;
@@ -107,6 +116,7 @@ public final class ProducerWorkload implements Workload {
   private void useProducerId(long newProducerId) {
     producerId = newProducerId;
     nextSequence = 0;
+    repeatableBatches.clear();
     produceBatches();
   }
 
@@ -117,6 +127,7 @@ public final class ProducerWorkload implements Workload {
     RandomGenerator random = cluster.getRandom();
     if (producerId == RecordBatches.NO_PRODUCER_ID
         || (window.isEmpty() && random.nextInt(MEAN_BATCHES_PER_PRODUCER_ID) == 0)) {
+      sendRenumberedBatch();
       allocateProducerId();
       return;
     }
@@ -131,6 +142,15 @@ public final class ProducerWorkload implements Workload {
     }
     if (!finalBatchSent) {
       cluster.scheduleWithin(0, maxIntervalMillis, this::produceBatches);
+    }
+  }
+
+  /** The checkers fail the run if the batch is stored. */
+  private void sendRenumberedBatch() {
+    if (producerId != RecordBatches.NO_PRODUCER_ID && !repeatableBatches.isEmpty() && !rebuildingProducerIds.contains(producerId)) {
+      ProducedBatch batch = cluster.pickElement(repeatableBatches).withEpoch(cluster.getRandom().nextInt(1, 100), 0);
+      checkers.handleNewBatch(batch);
+      sendBatch(batch);
     }
   }
 
@@ -235,7 +255,10 @@ public final class ProducerWorkload implements Workload {
         acknowledgedSequences.add(batch.baseSequence());
         while (!window.isEmpty()
             && acknowledgedSequences.remove(window.getFirst().baseSequence())) {
-          window.removeFirst();
+          repeatableBatches.add(window.removeFirst());
+          if (repeatableBatches.size() > maxRepeatableCount) {
+            repeatableBatches.removeFirst();
+          }
         }
       }
       case NOT_LEADER, UNAVAILABLE, OUTCOME_UNKNOWN, SEQUENCE_GAP -> handleFailure(number, result);

@@ -1,4 +1,5 @@
 package io.flotilla.simulator.scenario;
+import io.flotilla.common.runtime.ClusterSetting;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -66,7 +67,7 @@ final class ProducerMemoryTest {
     assertThat(appendRecord(active, nextProducerId, 0)).isEqualTo(LogError.NONE);
     assertThat(appendRecord(active, activeProducerId, 1)).isEqualTo(LogError.NONE);
     // Sequence 1 can have been refused elsewhere, and an acknowledgment of 2 would imply it.
-    assertThat(appendRecord(idle, idleProducerId, 2)).isEqualTo(LogError.UNKNOWN_PRODUCER);
+    assertThat(appendRecord(idle, idleProducerId, 2)).isEqualTo(LogError.SEQUENCE_GAP);
     assertThat(getMaxRowCount()).isLessThan(1000);
   }
 
@@ -79,13 +80,46 @@ final class ProducerMemoryTest {
     addProducers(client, 7500);
     cluster.runFor(ofMinutes(16));
     long producerId = stored.getFirst().producerId();
-    assertThat(appendRecord(client, producerId, 1000)).isEqualTo(LogError.UNKNOWN_PRODUCER);
+assertThat(getMaxRowCount()).isLessThan(7500);
+    assertThat(appendRecord(client, producerId, 1000)).isEqualTo(LogError.SEQUENCE_GAP);
 
     stored.forEach(client::appendBatch);
 
     assertThat(appendRecord(client, producerId, 0))
         .as("other records under an expired ID")
-        .isEqualTo(LogError.NONE);
+        .isEqualTo(LogError.SEQUENCE_CONFLICT);
+  }
+
+  @Test
+  void retryWithRecentTimestampsIsRecognizedBeforeTheUpgradeIsFinished() {
+    cluster = new ScenarioCluster(1, 3);
+    cluster.initializeNodes(3, 1);
+    ScenarioClient client = cluster.createTopic(ScenarioCluster.TOPIC_NAME, 1).getFirst();
+    ProducedBatch batch = client.createBatch().withTimestamp(Long.MAX_VALUE);
+    var original = client.tryAppend(client.findLeader(), batch);
+    addProducers(client, 7500);
+    cluster.runFor(ofMinutes(16));
+    assertThat(getMaxRowCount()).isLessThan(7500);
+
+    assertThat(client.tryAppend(client.findLeader(), batch)).isEqualTo(original);
+  }
+
+  @Test
+  void settingDeterminesWhenProducersExpire() {
+    cluster = ScenarioCluster.createWithTopic(1, 3, 2);
+    setExpiry(ClusterSetting.UNLIMITED);
+    addProducers(cluster.getClient(0), 7500);
+    cluster.runFor(ofMinutes(16));
+    assertThat(getMaxRowCount()).isEqualTo(7500);
+
+    setExpiry(ofMinutes(10).toMillis());
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(getMaxRowCount()).isZero();
+  }
+
+  private void setExpiry(long millis) {
+    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.PRODUCER_EXPIRY, millis), AdminResponse.SettingList.class);
   }
 
   @Test

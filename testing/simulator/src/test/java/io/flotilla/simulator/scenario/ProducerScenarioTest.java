@@ -160,15 +160,18 @@ final class ProducerScenarioTest extends ScenarioBase {
   }
 
   @Test
-  void newEpochTakesOtherRecordsAtOnceAndEqualOnesEventually() {
+  void newEpochTakesOtherRecordsAtOnceAndEqualOnesNever() {
     ScenarioClient other = cluster.createTopic("other", 1).getFirst();
     other.appendBatches(MAX_IN_FLIGHT_BATCHES);
     ProducedBatch batch = other.createBatch();
 
-    for (int epoch : List.of(1, 34)) {
-      assertThat(other.tryAppend(other.findLeader(), batch.withEpoch(epoch, 0)).error())
-          .isEqualTo(LogError.NONE);
+    SimulatedNode leader = other.findLeader();
+
+    assertThat(other.tryAppend(leader, batch.withEpoch(1, 0)).error()).isEqualTo(LogError.NONE);
+    for (int epoch : List.of(34, 30_000)) {
+      assertThat(other.tryAppend(leader, batch.withEpoch(epoch, 0)).error()).isEqualTo(LogError.POSSIBLE_DUPLICATE);
     }
+    assertThat(other.tryAppend(leader, other.createBatch().withEpoch(30_001, 0)).error()).isEqualTo(LogError.NONE);
   }
 
   @Test

@@ -1,0 +1,156 @@
+package io.flotilla.simulator.scenario;
+import io.flotilla.partition.GroupState;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A producer whose row has expired gets the answers that it would get with the row. */
+final class ExpiredProducerTest extends ScenarioBase {
+  private static final int NO_ENTRIES = 0;
+  private static final int ALL_ENTRIES = 1000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {NO_ENTRIES, ALL_ENTRIES})
+  void retriesGetTheirOffsetsAndTheProducerContinues(int maxExpiredCount) {
+    List<ProducedBatch> stored = appendBatches(client, 7);
+
+    for (ProducedBatch batch : stored) {
+      expireProducers(client, maxExpiredCount);
+      client.appendBatch(batch);
+    }
+    expireProducers(client, maxExpiredCount);
+    ProducedBatch next = client.createBatch();
+    ProducedBatch afterNext = client.createBatch();
+
+    assertThat(tryAppend(client, afterNext)).isEqualTo(LogError.SEQUENCE_GAP);
+    assertThat(tryAppend(client, next)).isEqualTo(LogError.NONE);
+    assertThat(tryAppend(client, afterNext)).isEqualTo(LogError.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {NO_ENTRIES, ALL_ENTRIES})
+  void renumberedBatchesAreRefused(int maxExpiredCount) {
+    for (ProducedBatch batch : appendBatches(client, 7).subList(2, 7)) {
+      expireProducers(client, maxExpiredCount);
+
+      assertThat(tryAppend(client, batch.withEpoch(1, 0))).isEqualTo(LogError.POSSIBLE_DUPLICATE);
+    }
+  }
+
+  @Test
+  void retryThatIsProposedBehindTheExpiryIsRefused() {
+    ProducedBatch first = appendBatches(client, 1).getFirst();
+    SimulatedNode leader = client.findLeader();
+    var result = new CompletableFuture<LogError>();
+
+    leader.getMachine().findProcess().schedule(0, () -> {
+      ScenarioCluster.findReplica(leader, SOURCE).propose(encodeExpiry(client, NO_ENTRIES), _ -> {});
+      leader.findNode().getLogService().append(client.getPartitionId(), first.bytes(), (error, _, _, _) -> result.complete(error));
+    });
+
+    assertThat(cluster.waitForResult(result)).isEqualTo(LogError.UNAVAILABLE);
+    client.appendBatch(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {NO_ENTRIES, ALL_ENTRIES})
+  void expiryBetweenPrepareAndSealLeavesNoOutdatedRow(int maxExpiredCount) {
+    client.appendBatches(1);
+    List<PeerFrames.Frame> prepareResponses = dropResponsesOfDestinationLeader();
+    long operationId = submitMove(DESTINATION);
+    cluster.waitUntil(() -> !prepareResponses.isEmpty());
+    ProducedBatch batch = client.createBatch();
+    client.appendBatch(batch);
+    expireProducers(client, maxExpiredCount);
+    frames.stopDropping();
+    frames.replayFrames(prepareResponses);
+    cluster.waitForSuccess(operationId);
+
+    client.appendBatch(batch);
+  }
+
+  @Test
+  void firstBatchIsRefusedWhileTheLogCannotBeSearched() {
+    ProducedBatch first = appendBatches(client, 1).getFirst();
+    expireProducers(client, NO_ENTRIES);
+    activateMove(DESTINATION);
+    cluster.listVoters(SOURCE).forEach(cluster::isolateNode);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(tryAppend(client, first)).isIn(LogError.UNAVAILABLE, LogError.OUTCOME_UNKNOWN);
+      cluster.runFor(ofSeconds(1));
+    }
+    frames.stopDropping();
+    cluster.getNetwork().heal();
+    client.appendBatch(first);
+  }
+
+  @Test
+  void producerThatTheLogLacksIsNew() {
+    ScenarioClient other = cluster.createTopic("other", 1).getFirst();
+    long issuedLaterId = 2 * GroupState.PRODUCER_ID_STRIDE;
+    assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId))).isEqualTo(LogError.NONE);
+    expireProducers(other, NO_ENTRIES);
+
+    assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId / 2))).isEqualTo(LogError.NONE);
+  }
+
+  @Test
+  void entryOutlivesTheRetentionOfItsBatches() {
+    ScenarioClient expiring = cluster.createTopic("expiring", 1).getFirst();
+    ProducedBatch deleted = appendDeletedBatch(expiring, ALL_ENTRIES);
+
+    assertThat(tryAppend(expiring, deleted)).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    assertThat(tryAppend(expiring, expiring.createBatch())).isEqualTo(LogError.NONE);
+  }
+
+  private ProducedBatch appendDeletedBatch(ScenarioClient expiring, int maxExpiredCount) {
+    ProducedBatch batch = appendBatches(expiring, 1).getFirst();
+    expiring.appendFillerBatches(1000);
+    expireProducers(expiring, maxExpiredCount);
+    cluster.setRetentionBytes("expiring", 10_000);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    assertThat(expiring.getOffsets(expiring.findLeader()).startOffset()).isPositive();
+    return batch;
+  }
+
+  private ProducedBatch createFirstBatch(ScenarioClient target, long producerId) {
+    return ProducedBatch.create(target.getPartitionId(), producerId, 0, 1, 0, cluster.getSimulation().getRandom());
+  }
+
+  /** Appends under a new producer ID. */
+  private static List<ProducedBatch> appendBatches(ScenarioClient target, int batchCount) {
+    target.changeProducerId();
+    List<ProducedBatch> batches = Stream.generate(target::createBatch).limit(batchCount).toList();
+    batches.forEach(target::appendBatch);
+    return batches;
+  }
+
+  private static LogError tryAppend(ScenarioClient target, ProducedBatch batch) {
+    return target.tryAppend(target.findLeader(), batch).error();
+  }
+
+  private static byte[] encodeExpiry(ScenarioClient target, int maxExpiredCount) {
+    return new GroupCommand.ExpireProducers(0, -1, new int[] {target.getPartitionId()}, maxExpiredCount).encode();
+  }
+
+  private void expireProducers(ScenarioClient target, int maxExpiredCount) {
+    SimulatedNode leader = target.findLeader();
+    int groupId = leader.findNode().getClusterView().findRoute(target.getPartitionId()).groupId();
+    var applied = new CompletableFuture<Boolean>();
+    leader.getMachine().findProcess().schedule(0, () ->
+        ScenarioCluster.findReplica(leader, groupId).propose(encodeExpiry(target, maxExpiredCount), applied::complete));
+    assertThat(cluster.waitForResult(applied)).isTrue();
+  }
+}
