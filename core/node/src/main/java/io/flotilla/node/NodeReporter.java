@@ -171,15 +171,9 @@ final class NodeReporter {
 
   private void applySettings(@Nullable GroupResponse response) {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
-      context
-          .getTransfer()
-          .setMaxBytesPerSecond(
-              ControlEndpoints.Settings.CODEC
-                  .decode(bytes)
-                  .values()
-                  .getOrDefault(
-                      ClusterSetting.MAX_TRANSFER_RATE,
-                      context.getTuning().transfer().maxBytesPerSecond()));
+      Map<ClusterSetting, Long> values = ControlEndpoints.Settings.CODEC.decode(bytes).values();
+      context.getProducerBudget().applySettings(values);
+      context.getTransfer().setMaxBytesPerSecond(values.getOrDefault(ClusterSetting.MAX_TRANSFER_RATE, context.getTuning().transfer().maxBytesPerSecond()));
     }
   }
 

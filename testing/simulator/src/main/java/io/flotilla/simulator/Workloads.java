@@ -75,7 +75,7 @@ final class Workloads {
   }
 
   private boolean retainsRecords() {
-    return topic.retentionMillis() == Retention.UNLIMITED && topic.retentionBytes() == Retention.UNLIMITED;
+    return topic.retention().equals(Retention.FOREVER);
   }
 
   void startClients() {

@@ -57,6 +57,10 @@ public enum ClusterSetting {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  public boolean isAvailableAt(int formatVersion) {
+    return this != PRODUCER_EXPIRY || formatVersion >= 4;
+  }
+
   public Unit getUnit() {
     return unit;
   }

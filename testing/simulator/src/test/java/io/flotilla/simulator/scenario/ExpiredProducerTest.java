@@ -115,6 +115,17 @@ final class ExpiredProducerTest extends ScenarioBase {
     assertThat(tryAppend(expiring, expiring.createBatch())).isEqualTo(LogError.NONE);
   }
 
+  /** Expected failure: asserts the second copy of a known issue. */
+  @Test
+  void retryIsStoredAgainIfItsEntryAndItsOriginalAreDeleted() {
+    ScenarioClient expiring = cluster.createTopic("expiring", 1).getFirst();
+
+    LogError error = tryAppend(expiring, appendDeletedBatch(expiring, NO_ENTRIES));
+
+    ExpectedFailure.abortIfPromiseHeld(error == LogError.OUTCOME_UNKNOWN);
+    assertThat(error).isEqualTo(LogError.NONE);
+  }
+
   private ProducedBatch appendDeletedBatch(ScenarioClient expiring, int maxExpiredCount) {
     ProducedBatch batch = appendBatches(expiring, 1).getFirst();
     expiring.appendFillerBatches(1000);
