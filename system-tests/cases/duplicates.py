@@ -208,18 +208,23 @@ def add_producers(node, producer_count):
             check_condition(error_codes == {0}, f"Produce has failed: error_codes={error_codes}")
 
 
-def evict_producers(cluster, node):
+def evict_producers(cluster, node, has_short_expiry):
     """Expires the earlier producers of partitions 0 and 1. A control run is too short for that."""
-    deadline = time.monotonic() + (10 if cluster.is_control else 930)
+    if has_short_expiry and not cluster.is_control:
+        with network.enter_namespace(node.node_id):
+            cluster.run_command("config set producer_expiry 5s")
+    deadline = time.monotonic() + (10 if cluster.is_control else 25 if has_short_expiry else 930)
     with network.enter_namespace(node.node_id):
         add_producers(node, 9214)
         while time.monotonic() < deadline:
             wire.append_values(cluster, 3, [b"advances the group's clock"])
             time.sleep(2)
         add_producers(node, 1)
+        row_count = node.read_metric("flotilla_producer_states")
+    check_condition(cluster.is_control or row_count < 2 * 9214, f"No expiry: {row_count=}")
 
 
-def check_retry_after_eviction(cluster, has_slow_search):
+def check_retry_after_eviction(cluster, has_slow_search, has_short_expiry=False):
     """Two producers get no response to their first batch for 15.5 minutes, while 9,216 appear."""
     cluster.initialize(1, 1)
     cluster.create_topic("auth", 4)
@@ -242,7 +247,7 @@ def check_retry_after_eviction(cluster, has_slow_search):
         with network.enter_namespace(node.node_id):
             for _ in range(1000):
                 wire.append_values(cluster, 0, [bytes(100_000)])
-    evict_producers(cluster, node)
+    evict_producers(cluster, node, has_short_expiry)
     with contextlib.ExitStack() as stack:
         if has_slow_search:
             stack.callback(node.inject_delay("segment", "pread64", "delay_enter=100ms").terminate)
@@ -260,15 +265,25 @@ def test_retry_after_eviction(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_retry_after_eviction_with_slow_search(cluster):
     """Reads take 100 ms, so a search of 10 s does not cover the 100 MB of partition 0."""
     check_retry_after_eviction(cluster, has_slow_search=True)
 
 
+def test_retry_after_short_expiry_with_slow_search(cluster):
+    check_retry_after_eviction(cluster, has_slow_search=True, has_short_expiry=True)
+
+
 @mark_slow
-@mark_expected_failure
 def test_librdkafka_continues_after_eviction(cluster):
+    check_librdkafka_continues(cluster, has_short_expiry=False)
+
+
+def test_librdkafka_continues_after_short_expiry(cluster):
+    check_librdkafka_continues(cluster, has_short_expiry=True)
+
+
+def check_librdkafka_continues(cluster, has_short_expiry):
     """The first batch after the expiry is unanswered when the node dies."""
     cluster.initialize(1, 1)
     cluster.create_topic("auth", 4)
@@ -276,7 +291,7 @@ def test_librdkafka_continues_after_eviction(cluster):
     producer.produce("auth", b"first", partition=0)
     check_condition(not producer.flush(30), "The first record is not acknowledged")
     add_producers(node, 1)
-    evict_producers(cluster, node)
+    evict_producers(cluster, node, has_short_expiry)
     node.pause_process()
     producer.produce("auth", b"second", partition=0)
     producer.poll(3)

@@ -33,7 +33,6 @@ def find_partition_on_node(cluster, node_id):
 
 
 @mark_slow
-@mark_expected_failure
 def test_retry_after_many_epochs(cluster):
     """While node 3 restarts, node 2 refuses 40 oversized records, or 20 in a control run."""
     cluster.initialize(3, 3, replication_factor=1)
@@ -58,6 +57,8 @@ def test_retry_after_many_epochs(cluster):
     producer.flush(12)
     log_event(f"{results=}")
     check_equal(list(read_log(cluster, partition).values()), [b"first", b"second"])
+    # With any code of the protocol, the client would report the record as not persisted.
+    check_equal([result.name() for result in results], ["_MSG_TIMED_OUT"])
 
 
 @mark_slow
@@ -180,7 +181,6 @@ def test_compressed_batches_in_faults(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_backlog_behind_partly_expired_batch(cluster):
     """1,000 records, which were never sent, wait behind a stored batch that expires in part."""
 

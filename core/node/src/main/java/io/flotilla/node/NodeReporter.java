@@ -173,7 +173,12 @@ final class NodeReporter {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
       Map<ClusterSetting, Long> values = ControlEndpoints.Settings.CODEC.decode(bytes).values();
       context.getProducerBudget().applySettings(values);
-      context.getTransfer().setMaxBytesPerSecond(values.getOrDefault(ClusterSetting.MAX_TRANSFER_RATE, context.getTuning().transfer().maxBytesPerSecond()));
+      context
+          .getTransfer()
+          .setMaxBytesPerSecond(
+              values.getOrDefault(
+                  ClusterSetting.MAX_TRANSFER_RATE,
+                  context.getTuning().transfer().maxBytesPerSecond()));
     }
   }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * which decides as a row does. The entries of the others were dropped, and only the log has their
  * state. Immutable.
  *
- * @param entries in the order of their IDs, three words of each row: the ID, the epoch with the last
- *     sequence, and the newest batch
+ * @param entries in the order of their IDs, three words of each row: the ID, the epoch with the
+ *     last sequence, and the newest batch
  * @param highestDroppedIds by the ID of the issuing group, whose producer IDs rise
  * @param droppedEndOffset all batches of the dropped entries begin below this offset
  */

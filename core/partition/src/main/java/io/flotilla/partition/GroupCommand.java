@@ -1,11 +1,11 @@
 package io.flotilla.partition;
-import org.jspecify.annotations.Nullable;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command in a data group's log, other than {@link AppendCommand}. Each is checked when it is
@@ -55,13 +55,20 @@ public sealed interface GroupCommand {
    */
   @Tag(20)
   @Since(2)
-  record ExpireProducers(long wallClockMillis, long idleMillis, int[] partitionIds, @Since(4) @Nullable Integer maxExpiredCount)
+  record ExpireProducers(
+      long wallClockMillis,
+      long idleMillis,
+      int[] partitionIds,
+      @Since(4) @Nullable Integer maxExpiredCount)
       implements GroupCommand {}
 
-  /** Gives a producer whose state was dropped the {@code window} that the leader found in the log. */
+  /**
+   * Gives a producer whose state was dropped the {@code window} that the leader found in the log.
+   */
   @Tag(4600)
   @Since(4)
-  record RestoreProducer(PartitionEpoch ownership, long producerId, ProducerWindow window) implements GroupCommand {}
+  record RestoreProducer(PartitionEpoch ownership, long producerId, ProducerWindow window)
+      implements GroupCommand {}
 
   /**
    * In the destination: stores producer state ahead of the seal. The first base of a move stays.

@@ -9,7 +9,6 @@ import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,4 @@
 package io.flotilla.partition;
-import org.jspecify.annotations.Nullable;
-import io.flotilla.schema.Since;
 
 import static io.flotilla.partition.ProducerTable.COUNT_BITS;
 import static io.flotilla.partition.ProducerTable.FIRST_BATCH_WORD;
@@ -8,8 +6,10 @@ import static io.flotilla.partition.ProducerTable.ROW_WORDS;
 
 import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.schema.Since;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable rows of a {@link ProducerTable}, as manifests and moves carry them.
@@ -21,8 +21,13 @@ import java.util.Arrays;
  * @param highestExpiredId the highest ID whose row has expired while {@code expired} was null
  * @param expired null until an expiry of format version 4, and in a subset of a table's rows
  */
-public record ProducerRows(int rowCount, byte[] packedRows, long highestExpiredId, @Since(4) @Nullable ExpiredProducers expired) {
-  static final ProducerRows EMPTY = new ProducerRows(0, new byte[0], RecordBatches.NO_PRODUCER_ID, null);
+public record ProducerRows(
+    int rowCount,
+    byte[] packedRows,
+    long highestExpiredId,
+    @Since(4) @Nullable ExpiredProducers expired) {
+  static final ProducerRows EMPTY =
+      new ProducerRows(0, new byte[0], RecordBatches.NO_PRODUCER_ID, null);
 
   private static final int MAX_ROW_BYTES = 10 * ROW_WORDS;
 

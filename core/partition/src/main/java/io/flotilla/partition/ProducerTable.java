@@ -1,10 +1,6 @@
 package io.flotilla.partition;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -12,10 +8,13 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence state of a partition's idempotent producers, packed at 64 bytes per producer.
@@ -28,7 +27,9 @@ final class ProducerTable {
   static final int NO_ROW = -1;
   static final int ROW_WORDS = 8;
 
-  /** Without {@link #expired}, expiry runs when a new producer finds a multiple of this many rows. */
+  /**
+   * Without {@link #expired}, expiry runs when a new producer finds a multiple of this many rows.
+   */
   static final int EXPIRY_STEP_ROWS = 1024;
 
   /** Above this, the least recent producers expire early, so that restarts do not fill the heap. */
@@ -172,7 +173,8 @@ final class ProducerTable {
   /** Returns whether the producer has neither a row nor an entry, and can have had one. */
   boolean mayHaveDropped(long producerId) {
     return findRow(producerId) == NO_ROW
-        && (producerId <= highestExpiredId || (expired != null && expired.mayHaveDropped(producerId)))
+        && (producerId <= highestExpiredId
+            || (expired != null && expired.mayHaveDropped(producerId)))
         && findExpiredRow(producerId) == null;
   }
 
@@ -186,7 +188,9 @@ final class ProducerTable {
 
   /** Returns whether the producer has an entry and no row. */
   boolean isExpired(long producerId) {
-    return getExpiredCount() > 0 && findRow(producerId) == NO_ROW && findExpiredRow(producerId) != null;
+    return getExpiredCount() > 0
+        && findRow(producerId) == NO_ROW
+        && findExpiredRow(producerId) != null;
   }
 
   /** Adds a row for a producer without one, unless the table is full. */
@@ -200,7 +204,13 @@ final class ProducerTable {
     words[row * ROW_WORDS + TIME_WORD] = nowMillis;
     minTimeMillis = Math.min(minTimeMillis, nowMillis);
     for (ProducerWindow.Batch batch : window.batches().reversed()) {
-      recordBatch(row, (short) batch.epoch(), batch.baseSequence(), batch.recordCount(), batch.baseOffset(), nowMillis);
+      recordBatch(
+          row,
+          (short) batch.epoch(),
+          batch.baseSequence(),
+          batch.recordCount(),
+          batch.baseOffset(),
+          nowMillis);
     }
   }
 
@@ -238,14 +248,19 @@ final class ProducerTable {
     int capturedRowCount = rowCount;
     long capturedExpiredId = highestExpiredId;
     ExpiredProducers capturedExpired = expired;
-    return () -> ProducerRows.packRows(capturedWords, capturedRowCount, capturedExpiredId).withExpired(capturedExpired);
+    return () ->
+        ProducerRows.packRows(capturedWords, capturedRowCount, capturedExpiredId)
+            .withExpired(capturedExpired);
   }
 
   ProducerRows getAllRows() {
     return ProducerRows.packRows(words, rowCount, highestExpiredId).withExpired(expired);
   }
 
-  /** Returns the rows of the producers that have appended at or after {@code offset}, or the whole table if one of them has expired. */
+  /**
+   * Returns the rows of the producers that have appended at or after {@code offset}, or the whole
+   * table if one of them has expired.
+   */
   ProducerRows getRowsSince(long offset, long endOffset) {
     if (expired != null && expired.hasBatchSince(offset, endOffset)) {
       return getAllRows();
@@ -291,7 +306,8 @@ final class ProducerTable {
     for (int word = FIRST_BATCH_WORD; word < ROW_WORDS && row[word] != 0; word++) {
       int count = (int) (row[word] & RecordBatches.MAX_RECORD_COUNT);
       sequence = addSequences(sequence, -count);
-      batches.add(new ProducerWindow.Batch(epoch, sequence, count, getBaseOffset(row[word], endOffset)));
+      batches.add(
+          new ProducerWindow.Batch(epoch, sequence, count, getBaseOffset(row[word], endOffset)));
     }
     return new ProducerWindow(batches);
   }

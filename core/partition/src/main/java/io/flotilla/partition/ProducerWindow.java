@@ -35,7 +35,9 @@ public record ProducerWindow(List<Batch> batches) {
 
   /** Returns whether the epoch of the window has stored the first sequence of {@code batch}. */
   public boolean hasUsedSequence(Batch batch) {
-    return !batches.isEmpty() && batch.epoch == getEpoch() && getDistance(batches.getFirst(), batch) < 0;
+    return !batches.isEmpty()
+        && batch.epoch == getEpoch()
+        && getDistance(batches.getFirst(), batch) < 0;
   }
 
   /** Returns whether the window is empty, or {@code batch} directly precedes its oldest one. */

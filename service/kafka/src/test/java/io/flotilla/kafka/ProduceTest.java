@@ -286,6 +286,21 @@ class ProduceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN_PRODUCER", "POSSIBLE_DUPLICATE"})
+  void unidentifiedBatchOfLibrdkafkaFailsAsPossiblyPersisted(LogError outcome) throws IOException {
+    cluster.appendError = outcome;
+    RawClient client = servers.connectClient();
+    client.call(
+        new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+        3,
+        ApiVersionsResponseData.class);
+
+    assertThat(client.appendBatch("auth", 0, createIdempotentBatch(7, 1)).errorCode())
+        .as("RD_KAFKA_RESP_ERR__MSG_TIMED_OUT")
+        .isEqualTo((short) -192);
+  }
+
   /** Either change means that the batch can have failed at another node. */
   @ParameterizedTest
   @CsvSource({

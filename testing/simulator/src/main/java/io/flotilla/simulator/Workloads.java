@@ -1,13 +1,13 @@
 package io.flotilla.simulator;
-import io.flotilla.common.log.Retention;
-import io.flotilla.simulator.workload.ProducerExpiryWorkload;
 
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.SurvivorsStayReadable;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.workload.ConsumerGroupWorkload;
 import io.flotilla.simulator.workload.OperatorWorkload;
+import io.flotilla.simulator.workload.ProducerExpiryWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
 import io.flotilla.simulator.workload.StaleRouteWorkload;
@@ -106,7 +106,8 @@ final class Workloads {
               cluster,
               partitionCheckers,
               partitionId,
-              random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6), retainsRecords()));
+              random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6),
+              retainsRecords()));
     }
     startWorkload(new ReaderWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(new StaleRouteWorkload(cluster, partitionCheckers, partitionId));

@@ -1,6 +1,6 @@
 package io.flotilla.common.runtime;
-import io.flotilla.schema.Since;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.Locale;
 
@@ -14,7 +14,11 @@ public enum ClusterSetting {
       "How long a node is down or full before its replicas are replaced"),
   @Tag(4600)
   @Since(4)
-  PRODUCER_EXPIRY(Unit.MILLISECONDS, 15 * 60_000, 1000, "How long an idempotent producer is idle before its state can expire to free memory"),
+  PRODUCER_EXPIRY(
+      Unit.MILLISECONDS,
+      15 * 60_000,
+      1000,
+      "How long an idempotent producer is idle before its state can expire to free memory"),
   /**
    * Delay feedback sees medians, and the tail of WAL latency grew above the default rate while the
    * median hardly did. See journal/decisions/transfer-pacing.md.

@@ -1,7 +1,5 @@
 package io.flotilla.node.append;
 
-import static io.flotilla.common.log.RecordBatches.getProducerEpoch;
-import static io.flotilla.common.log.RecordBatches.getProducerId;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
@@ -13,7 +11,6 @@ import io.flotilla.partition.OwnedPartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +108,10 @@ public final class AppendQueue {
     if (callback.getTimeoutNanos() / TIMEOUT_TO_DELAY_RATIO < COMMIT_TIMEOUT_NANOS) {
       enqueuedBytes += batch.length;
     }
-if (newProducer) {
-burst.newProducerCount++;
-newProducerCount++;
-}
+    if (newProducer) {
+      burst.newProducerCount++;
+      newProducerCount++;
+    }
   }
 
   /**
@@ -131,7 +128,7 @@ newProducerCount++;
 
   /** Returns the number of unapplied appends that will add a producer to a partition. */
   public int countNewProducers() {
-return newProducerCount;
+    return newProducerCount;
   }
 
   /**
@@ -170,7 +167,7 @@ return newProducerCount;
   public void refuseSupersededProposals(long term) {
     while (!proposed.isEmpty() && proposed.getFirst().term < term) {
       Burst burst = proposed.removeFirst();
-releaseBurst(burst);
+      releaseBurst(burst);
       failDirectAppends(burst);
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         if (burst.callbacks.get(batchIndex) instanceof ForwardedAppendCallback) {
@@ -185,7 +182,7 @@ releaseBurst(burst);
     while (!proposed.isEmpty() && proposed.getFirst().index <= index) {
       Burst burst = proposed.removeFirst();
       if (burst.index == index && burst.term == term) {
-releaseBurst(burst);
+        releaseBurst(burst);
         applying = burst;
         context
             .getMetrics()
@@ -241,7 +238,7 @@ releaseBurst(burst);
     proposed.forEach(burst -> burst.deadlineNanos = deadlineNanos);
     while (!unproposed.isEmpty()) {
       Burst burst = unproposed.removeFirst();
-releaseBurst(burst);
+      releaseBurst(burst);
       for (int batchIndex = 0; batchIndex < burst.callbacks.size(); batchIndex++) {
         redirectAppend(burst, batchIndex);
       }

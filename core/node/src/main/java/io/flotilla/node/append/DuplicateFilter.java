@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The slow path of an append, for the batches that the state in memory cannot identify: those of a
- * producer whose state is only in the log, and the first one of a new epoch, which a client can have
- * renumbered. Such a batch is proposed only when the log has shown that it is new.
+ * producer whose state is only in the log, and the first one of a new epoch, which a client can
+ * have renumbered. Such a batch is proposed only when the log has shown that it is new.
  */
 final class DuplicateFilter {
   /** A longer check continues after the answer, so that a later attempt finds its result. */
@@ -63,7 +63,9 @@ final class DuplicateFilter {
     if (partition == null) {
       return false;
     }
-    boolean newEpoch = beginsEpoch(batch, 0) && beginsEpoch(batch, partition.getProducerWindow(producerId).getEpoch());
+    boolean newEpoch =
+        beginsEpoch(batch, 0)
+            && beginsEpoch(batch, partition.getProducerWindow(producerId).getEpoch());
     if (!newEpoch && !partition.needsProducerSearch(producerId)) {
       return false;
     }
@@ -172,13 +174,17 @@ final class DuplicateFilter {
       } else {
         var command =
             new GroupCommand.RestoreProducer(partition.getOwnership(), key.producerId, window);
-        group.getReplica().propose(command.encode(), applied -> {
-          if (applied) {
-            checkBatch(window);
-          } else {
-            failAppend(LogError.UNAVAILABLE);
-          }
-        });
+        group
+            .getReplica()
+            .propose(
+                command.encode(),
+                applied -> {
+                  if (applied) {
+                    checkBatch(window);
+                  } else {
+                    failAppend(LogError.UNAVAILABLE);
+                  }
+                });
       }
     }
 
@@ -196,8 +202,8 @@ final class DuplicateFilter {
     }
 
     /**
-     * Refuses the batch if it overlaps one of {@code storedBatches}. It never gets that one's offset,
-     * because an application can send equal records with equal timestamps.
+     * Refuses the batch if it overlaps one of {@code storedBatches}. It never gets that one's
+     * offset, because an application can send equal records with equal timestamps.
      */
     private void compareBatches(Iterator<ProducerWindow.Batch> storedBatches) {
       long offset = storedBatches.hasNext() ? storedBatches.next().baseOffset() : -1;
@@ -230,7 +236,8 @@ final class DuplicateFilter {
             overlapping -> {
               if (overlapping) {
                 // librdkafka forms such a batch when the leading records of the original have timed
-                // out. It retries until the other stored ones have too, and then sends the new ones.
+                // out. It retries until the other stored ones have too, and then sends the new
+                // ones.
                 failAppend(LogError.OUTCOME_UNKNOWN);
               } else {
                 onDistinct.run();

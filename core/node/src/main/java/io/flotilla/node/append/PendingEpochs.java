@@ -1,16 +1,16 @@
 package io.flotilla.node.append;
 
 import io.flotilla.common.log.RecordBatches;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.Comparator;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import io.flotilla.partition.AppendCommand;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 
 /**
- * The producer epochs of a group's unapplied appends. Only a lookup indexes the batches, each of them
- * once, so appends pay nothing while no producer raises its epoch.
+ * The producer epochs of a group's unapplied appends. Only a lookup indexes the batches, each of
+ * them once, so appends pay nothing while no producer raises its epoch.
  */
 final class PendingEpochs {
   private record Key(int partitionId, long producerId, int epoch) {

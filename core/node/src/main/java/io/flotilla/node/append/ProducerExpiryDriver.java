@@ -1,16 +1,18 @@
 package io.flotilla.node.append;
-import io.flotilla.node.context.ProducerBudget;
-import io.flotilla.partition.OwnedPartition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
+import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.ProducerExpiryPolicy;
 
-/** Expires idle producers of large tables, and of all while a node of the group is short of memory. */
+/**
+ * Expires idle producers of large tables, and of all while a node of the group is short of memory.
+ */
 final class ProducerExpiryDriver {
   /** Only entries advance the group's clock, so a group that refuses all appends needs these. */
   private static final long CLOCK_INTERVAL_NANOS = SECONDS.toNanos(5);
@@ -42,11 +44,15 @@ final class ProducerExpiryDriver {
     Integer maxExpiredCount =
         context.getMessenger().getFormatVersion() < 4
             ? null
-            : Math.clamp(budget.getMaxExpiredCount() / Math.max(1, state.getPartitions().size()), 0, MAX_EXPIRED_COUNT);
+            : Math.clamp(
+                budget.getMaxExpiredCount() / Math.max(1, state.getPartitions().size()),
+                0,
+                MAX_EXPIRED_COUNT);
     GroupCommand.ExpireProducers command =
         new ProducerExpiryPolicy(budget.getMinIdleMillis(), memoryLow, maxExpiredCount)
             .planExpiry(state, context.getSteadyClockMillis());
-    boolean refusing = memoryLow || state.getPartitions().stream().anyMatch(OwnedPartition::isProducerTableFull);
+    boolean refusing =
+        memoryLow || state.getPartitions().stream().anyMatch(OwnedPartition::isProducerTableFull);
     if (command.partitionIds().length > 0 || (clockDue && refusing)) {
       proposing = true;
       replica.propose(command.encode(), _ -> proposing = false);

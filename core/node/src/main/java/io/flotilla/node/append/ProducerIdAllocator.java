@@ -1,4 +1,5 @@
 package io.flotilla.node.append;
+
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.flotilla.node.context.NodeContext;

@@ -118,14 +118,17 @@ public final class ProducerLimiter {
             });
   }
 
-  /** Returns whether storing {@code batch} would add a row.  */
+  /** Returns whether storing {@code batch} would add a row. */
   boolean isNewProducer(int partitionId, byte[] batch) {
     long producerId = RecordBatches.getProducerId(batch, 0);
-if (producerId == RecordBatches.NO_PRODUCER_ID) {
+    if (producerId == RecordBatches.NO_PRODUCER_ID) {
       return false;
     }
     OwnedPartition partition = state.get().findPartition(partitionId);
-    return partition != null && (RecordBatches.getBaseSequence(batch, 0) == 0 ? !partition.hasProducer(producerId) : partition.isProducerExpired(producerId));
+    return partition != null
+        && (RecordBatches.getBaseSequence(batch, 0) == 0
+            ? !partition.hasProducer(producerId)
+            : partition.isProducerExpired(producerId));
   }
 
   /** Reserves a row in an owned partition, or returns false. */
@@ -214,7 +217,10 @@ if (producerId == RecordBatches.NO_PRODUCER_ID) {
             ? budget.computeInitialLimits()
             : budget.computeLimits(rowCount));
     limits = peerLimits.values().stream().reduce(localLimits, Limits::intersectLimits);
-    expiry.expireProducers(state.get(), rowCount > 0 && (rowCount > limits.expiryRowCount() || rowCount >= limits.sharedRowCount()));
+    expiry.expireProducers(
+        state.get(),
+        rowCount > 0
+            && (rowCount > limits.expiryRowCount() || rowCount >= limits.sharedRowCount()));
   }
 
   void close() {

@@ -1,8 +1,8 @@
 package io.flotilla.node.context;
-import io.flotilla.common.runtime.ClusterSetting;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.common.runtime.ClusterSetting;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -64,7 +64,9 @@ public final class ProducerBudget {
 
   /** Takes {@link ClusterSetting#PRODUCER_EXPIRY} from the {@code settings} that are set. */
   public void applySettings(Map<ClusterSetting, Long> settings) {
-    long millis = settings.getOrDefault(ClusterSetting.PRODUCER_EXPIRY, ClusterSetting.PRODUCER_EXPIRY.getDefaultValue());
+    long millis =
+        settings.getOrDefault(
+            ClusterSetting.PRODUCER_EXPIRY, ClusterSetting.PRODUCER_EXPIRY.getDefaultValue());
     minIdleMillis = millis == ClusterSetting.UNLIMITED ? Long.MAX_VALUE : millis;
   }
 

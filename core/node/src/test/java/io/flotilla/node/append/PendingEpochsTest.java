@@ -40,7 +40,10 @@ final class PendingEpochsTest {
 
   private static byte[] createBatch(long producerId, int epoch) {
     byte[] batch = new byte[RecordBatches.HEADER_BYTES];
-    ByteBuffer.wrap(batch).position(PRODUCER_ID_POSITION).putLong(producerId).putShort((short) epoch);
+    ByteBuffer.wrap(batch)
+        .position(PRODUCER_ID_POSITION)
+        .putLong(producerId)
+        .putShort((short) epoch);
     return batch;
   }
 }

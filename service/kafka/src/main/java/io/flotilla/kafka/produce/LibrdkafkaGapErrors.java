@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the errors for a sequence gap that no retry closes, such as that in a recreated topic.
@@ -20,6 +21,12 @@ final class LibrdkafkaGapErrors {
   private static final int MAX_TOPIC_COUNT = 64;
 
   private static final int MAX_PARTITION_COUNT = 1024;
+
+  /**
+   * librdkafka's own code for a delivery timeout. No other code fails just one batch and reports
+   * its records as possibly persisted.
+   */
+  private static final short MESSAGE_TIMED_OUT = -192;
 
   private record Acknowledgment(Route route, long producerId, short producerEpoch) {}
 
@@ -37,8 +44,12 @@ final class LibrdkafkaGapErrors {
     }
     if (!append.hasError()) {
       recordAcknowledgment(append, backend);
+    } else if (append.outcome == LogError.POSSIBLE_DUPLICATE
+        || (append.outcome == LogError.UNKNOWN_PRODUCER
+            && !isFirstAttempt(append, previous, backend))) {
+      append.clientSpecificErrorCode = MESSAGE_TIMED_OUT;
     } else if (append.outcome == LogError.SEQUENCE_GAP) {
-      if (previous != null && isFirstAttempt(append, previous, backend)) {
+      if (isFirstAttempt(append, previous, backend)) {
         append.error = Errors.UNKNOWN_PRODUCER_ID;
       } else if (append.error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
         // The client fails this batch, and continues in a new epoch.
@@ -69,8 +80,9 @@ final class LibrdkafkaGapErrors {
    * route.
    */
   private static boolean isFirstAttempt(
-      PartitionAppend append, Acknowledgment previous, Backend backend) {
-    return append.producerId == previous.producerId
+      PartitionAppend append, @Nullable Acknowledgment previous, Backend backend) {
+    return previous != null
+        && append.producerId == previous.producerId
         && append.producerEpoch == previous.producerEpoch
         && previous.route.equals(backend.getView().findRoute(previous.route.partitionId()));
   }

@@ -36,6 +36,9 @@ final class PartitionAppend implements LogService.AppendCallback {
   /** Whether a batch without a producer ID is stored, even if the client gets an error. */
   boolean stored;
 
+  /** Replaces the code of {@link #error} unless it is 0. */
+  short clientSpecificErrorCode;
+
   long baseOffset = -1;
   long startOffset = -1;
   @Nullable Route route;
@@ -45,6 +48,10 @@ final class PartitionAppend implements LogService.AppendCallback {
     this.topicName = topicName;
     this.partitionIndex = partitionIndex;
     this.batch = batch;
+  }
+
+  short getErrorCode() {
+    return clientSpecificErrorCode == 0 ? error.code() : clientSpecificErrorCode;
   }
 
   boolean hasError() {

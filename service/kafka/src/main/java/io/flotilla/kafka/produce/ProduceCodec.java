@@ -115,7 +115,7 @@ final class ProduceCodec {
       short version,
       WireWriter writer,
       ByteBuf output) {
-    output.writeInt(append.partitionIndex).writeShort(append.error.code());
+    output.writeInt(append.partitionIndex).writeShort(append.getErrorCode());
     output.writeLong(append.baseOffset).writeLong(NO_LOG_APPEND_TIME);
     if (version >= FIRST_VERSION_WITH_START_OFFSET) {
       output.writeLong(append.startOffset);

@@ -40,7 +40,8 @@ final class OffsetsAreDense implements Checker {
   @Override
   public void handleNewBatch(ProducedBatch batch) {
     producedBatches.put(batch.getId(), batch);
-    if (batch.baseSequence() == 0 && RecordBatches.getProducerEpoch(batch.bytes(), 0) == 0
+    if (batch.baseSequence() == 0
+        && RecordBatches.getProducerEpoch(batch.bytes(), 0) == 0
         && !producers.add(new Producer(batch.partitionId(), batch.producerId()))) {
       throw new PromiseViolation("Producer ID is reused", "batch=" + batch.getId());
     }

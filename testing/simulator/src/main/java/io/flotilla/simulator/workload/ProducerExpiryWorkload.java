@@ -47,7 +47,9 @@ public final class ProducerExpiryWorkload implements Workload {
 
   private void expireProducers(Node node) {
     for (Replica replica : node.listReplicas()) {
-      if (replica.getGroup() instanceof DataGroup && replica.isLeading() && replica.hasDiskSpace()) {
+      if (replica.getGroup() instanceof DataGroup
+          && replica.isLeading()
+          && replica.hasDiskSpace()) {
         cluster.getLog().incrementCounter("Producers expired");
         var command =
             new GroupCommand.ExpireProducers(

@@ -1,5 +1,4 @@
 package io.flotilla.simulator.workload;
-import java.util.ArrayList;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
@@ -13,6 +12,7 @@ import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -73,8 +73,12 @@ public final class ProducerWorkload implements Workload {
   private boolean finalBatchSent;
 
   public ProducerWorkload(
-      SimulatedCluster cluster, Checkers checkers, int partitionId, int maxIntervalMillis, boolean retainsRecords) {
-maxRepeatableCount = retainsRecords ? MAX_IN_FLIGHT_BATCHES : 1;
+      SimulatedCluster cluster,
+      Checkers checkers,
+      int partitionId,
+      int maxIntervalMillis,
+      boolean retainsRecords) {
+    maxRepeatableCount = retainsRecords ? MAX_IN_FLIGHT_BATCHES : 1;
     this.cluster = cluster;
     this.checkers = checkers;
     this.partitionId = partitionId;
@@ -147,8 +151,11 @@ maxRepeatableCount = retainsRecords ? MAX_IN_FLIGHT_BATCHES : 1;
 
   /** The checkers fail the run if the batch is stored. */
   private void sendRenumberedBatch() {
-    if (producerId != RecordBatches.NO_PRODUCER_ID && !repeatableBatches.isEmpty() && !rebuildingProducerIds.contains(producerId)) {
-      ProducedBatch batch = cluster.pickElement(repeatableBatches).withEpoch(cluster.getRandom().nextInt(1, 100), 0);
+    if (producerId != RecordBatches.NO_PRODUCER_ID
+        && !repeatableBatches.isEmpty()
+        && !rebuildingProducerIds.contains(producerId)) {
+      ProducedBatch batch =
+          cluster.pickElement(repeatableBatches).withEpoch(cluster.getRandom().nextInt(1, 100), 0);
       checkers.handleNewBatch(batch);
       sendBatch(batch);
     }

@@ -1,11 +1,11 @@
 package io.flotilla.simulator.scenario;
-import io.flotilla.partition.GroupState;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.GroupState;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -54,10 +54,22 @@ final class ExpiredProducerTest extends ScenarioBase {
     SimulatedNode leader = client.findLeader();
     var result = new CompletableFuture<LogError>();
 
-    leader.getMachine().findProcess().schedule(0, () -> {
-      ScenarioCluster.findReplica(leader, SOURCE).propose(encodeExpiry(client, NO_ENTRIES), _ -> {});
-      leader.findNode().getLogService().append(client.getPartitionId(), first.bytes(), (error, _, _, _) -> result.complete(error));
-    });
+    leader
+        .getMachine()
+        .findProcess()
+        .schedule(
+            0,
+            () -> {
+              ScenarioCluster.findReplica(leader, SOURCE)
+                  .propose(encodeExpiry(client, NO_ENTRIES), _ -> {});
+              leader
+                  .findNode()
+                  .getLogService()
+                  .append(
+                      client.getPartitionId(),
+                      first.bytes(),
+                      (error, _, _, _) -> result.complete(error));
+            });
 
     assertThat(cluster.waitForResult(result)).isEqualTo(LogError.UNAVAILABLE);
     client.appendBatch(first);
@@ -103,7 +115,8 @@ final class ExpiredProducerTest extends ScenarioBase {
     assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId))).isEqualTo(LogError.NONE);
     expireProducers(other, NO_ENTRIES);
 
-    assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId / 2))).isEqualTo(LogError.NONE);
+    assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId / 2)))
+        .isEqualTo(LogError.NONE);
   }
 
   @Test
@@ -137,7 +150,8 @@ final class ExpiredProducerTest extends ScenarioBase {
   }
 
   private ProducedBatch createFirstBatch(ScenarioClient target, long producerId) {
-    return ProducedBatch.create(target.getPartitionId(), producerId, 0, 1, 0, cluster.getSimulation().getRandom());
+    return ProducedBatch.create(
+        target.getPartitionId(), producerId, 0, 1, 0, cluster.getSimulation().getRandom());
   }
 
   /** Appends under a new producer ID. */
@@ -153,15 +167,23 @@ final class ExpiredProducerTest extends ScenarioBase {
   }
 
   private static byte[] encodeExpiry(ScenarioClient target, int maxExpiredCount) {
-    return new GroupCommand.ExpireProducers(0, -1, new int[] {target.getPartitionId()}, maxExpiredCount).encode();
+    return new GroupCommand.ExpireProducers(
+            0, -1, new int[] {target.getPartitionId()}, maxExpiredCount)
+        .encode();
   }
 
   private void expireProducers(ScenarioClient target, int maxExpiredCount) {
     SimulatedNode leader = target.findLeader();
     int groupId = leader.findNode().getClusterView().findRoute(target.getPartitionId()).groupId();
     var applied = new CompletableFuture<Boolean>();
-    leader.getMachine().findProcess().schedule(0, () ->
-        ScenarioCluster.findReplica(leader, groupId).propose(encodeExpiry(target, maxExpiredCount), applied::complete));
+    leader
+        .getMachine()
+        .findProcess()
+        .schedule(
+            0,
+            () ->
+                ScenarioCluster.findReplica(leader, groupId)
+                    .propose(encodeExpiry(target, maxExpiredCount), applied::complete));
     assertThat(cluster.waitForResult(applied)).isTrue();
   }
 }

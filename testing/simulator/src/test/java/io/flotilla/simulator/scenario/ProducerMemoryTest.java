@@ -1,5 +1,4 @@
 package io.flotilla.simulator.scenario;
-import io.flotilla.common.runtime.ClusterSetting;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -10,10 +9,9 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.group.DataGroup;
-import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
-import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -80,7 +78,7 @@ final class ProducerMemoryTest {
     addProducers(client, 7500);
     cluster.runFor(ofMinutes(16));
     long producerId = stored.getFirst().producerId();
-assertThat(getMaxRowCount()).isLessThan(7500);
+    assertThat(getMaxRowCount()).isLessThan(7500);
     assertThat(appendRecord(client, producerId, 1000)).isEqualTo(LogError.SEQUENCE_GAP);
 
     stored.forEach(client::appendBatch);
@@ -119,22 +117,9 @@ assertThat(getMaxRowCount()).isLessThan(7500);
   }
 
   private void setExpiry(long millis) {
-    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.PRODUCER_EXPIRY, millis), AdminResponse.SettingList.class);
-  }
-
-  @Test
-  void firstFormatVersionRefusesProducersWithoutProposingAnExpiry() {
-    cluster = new ScenarioCluster(1, FormatVersion.FIRST);
-    cluster.initializeNodes(3, 1);
-    ScenarioClient client = cluster.createTopic(ScenarioCluster.TOPIC_NAME, 1).getFirst();
-    addProducers(client, 9000);
-    Replica leader = ScenarioCluster.findReplica(client.findLeader(), 1);
-    long appliedIndex = leader.getAppliedIndex();
-
-    cluster.runFor(ofSeconds(20));
-
-    assertThat(getMaxRowCount()).isBetween(MAX_ROW_COUNT * 7 / 8, MAX_ROW_COUNT);
-    assertThat(leader.getAppliedIndex()).isEqualTo(appliedIndex);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.PRODUCER_EXPIRY, millis),
+        AdminResponse.SettingList.class);
   }
 
   @Test

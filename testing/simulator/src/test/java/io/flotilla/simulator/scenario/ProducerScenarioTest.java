@@ -169,9 +169,11 @@ final class ProducerScenarioTest extends ScenarioBase {
 
     assertThat(other.tryAppend(leader, batch.withEpoch(1, 0)).error()).isEqualTo(LogError.NONE);
     for (int epoch : List.of(34, 30_000)) {
-      assertThat(other.tryAppend(leader, batch.withEpoch(epoch, 0)).error()).isEqualTo(LogError.POSSIBLE_DUPLICATE);
+      assertThat(other.tryAppend(leader, batch.withEpoch(epoch, 0)).error())
+          .isEqualTo(LogError.POSSIBLE_DUPLICATE);
     }
-    assertThat(other.tryAppend(leader, other.createBatch().withEpoch(30_001, 0)).error()).isEqualTo(LogError.NONE);
+    assertThat(other.tryAppend(leader, other.createBatch().withEpoch(30_001, 0)).error())
+        .isEqualTo(LogError.NONE);
   }
 
   @Test
