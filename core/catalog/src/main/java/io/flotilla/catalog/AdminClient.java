@@ -122,6 +122,13 @@ public final class AdminClient implements TopicService {
           new AdminResponse.Failure(
               AdminResponse.FailureKind.REFUSED,
               "Reinstating a node needs format version 2; run 'flotilla upgrade finish'"));
+    } else if (request instanceof AdminRequest.SetSetting change
+        && !change.key().isAvailableAt(messenger.getFormatVersion())) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.REFUSED,
+              "%s needs a later format version than %d; run 'flotilla upgrade finish'"
+                  .formatted(change.key().getKey(), messenger.getFormatVersion())));
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       createCaller().runIfSenderWaits(() -> scrubNode(scrub, callback), callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {

@@ -88,6 +88,7 @@ final class MaintenanceRequests {
     Map<ClusterSetting, Long> values = context.getMaintenance().getSettings();
     return new AdminResponse.SettingList(
         Arrays.stream(ClusterSetting.values())
+            .filter(key -> key.isAvailableAt(context.steps().getMessenger().getFormatVersion()))
             .map(
                 key ->
                     new AdminResponse.Setting(
