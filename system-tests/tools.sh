@@ -38,7 +38,8 @@ resolve_class_path() {
 
 install_test_tools() {
   local format_version profile packages=(kcat nftables iproute2 strace gcc libc6-dev libfuse3-dev
-    fuse3 python3-kafka golang-go golang-github-shopify-sarama-dev chromium openssl e2fsprogs)
+    fuse3 python3-kafka golang-go golang-github-shopify-sarama-dev chromium openssl e2fsprogs
+    prometheus)
   command -v npm >/dev/null || packages+=(nodejs npm)
   install_debian_packages "${packages[@]}"
   [[ -x $python_prefix/bin/pytest ]] ||
@@ -49,7 +50,8 @@ install_test_tools() {
   for profile in tools java-3 java-4; do
     resolve_class_path $profile
   done
-  # A test cannot build them, because its namespace has no route to Maven Central.
+  # A test cannot install these, because its namespace has no route to a package registry.
+  "$root/system-tests/audit/run" --help >/dev/null
   for format_version in 1 2 3; do
     "$root/system-tests/compatibility/build-previous" $format_version >/dev/null
   done

@@ -3,6 +3,8 @@
 import tempfile
 import unittest
 
+import pytest
+
 from checker import History, check_history
 from history import (
     ACKNOWLEDGED,
@@ -36,6 +38,8 @@ from history import (
     StoredLog,
     load_events,
 )
+
+pytestmark = pytest.mark.ci
 
 A, B, C, D = 101, 102, 103, 104
 

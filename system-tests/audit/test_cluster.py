@@ -3,7 +3,11 @@
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
 from cluster import pause_timeouts, wait_until
+
+pytestmark = pytest.mark.ci
 
 
 class TimeoutTest(unittest.TestCase):

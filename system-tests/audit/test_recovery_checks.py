@@ -2,9 +2,13 @@
 
 import unittest
 
+import pytest
+
 from checker import History, check_history
 from history import ACKNOWLEDGED, REFUSED, UNKNOWN, Append, Recovery, StoredLog
 from recovery_checks import RECOVERY_PROMISES
+
+pytestmark = pytest.mark.ci
 
 
 def list_failures(first=(10,), second=(10, 13), read_only=(0,), probe=REFUSED, later=ACKNOWLEDGED):

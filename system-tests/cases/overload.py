@@ -7,8 +7,10 @@ import time
 from harness import network, wire
 from harness.bench import NO_READERS, Bench, set_affinity
 from harness.drivers import Driver, build_go_program
-from harness.promise import check_promise, mark_slow
+from harness.promise import check_promise, mark_slow, mark_timed
 from harness.support import check_condition
+
+pytestmark = mark_timed
 
 CPUS = sorted(os.sched_getaffinity(0))[:8]
 

@@ -5,8 +5,10 @@ import time
 
 from harness import wire
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_slow, mark_timed
 from harness.support import check_condition, wait_until
+
+pytestmark = mark_timed
 
 PARTITIONS_PER_REQUEST = 500
 

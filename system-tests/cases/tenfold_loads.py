@@ -13,8 +13,11 @@ from harness.promise import (
     check_promise,
     mark_expected_failure,
     mark_slow,
+    mark_timed,
 )
 from harness.support import log_event, poll_until
+
+pytestmark = mark_timed
 
 LOAD_FACTOR = 10
 INVALID_COMMIT_OFFSET_SIZE = 28

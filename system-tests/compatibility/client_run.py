@@ -7,6 +7,7 @@ prints `consumed PARTITION OFFSET KEY` until it is killed.
 """
 
 import json
+import os
 import re
 import signal
 import subprocess
@@ -14,8 +15,14 @@ import threading
 import time
 from collections import namedtuple
 
+from compatibility.local_cluster import (
+    SUITE_DIRECTORY,
+    TIMEOUT_SECONDS,
+    get_java_command,
+    run_command,
+)
+from harness.drivers import build_go_program
 from harness.support import check_condition
-from local_cluster import SUITE_DIRECTORY, TIMEOUT_SECONDS, get_java_command, run_command
 
 DELIVERED = re.compile(r"delivered to partition (\d+) \(offset (\d+)\)")
 CONSUMED = re.compile(r"^consumed (\d+) (\d+) (\d+)$", re.MULTILINE)
@@ -23,7 +30,7 @@ KCAT_FORMAT = ["-f", r"consumed %p %o %k\n"]
 # Debian's interpreter, which sees Debian's packages.
 PYTHON_DRIVER = ["/usr/bin/python3", SUITE_DIRECTORY / "drivers" / "python_driver.py"]
 KAFKAJS_DRIVER = ["node", SUITE_DIRECTORY / "drivers" / "kafkajs_driver.js"]
-SARAMA_DRIVER = [SUITE_DIRECTORY / "target" / "sarama_driver"]
+SARAMA_SOURCE = SUITE_DIRECTORY / "drivers" / "sarama_driver.go"
 # What docs/clients.md recommends.
 KAFKAJS_SETTINGS = {
     "maxWaitTimeInMs": 500,
@@ -39,7 +46,21 @@ LINE_BYTES = 1024
 Client = namedtuple("Client", "name idempotent producer_command consumer_command")
 
 
-def list_clients(bootstrap_servers):
+def build_java_drivers(directory):
+    """Returns the commands by major version of the Java client."""
+    class_paths = {version: os.environ[f"JAVA_{version}_CLASS_PATH"] for version in (3, 4)}
+    compiler = [f"{os.environ['JAVA_HOME']}/bin/javac", "--class-path", class_paths[3]]
+    run_command([*compiler, "-d", directory, SUITE_DIRECTORY / "drivers" / "JavaDriver.java"])
+    return {
+        version: get_java_command(f"{directory}:{class_path}", "JavaDriver")
+        for version, class_path in class_paths.items()
+    }
+
+
+def list_clients(cluster):
+    bootstrap_servers = cluster.bootstrap_servers
+    java_drivers = build_java_drivers(cluster.directory / "classes")
+
     def create_client(name, idempotent, driver, *options):
         arguments = [bootstrap_servers, name, *options]
         commands = ([*driver, mode, *arguments] for mode in ("produce", "consume"))
@@ -47,8 +68,8 @@ def list_clients(bootstrap_servers):
 
     kcat = [*KCAT, "-b", bootstrap_servers]
     return [
-        create_client("java-4", True, get_java_command("java-4", "JavaDriver")),
-        create_client("java-3", True, get_java_command("java-3", "JavaDriver")),
+        create_client("java-4", True, java_drivers[4]),
+        create_client("java-3", True, java_drivers[3]),
         Client(
             "librdkafka",
             True,
@@ -59,7 +80,7 @@ def list_clients(bootstrap_servers):
         create_client("kafka-python", False, PYTHON_DRIVER),
         create_client("kafkajs", False, KAFKAJS_DRIVER),
         create_client("kafkajs-tuned", False, KAFKAJS_DRIVER, json.dumps(KAFKAJS_SETTINGS)),
-        create_client("sarama", False, SARAMA_DRIVER),
+        create_client("sarama", False, [build_go_program(cluster, SARAMA_SOURCE)]),
     ]
 
 
@@ -77,7 +98,11 @@ class DriverProcess:
         self.log_path = log_path
         self.events = []
         self.process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            command,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
         )
         self._reader = threading.Thread(target=self._read_output, args=[pattern], daemon=True)
         self._reader.start()
@@ -173,9 +198,7 @@ class ClientRun:
 
     def create_report(self, windows):
         """windows has the start and the end time of each disruption, by name."""
-        acknowledged = [
-            (event[0], self._stored_keys[event[1:]]) for event in self._producer.events
-        ]
+        acknowledged = [(event[0], self._stored_keys[event[1:]]) for event in self._producer.events]
         consumed = [(event[0], event[3]) for event in self._list_consumed()]
         report = {
             "record_count": len(self._send_times),

@@ -1,25 +1,16 @@
 """A temporary cluster from `flotilla local`, and helpers that both suites use."""
 
-import argparse
 import contextlib
 import json
 import os
-import shutil
 import signal
 import subprocess
-import tempfile
 from pathlib import Path
 
-from harness.support import LAUNCHER, check_condition, log_event, wait_until
+from harness.support import LAUNCHER, check_condition, wait_until
 
 SUITE_DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 180
-
-
-def parse_arguments(description):
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--base-port", type=int, default=11000, help="the first of 1,000 ports")
-    return parser.parse_args()
 
 
 def run_command(command, input_text="", timeout_seconds=TIMEOUT_SECONDS):
@@ -36,16 +27,16 @@ def run_command(command, input_text="", timeout_seconds=TIMEOUT_SECONDS):
     return result.stdout
 
 
-def get_java_command(profile, main_class):
-    target = SUITE_DIRECTORY / "target"
+def get_java_command(class_path, main_class):
     return [
         f"{os.environ['JAVA_HOME']}/bin/java",
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=1",
         "-Xmx256m",
+        "-XX:-UsePerfData",
         "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
         "--class-path",
-        f"{target / 'classes'}:{(target / f'{profile}.classpath').read_text().strip()}",
+        class_path,
         main_class,
     ]
 
@@ -66,7 +57,9 @@ class LocalCluster:
         return next(iter(self._live_nodes.values()))["kafka_address"]
 
     def run_local_command(self, *arguments):
-        return run_command([LAUNCHER, "local", *arguments, "--directory", self.directory / "cluster"])
+        return run_command(
+            [LAUNCHER, "local", *arguments, "--directory", self.directory / "cluster"]
+        )
 
     def run_admin_command(self, *arguments):
         command = [LAUNCHER, *arguments, "--json", "--admin", self._admin_addresses]
@@ -86,19 +79,15 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_cluster(base_port, node_count, group_count):
-    """Deletes the cluster's directory afterwards, unless the test has failed."""
-    directory = Path(tempfile.mkdtemp(prefix="flotilla-compatibility-"))
-    log_event(f"Starting a cluster: directory={directory}")
+def start_cluster(directory, node_count, group_count):
     location = ["--directory", directory / "cluster"]
     size = ["--nodes", str(node_count), "--groups", str(group_count)]
     try:
         # The launcher may have to build first.
         run_command(
-            [LAUNCHER, "local", "start", *location, *size, "--base-port", str(base_port)],
+            [LAUNCHER, "local", "start", *location, *size, "--base-port", "22000"],
             timeout_seconds=900,
         )
         yield LocalCluster(directory)
     finally:
         subprocess.run([LAUNCHER, "local", "stop", *location], stdout=subprocess.DEVNULL)
-    shutil.rmtree(directory)

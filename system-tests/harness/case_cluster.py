@@ -1,6 +1,5 @@
 """The cluster of one case. Its nodes are created on first use, and may exit."""
 
-import argparse
 import contextlib
 import os
 import shlex
@@ -13,7 +12,6 @@ from harness.admin import FINAL_STATES
 from harness.machine import Machine
 from harness.support import LAUNCHER, check_condition, log_event, poll_until, wait_until
 
-BASE_PORT = 27000
 MAX_SECURE_NODE_ID = 5
 TIMEOUT_EXIT_STATUS = 124
 JAVA_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:-AOTCompileEagerly -XX:TieredStopAtLevel=1"
@@ -41,8 +39,7 @@ class CaseCluster:
 
     def get_node(self, node_id):
         if node_id not in self.nodes:
-            arguments = argparse.Namespace(directory=self.directory, base_port=BASE_PORT)
-            self.nodes[node_id] = Machine(node_id, arguments)
+            self.nodes[node_id] = Machine(node_id, self.directory)
         return self.nodes[node_id]
 
     def enable_tls(self):

@@ -1,11 +1,9 @@
 """Server processes in network namespaces."""
 
-import itertools
 import os
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 from harness import network
 from harness.admin import AdminClient, send_request
@@ -13,31 +11,18 @@ from harness.produce import NO_ERROR, send_produce_request
 from harness.support import LAUNCHER, check_condition, log_event, wait_until
 
 JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2 -XX:-AOTCompileEagerly"
-
-
-def add_cluster_arguments(parser):
-    parser.add_argument(
-        "--directory",
-        required=True,
-        type=Path,
-        help="a new directory for logs and histories; the nodes' data is kept only after a failure",
-    )
-    parser.add_argument("--base-port", type=int, default=27000, help="first of three ports")
-
-
-def get_ports(arguments):
-    return dict(zip(("kafka", "peer", "admin"), itertools.count(arguments.base_port)))
+PORTS = {"kafka": 27000, "peer": 27001, "admin": 27002}
 
 
 class Node:
-    def __init__(self, node_id, arguments):
+    def __init__(self, node_id, directory):
         self.node_id = node_id
-        self.directory = arguments.directory / "nodes" / str(node_id)
+        self.directory = directory / "nodes" / str(node_id)
         self.data_directory = self.directory / "data"
         self.state_directory = self.directory / "state"
-        self.log_path = arguments.directory / f"node-{node_id}.log"
+        self.log_path = directory / f"node-{node_id}.log"
         self.host = network.get_host(node_id)
-        self.ports = get_ports(arguments)
+        self.ports = dict(PORTS)
         self.process = None
         self.java_options = JAVA_OPTIONS
         self.command_prefix = []
@@ -103,15 +88,11 @@ class Node:
 class Cluster:
     """An initialized cluster. Only the thread that creates it may change it."""
 
-    def __init__(self, arguments, node_count, group_count):
-        # A build can need the network. After it, the launcher finds nothing to do.
-        network.run_command(LAUNCHER, "--version")
-        network.enter_private_namespaces()
-        arguments.directory.mkdir(parents=True)
-        self._arguments = arguments
+    def __init__(self, directory, node_count, group_count):
+        self._directory = directory
         self._last_node_id = node_count
-        self.peer_port = get_ports(arguments)["peer"]
-        self.nodes = {node_id: Node(node_id, arguments) for node_id in range(1, node_count + 1)}
+        self.peer_port = PORTS["peer"]
+        self.nodes = {node_id: Node(node_id, directory) for node_id in range(1, node_count + 1)}
         self.admin = AdminClient(lambda: self.list_addresses("admin"))
         for node_id in self.nodes:
             self.start_node(node_id)
@@ -136,7 +117,7 @@ class Cluster:
 
     def add_node(self):
         self._last_node_id += 1
-        self.nodes[self._last_node_id] = Node(self._last_node_id, self._arguments)
+        self.nodes[self._last_node_id] = Node(self._last_node_id, self._directory)
         self.start_node(self._last_node_id)
         return self._last_node_id
 

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from harness.support import ROOT_DIRECTORY, check_condition, log_event
 
@@ -59,7 +60,7 @@ def start_python(program, *arguments, interpreter=sys.executable):
 
 def build_go_program(cluster, program):
     """Returns the executable. Sarama comes from Debian's sources."""
-    path = cluster.directory / program.removesuffix(".go")
+    path = cluster.directory / Path(program).stem
     environment = os.environ | {"GOPATH": "/usr/share/gocode", "GO111MODULE": "off"}
     command = ["go", "build", "-o", path, DRIVER_DIRECTORY / program]
     subprocess.run(command, env=environment, check=True)

@@ -1,4 +1,4 @@
-"""Runs each test in its own pytest process, as process 1 of new namespaces.
+"""Runs each test in its own pytest process, in new namespaces.
 
 The kernel removes all that a test has started when that process ends. Its reports go through a
 file to the outer pytest, which publishes them as its own.
@@ -20,7 +20,6 @@ import pytest
 from harness import network
 from harness.support import TestFailure
 
-TEST_TIMEOUT_SECONDS = 1500
 REPORT_FILE_NAME = "reports.json"
 LOG_FILE_NAME = "case.log"
 LOG_TAIL_CHARACTERS = 4000
@@ -62,8 +61,15 @@ class TestIsolator:
 
     def _run_test(self, item: pytest.Item, directory: Path) -> list[pytest.TestReport]:
         command = [*network.get_isolation_prefix(), sys.executable, "-m", "pytest", item.nodeid]
-        command += ["--capture=no", "--no-header", f"--execute-in={directory}"]
+        command += [
+            "--capture=no",
+            "--no-header",
+            "-pno:cacheprovider",
+            f"--execute-in={directory}",
+        ]
         command += ["--control"] if self._config.option.control else []
+        command += [f"--set={assignment}" for assignment in self._config.option.assignments]
+        command += [f"--timeout={self._config.option.timeout_seconds}"]
         with (directory / LOG_FILE_NAME).open("w") as log:
             exit_status = subprocess.call(
                 command, cwd=self._config.rootpath, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -94,7 +100,7 @@ class IsolatedTest:
         network.set_up_router()
         for signal_number in (signal.SIGALRM, signal.SIGTERM):
             signal.signal(signal_number, raise_timeout)
-        signal.alarm(TEST_TIMEOUT_SECONDS)
+        signal.alarm(self._config.option.timeout_seconds)
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         print(report.longreprtext, flush=True)
@@ -113,4 +119,4 @@ class IsolatedTest:
 
 
 def raise_timeout(*_: object) -> NoReturn:
-    raise TestFailure(f"The test was interrupted or exceeded {TEST_TIMEOUT_SECONDS} s")
+    raise TestFailure("The test was interrupted or has exceeded --timeout")

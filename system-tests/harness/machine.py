@@ -15,8 +15,8 @@ from harness.support import log_event, wait_until
 
 
 class Machine(Node):
-    def __init__(self, node_id, arguments):
-        super().__init__(node_id, arguments)
+    def __init__(self, node_id, directory):
+        super().__init__(node_id, directory)
         self.directory.mkdir(parents=True)
         self.is_paused = False
         self.tls_context = None

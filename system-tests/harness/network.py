@@ -6,7 +6,6 @@ import ctypes
 import os
 import re
 import subprocess
-import sys
 import time
 
 # The test is the router, and also the address of every client.
@@ -17,27 +16,23 @@ MAX_SHORT_PACKET_BYTES = 200
 
 
 def get_isolation_prefix():
-    """Returns the prefix that runs a command as process 1 of new network, mount and PID namespaces.
+    """Returns the prefix that runs a command in new network, mount and PID namespaces.
 
     The kernel then removes every process, interface and filter when the command ends, however it
-    ends, and no packet can leave the test.
+    ends, and no packet can leave the test. Process 1 is a shell, which reaps the detached nodes of
+    `flotilla local`.
     """
     user_flags = [] if os.geteuid() == 0 else ["--map-root-user"]
-    return ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", *user_flags]
-
-
-def enter_private_namespaces():
-    """Restarts this script with the isolation prefix."""
-    if os.getpid() != 1:
-        os.execvp("unshare", [*get_isolation_prefix(), sys.executable, *sys.argv])
-    set_up_router()
+    flags = ["--net", "--pid", "--mount-proc", "--kill-child", *user_flags]
+    return ["unshare", *flags, "sh", "-c", '"$@"; exit', "sh"]
 
 
 def set_up_router():
     """Prepares new namespaces for the nodes."""
-    if os.getpid() != 1:
-        raise RuntimeError(f"Expected process 1 of private namespaces: pid={os.getpid()}")
-    run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
+    if os.getpid() != 2:
+        raise RuntimeError(f"Expected process 2 of private namespaces: pid={os.getpid()}")
+    for path in ("/run", "/dev/shm"):
+        run_command("mount", "-t", "tmpfs", "tmpfs", path)
     run_ip_commands("link set lo up")
     run_command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
 

@@ -9,9 +9,10 @@ class PromiseBroken(Exception):
     """The product did not keep the promise that the case checks."""
 
 
-# pyproject.toml describes these two.
+# pyproject.toml describes these three.
 mark_ci = pytest.mark.ci
 mark_slow = pytest.mark.slow
+mark_timed = pytest.mark.timed
 # Not strict, because many known issues depend on a race. A pass is reported as XPASS.
 mark_expected_failure = pytest.mark.xfail(
     raises=PromiseBroken, strict=False, reason="listed in docs/known-issues.md"

@@ -86,11 +86,15 @@ class RepeatingTask:
         )
 
 
+def print_report(report):
+    print(json.dumps(report, indent=2, sort_keys=True))
+
+
 def run_test(test_function, arguments):
     """Prints the report that test_function returns, and exits with 1 if it fails."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:
-        print(json.dumps(test_function(arguments), indent=2, sort_keys=True))
+        print_report(test_function(arguments))
     except TestFailure as failure:
         log_event(f"FAILED: {failure}")
         print("0 passed, 1 failed")

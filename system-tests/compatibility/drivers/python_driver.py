@@ -52,5 +52,9 @@ def print_committed_sum(bootstrap_servers, topic):
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.WARNING, format="%(created).3f %(name)s %(message)s")
-    modes = {"produce": produce_records, "consume": consume_records, "committed": print_committed_sum}
+    modes = {
+        "produce": produce_records,
+        "consume": consume_records,
+        "committed": print_committed_sum,
+    }
     modes[sys.argv[1]](sys.argv[2], sys.argv[3])

@@ -4,15 +4,15 @@ The driver's mode `load` has one producer per partition, and replaces it when a 
 prints `acknowledged PARTITION OFFSET KEY` or `failed PARTITION KEY: ERROR` for each record.
 """
 
-import argparse
 import re
 import statistics
 import time
 
-from client_run import KCAT, SARAMA_DRIVER, DriverProcess, read_stored_keys
-from local_cluster import TIMEOUT_SECONDS, parse_arguments, run_command, start_cluster
-
-from harness.support import check_condition, log_event, run_test, wait_until
+from compatibility.client_run import KCAT, SARAMA_SOURCE, DriverProcess, read_stored_keys
+from compatibility.local_cluster import TIMEOUT_SECONDS, run_command, start_cluster
+from harness.drivers import build_go_program
+from harness.promise import mark_ci
+from harness.support import check_condition, log_event, print_report, wait_until
 
 TOPIC = "sarama"
 GROUP_ID = 1
@@ -68,10 +68,16 @@ def verify_timestamp_lookup(bootstrap_servers: str) -> None:
     )
 
 
-def check_sarama(arguments: argparse.Namespace) -> dict[str, float]:
-    with start_cluster(arguments.base_port, node_count=3, group_count=1) as cluster:
+@mark_ci
+def test_idempotent_producer(directory):
+    with start_cluster(directory, node_count=3, group_count=1) as cluster:
         cluster.run_admin_command("topic", "create", TOPIC, "--partitions", str(PARTITION_COUNT))
-        command = [*SARAMA_DRIVER, "load", cluster.bootstrap_servers, TOPIC]
+        command = [
+            build_go_program(cluster, SARAMA_SOURCE),
+            "load",
+            cluster.bootstrap_servers,
+            TOPIC,
+        ]
         driver = DriverProcess(command, ACKNOWLEDGED, cluster.directory / "sarama.log")
         try:
             wait_for_acknowledgments(driver)
@@ -86,8 +92,4 @@ def check_sarama(arguments: argparse.Namespace) -> dict[str, float]:
             driver.kill_process()
         report = verify_records(driver, cluster.bootstrap_servers)
         verify_timestamp_lookup(cluster.bootstrap_servers)
-        return report
-
-
-if __name__ == "__main__":
-    run_test(check_sarama, parse_arguments(__doc__))
+        print_report(report)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Checks that a sealed move activates, and data groups serve and elect, without the catalog.
 
 To stop a move between seal and activation, the test first drops the packets that carry log entries
@@ -6,13 +5,13 @@ from the source's leader, which holds back the seal. It then separates the two g
 seal commit.
 """
 
-import argparse
 import time
 
 from harness import faults, network, produce
-from harness.cluster import Cluster, add_cluster_arguments
-from harness.support import check_condition, log_event, run_test, wait_until
-from harness.workload import TOPIC, Workload, add_workload_arguments, summarize_load
+from harness.cluster import Cluster
+from harness.promise import mark_ci, mark_timed
+from harness.support import check_condition, log_event, print_report, wait_until
+from harness.workload import TOPIC, Workload, summarize_load
 
 MOVED_TOPIC = "moved"
 MOVED_PARTITION_COUNT = 20
@@ -100,8 +99,11 @@ def check_failovers(cluster, arguments, probe_indexes_by_voters):
     return {"load": load, "verification": verification}
 
 
-def run_catalog_outage(arguments):
-    cluster = Cluster(arguments, node_count=9, group_count=3)
+@mark_ci
+@mark_timed
+def test_catalog_outage(create_arguments):
+    arguments = create_arguments(rate=2000, partitions=200, clients=20, client="light")
+    cluster = Cluster(arguments.directory, node_count=9, group_count=3)
     source_id, destination_id = [group["id"] for group in cluster.list_separate_groups()]
     cluster.create_topic(TOPIC, arguments.partitions, [source_id, destination_id])
     cluster.create_topic(MOVED_TOPIC, MOVED_PARTITION_COUNT + 1, [source_id])
@@ -136,11 +138,4 @@ def run_catalog_outage(arguments):
     check_condition(operation["state"] == "succeeded", f"Expected success: {operation}")
     cluster.admin.wait_until_healthy(60)
     cluster.destroy_nodes()
-    return report | {"activation_seconds": activation_seconds}
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser)
-    add_workload_arguments(parser, partition_count=200)
-    run_test(run_catalog_outage, parser.parse_args())
+    print_report(report | {"activation_seconds": activation_seconds})

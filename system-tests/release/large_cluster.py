@@ -8,7 +8,8 @@ import threading
 from pathlib import Path
 
 PAGE_DIRECTORY = (
-    Path(__file__).resolve().parents[2] / "service/server/src/main/resources/io/flotilla/server/monitoring"
+    Path(__file__).resolve().parents[2]
+    / "service/server/src/main/resources/io/flotilla/server/monitoring"
 )
 NODE_COUNT = 180
 GROUP_COUNT = 60
@@ -77,7 +78,12 @@ def create_activity():
         "now_ms": NOW_MS,
         "answering_node_count": NODE_COUNT - 2,
         "latency": [
-            {"time_ms": NOW_MS - 1000 * age, "append_count": 400_000, "p50_ms": 1.2, "p99_ms": 4 + age % 3}
+            {
+                "time_ms": NOW_MS - 1000 * age,
+                "append_count": 400_000,
+                "p50_ms": 1.2,
+                "p99_ms": 4 + age % 3,
+            }
             for age in range(599, 0, -1)
         ],
         "groups": [

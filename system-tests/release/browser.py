@@ -33,7 +33,14 @@ class Browser:
             flags.append("--no-sandbox")  # Chromium refuses to start as root with its sandbox.
         # Chromium reads commands from descriptor 3, and writes to descriptor 4.
         self._process = subprocess.Popen(
-            ["sh", "-c", 'exec "$@" 3<&0 4>&1 </dev/null >/dev/null 2>&1', "sh", executable, *flags],
+            [
+                "sh",
+                "-c",
+                'exec "$@" 3<&0 4>&1 </dev/null >/dev/null 2>&1',
+                "sh",
+                executable,
+                *flags,
+            ],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             bufsize=0,

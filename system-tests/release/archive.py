@@ -1,31 +1,23 @@
 """The release archive, unpacked outside the checkout and used without a JDK."""
 
-import argparse
 import contextlib
 import re
 import shutil
 import subprocess
-import tempfile
 from pathlib import Path
 
 from harness.support import check_condition, log_event
 
-from .installation import ADMIN_PORT_OFFSET, PEER_PORT_OFFSET, Installation, find_base_port
+from .installation import ADMIN_PORT_OFFSET, PEER_PORT_OFFSET, Installation
 
 ROOT = Path(__file__).resolve().parents[2]
+BASE_PORT = 24000
 REQUIRED_PROGRAMS = ("bash", "readlink", "setsid")
-
-
-def parse_arguments(description):
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--archive", type=Path, help="default: create one from this checkout")
-    parser.add_argument("--base-port", type=int, help="the first of 1,000 ports (default: free ones)")
-    return parser.parse_args()
 
 
 def unpack_archive(archive, directory):
     """Returns the root of the installation, whose path has a space."""
-    if archive is None:
+    if not archive:
         log_event("creating the archive")
         command = [ROOT / "packaging/create-archive", directory]
         result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
@@ -50,15 +42,15 @@ def create_environment(root, directory):
 
 
 @contextlib.contextmanager
-def install_archive(arguments, node_count):
-    """Yields an Installation in a temporary directory, and the root of the unpacked archive."""
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name).resolve()
-        root = unpack_archive(arguments.archive, directory)
-        base_port = arguments.base_port or find_base_port(node_count)
-        environment = create_environment(root, directory)
-        with Installation(directory / "bin/flotilla", directory, base_port, environment) as installation:
-            yield installation, root
+def install_archive(arguments):
+    """Yields an Installation and the root of arguments.archive, by default a new archive."""
+    directory = arguments.directory
+    root = unpack_archive(arguments.archive, directory)
+    environment = create_environment(root, directory)
+    with Installation(
+        directory / "bin/flotilla", directory, BASE_PORT, environment
+    ) as installation:
+        yield installation, root
 
 
 def format_configuration(installation, root, node_id, **overrides):

@@ -1,21 +1,20 @@
-#!/usr/bin/env python3
 """Injects random process, network and disk faults under load and continual operations.
 
 The seed fixes the random choices, but not the timing of the processes.
 """
 
-import argparse
 import collections
 import contextlib
 import random
 import time
 
 from harness import faults, network
-from harness.cluster import Cluster, add_cluster_arguments
+from harness.cluster import Cluster
 from harness.load_run import RECOVERY_TIMEOUT_SECONDS, check_recovery, start_operations
 from harness.operations import OperationDriver
-from harness.support import log_event, run_test, wait_until
-from harness.workload import Workload, add_workload_arguments
+from harness.promise import mark_ci, mark_slow
+from harness.support import log_event, print_report, wait_until
+from harness.workload import Workload
 
 
 class FaultInjector:
@@ -185,7 +184,7 @@ class NodeReplacer:
 
 
 def run_random_faults(arguments):
-    cluster = Cluster(arguments, arguments.nodes, group_count=3)
+    cluster = Cluster(arguments.directory, arguments.nodes, group_count=3)
     injector = FaultInjector(cluster, arguments.seed)
     replacer = NodeReplacer(cluster, arguments.seed)
     driver = OperationDriver(
@@ -210,19 +209,16 @@ def run_random_faults(arguments):
             cluster.admin, operation_task, workload, lambda: cluster.list_addresses("kafka")
         )
     cluster.destroy_nodes()
-    return report | {"faults": injector.counts, "operations": driver.counts}
+    print_report(report | {"faults": injector.counts, "operations": driver.counts})
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser)
-    parser.add_argument(
-        "--duration",
-        type=int,
-        default=300,
-        help="seconds of faults, after which the current round finishes",
-    )
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--nodes", type=int, default=6)
-    add_workload_arguments(parser, partition_count=200)
-    run_test(run_random_faults, parser.parse_args())
+@mark_ci
+def test_short_run(create_arguments):
+    load = {"rate": 300, "partitions": 60, "clients": 10, "client": "light"}
+    run_random_faults(create_arguments(seed=1, duration=60, nodes=6, **load))
+
+
+@mark_slow
+def test_long_run(create_arguments):
+    load = {"rate": 2000, "partitions": 200, "clients": 20, "client": "light"}
+    run_random_faults(create_arguments(seed=1, duration=300, nodes=6, **load))

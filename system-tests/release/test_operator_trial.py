@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Follows docs/installation.md and docs/operations.md with the release archive, under load.
 
 It installs, grows, replaces a disk, restarts every node, retires the original nodes, shrinks, and
@@ -6,15 +5,16 @@ verifies the load's history. In between, it checks that common mistakes are refu
 """
 
 import shutil
-import sys
 import time
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "system-tests"))
-
-from acceptance.archive import install_archive, parse_arguments
-from acceptance.servers import TIMEOUT_SECONDS, Servers
-from harness.support import TestFailure, check_condition, log_event, run_test, wait_until
+from harness.promise import mark_slow
+from harness.support import (
+    check_condition,
+    print_report,
+    wait_until,
+)
+from release.archive import install_archive
+from release.servers import TIMEOUT_SECONDS, Servers
 
 ORIGINAL_NODES = [1, 2, 3]
 ADDED_NODES = [4, 5, 6]
@@ -29,7 +29,9 @@ def format_ids(node_ids):
 
 def expect_remedy(installation, arguments, expected_remedy, exit_status=1):
     output = installation.run_command(arguments, exit_status=exit_status)
-    check_condition(expected_remedy in output, f"'flotilla {arguments}' lacks '{expected_remedy}':\n{output}")
+    check_condition(
+        expected_remedy in output, f"'flotilla {arguments}' lacks '{expected_remedy}':\n{output}"
+    )
 
 
 def wait_for_health(installation):
@@ -63,13 +65,17 @@ def install_cluster(installation, servers):
 
 def check_mistakes(installation, servers):
     installation.run_command("node maintenance start 1 --wait")
-    expect_remedy(installation, "node maintenance start 2", "'flotilla node maintenance stop 1 --wait'")
+    expect_remedy(
+        installation, "node maintenance start 2", "'flotilla node maintenance stop 1 --wait'"
+    )
     installation.run_command("node maintenance stop 1 --wait")
     expect_remedy(installation, "node maintenance start 1 2", "name fewer nodes")
     expect_remedy(installation, "node retire 3", "add a node first")
     expect_remedy(installation, "resize --groups 1 --retire-nodes 2 3", "add a node first")
     # A repeated init succeeds, so that it can be retried, but it must change nothing.
-    expect_remedy(installation, "init --groups 2 --expected-nodes 3", "'flotilla resize'", exit_status=0)
+    expect_remedy(
+        installation, "init --groups 2 --expected-nodes 3", "'flotilla resize'", exit_status=0
+    )
     servers.write_configuration(DUPLICATE_NODE, ORIGINAL_NODES)
     duplicate = f"server --config node-{DUPLICATE_NODE}.properties"
     expect_remedy(installation, f"{duplicate} --data-directory data-1", "use another directory")
@@ -162,15 +168,7 @@ def run_steps(installation, servers):
     return {"step_seconds": step_seconds, "verification": verification}
 
 
-def run_trial(arguments):
-    with install_archive(arguments, node_count=DUPLICATE_NODE) as (installation, root):
-        try:
-            return run_steps(installation, Servers(installation, root))
-        except TestFailure:
-            for log_file in sorted(installation.directory.glob("*.log")):
-                log_event("\n".join([f"{log_file.name}:", *log_file.read_text().splitlines()[-20:]]))
-            raise
-
-
-if __name__ == "__main__":
-    run_test(run_trial, parse_arguments(__doc__))
+@mark_slow
+def test_operator_trial(create_arguments):
+    with install_archive(create_arguments(archive="")) as (installation, root):
+        print_report(run_steps(installation, Servers(installation, root)))

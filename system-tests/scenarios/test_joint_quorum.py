@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Checks that a joint configuration acknowledges nothing without both of its majorities.
 
 A replacement turns {leader, kept, outgoing} into {leader, kept, incoming}. The joint configuration
@@ -7,13 +6,13 @@ to one other member are dropped while heartbeats pass. The leader therefore appe
 and stays leader, with exactly one of its two majorities. Then those two members are isolated.
 """
 
-import argparse
 import subprocess
 import time
 
 from harness import network, produce
-from harness.cluster import Cluster, add_cluster_arguments
-from harness.support import LAUNCHER, check_condition, log_event, run_test, wait_until
+from harness.cluster import Cluster
+from harness.promise import mark_ci, mark_timed
+from harness.support import LAUNCHER, check_condition, log_event, print_report, wait_until
 
 TOPIC = "joint"
 # The catalog is on the nodes of group 1, where the faults must not reach it.
@@ -120,8 +119,10 @@ def append_value(cluster, value, acknowledged_values):
     acknowledged_values[offset] = value
 
 
-def run_joint_quorum(arguments):
-    cluster = Cluster(arguments, node_count=6, group_count=2)
+@mark_ci
+@mark_timed
+def test_joint_quorum(directory):
+    cluster = Cluster(directory, node_count=6, group_count=2)
     cluster.create_topic(TOPIC, 1, [GROUP_ID])
     acknowledged_values = {}
     append_value(cluster, "before the replacements", acknowledged_values)
@@ -137,10 +138,4 @@ def run_joint_quorum(arguments):
         f"An append is lost: acknowledged={acknowledged_values} stored={stored_values}",
     )
     cluster.destroy_nodes()
-    return report
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    add_cluster_arguments(parser)
-    run_test(run_joint_quorum, parser.parse_args())
+    print_report(report)

@@ -4,9 +4,15 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from client_run import ClientRun, list_clients
-from harness.support import RepeatingTask, log_event, run_test, wait_until
-from local_cluster import TIMEOUT_SECONDS, parse_arguments, start_cluster
+from compatibility.client_run import ClientRun, list_clients
+from compatibility.local_cluster import TIMEOUT_SECONDS, start_cluster
+from harness.promise import mark_ci
+from harness.support import (
+    RepeatingTask,
+    log_event,
+    print_report,
+    wait_until,
+)
 
 OFFSETS_TOPIC = "__consumer_offsets"
 SOURCE_GROUP, DESTINATION_GROUP = 1, 2
@@ -27,7 +33,9 @@ def move_topics(cluster, topics, group_id):
 
 def wait_for_runs(runs, description, condition):
     def wait_for_run(run):
-        wait_until(f"{run.client.name} {description}", lambda: condition(run), TIMEOUT_SECONDS, 0.25)
+        wait_until(
+            f"{run.client.name} {description}", lambda: condition(run), TIMEOUT_SECONDS, 0.25
+        )
 
     with ThreadPoolExecutor(len(runs)) as executor:
         list(executor.map(wait_for_run, runs))
@@ -81,10 +89,11 @@ def run_disruptions(cluster, runs):
         sender.wait_for_stop(TIMEOUT_SECONDS)
 
 
-def check_clients(arguments):
+@mark_ci
+def test_clients(directory):
     with contextlib.ExitStack() as cleanup:
-        cluster = cleanup.enter_context(start_cluster(arguments.base_port, node_count=4, group_count=2))
-        clients = list_clients(cluster.bootstrap_servers)
+        cluster = cleanup.enter_context(start_cluster(directory, node_count=4, group_count=2))
+        clients = list_clients(cluster)
         topics = [client.name for client in clients]
         cluster.run_admin_command("topic", "create", *topics, "--partitions", "4")
         runs = []
@@ -99,8 +108,4 @@ def check_clients(arguments):
             list(executor.map(ClientRun.verify_stored_log, runs))
         wait_for_runs(runs, "has consumed exactly the stored log", ClientRun.has_consumed_whole_log)
         wait_for_runs(runs, "has committed the end offsets", ClientRun.has_committed_whole_log)
-        return {run.client.name: run.create_report(windows) for run in runs}
-
-
-if __name__ == "__main__":
-    run_test(check_clients, parse_arguments(__doc__))
+        print_report({run.client.name: run.create_report(windows) for run in runs})

@@ -55,7 +55,9 @@ class Installation:
             self.run_local("stop")
 
     def format_addresses(self, node_ids, port_offset=0):
-        return ",".join(f"127.0.0.1:{self.base_port + port_offset + node_id - 1}" for node_id in node_ids)
+        return ",".join(
+            f"127.0.0.1:{self.base_port + port_offset + node_id - 1}" for node_id in node_ids
+        )
 
     def select_nodes(self, node_ids):
         """Later commands connect to these nodes."""

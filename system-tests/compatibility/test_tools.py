@@ -1,10 +1,16 @@
 """Runs Kafka's own command line tools, unchanged, and checks their output."""
 
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.support import check_condition, log_event, run_test
-from local_cluster import get_java_command, parse_arguments, run_command, start_cluster
+from compatibility.local_cluster import (
+    get_java_command,
+    run_command,
+    start_cluster,
+)
+from harness.promise import mark_ci
+from harness.support import check_condition, log_event, print_report
 
 # The main class of each of Kafka's scripts.
 TOOL_CLASSES = {
@@ -28,13 +34,16 @@ class Tools:
         """Most tools exit with 0 after an error, so the output must match expected_pattern."""
         log_event(f"kafka-{command_line}")
         tool, *arguments = command_line.split()
-        command = get_java_command("tools", f"org.apache.kafka.tools.{TOOL_CLASSES[tool]}")
+        command = get_java_command(
+            os.environ["KAFKA_CLASS_PATH"], f"org.apache.kafka.tools.{TOOL_CLASSES[tool]}"
+        )
         output = run_command(
             [*command, "--bootstrap-server", self._bootstrap_servers, *arguments], input_text
         )
         check_condition(
             re.search(expected_pattern, output, re.DOTALL),
-            f"Unexpected output of kafka-{command_line}: expected={expected_pattern!r} actual={output!r}",
+            f"Unexpected output of kafka-{command_line}: expected={expected_pattern!r}"
+            f" actual={output!r}",
         )
         self.checked_commands.append(f"kafka-{command_line}")
 
@@ -43,13 +52,17 @@ def check_topic_tool(tools):
     tools.check_output("topics --create --topic fees --partitions 3", "Created topic fees")
     tools.check_output("topics --list", r"\bfees\b")
     tools.check_output(
-        "topics --describe --topic fees", r"PartitionCount: 3\s+ReplicationFactor: 3.*Partition: 2\s+Leader: \d"
+        "topics --describe --topic fees",
+        r"PartitionCount: 3\s+ReplicationFactor: 3.*Partition: 2\s+Leader: \d",
     )
     tools.check_output("topics --alter --topic fees --partitions 5", r"\A\Z")
     tools.check_output(
-        "configs --alter --topic fees --add-config retention.ms=86400000", "Completed updating config"
+        "configs --alter --topic fees --add-config retention.ms=86400000",
+        "Completed updating config",
     )
-    tools.check_output("topics --describe --topic fees", r"PartitionCount: 5\s.*retention.ms=86400000")
+    tools.check_output(
+        "topics --describe --topic fees", r"PartitionCount: 5\s.*retention.ms=86400000"
+    )
     tools.check_output("topics --delete --topic fees", r"\A\Z")
     tools.check_output("topics --list", r"\A(?!.*\bfees\b)")
 
@@ -68,7 +81,8 @@ def check_console_and_group_tools(tools):
     tools.check_output(f"{groups} --describe", r"settlement\s+auth\s+0\s+3\s+5\s+2\s")
     tools.check_output(f"{consume} 2", r"\Ad\ne\n\Z")
     tools.check_output(
-        f"{groups} --reset-offsets --topic auth --to-offset 1 --execute", r"settlement\s+auth\s+0\s+1\s"
+        f"{groups} --reset-offsets --topic auth --to-offset 1 --execute",
+        r"settlement\s+auth\s+0\s+1\s",
     )
     tools.check_output(f"{consume} 1", r"\Ab\n\Z")
     tools.check_output(f"{groups} --delete-offsets --topic auth", r"auth\s+0\s+Successful")
@@ -88,14 +102,11 @@ def check_performance_tools(tools):
     )
 
 
-def check_tools(arguments):
+@mark_ci
+def test_tools(directory):
     checks = [check_topic_tool, check_console_and_group_tools, check_performance_tools]
-    with start_cluster(arguments.base_port, node_count=3, group_count=2) as cluster:
+    with start_cluster(directory, node_count=3, group_count=2) as cluster:
         tools = Tools(cluster.bootstrap_servers)
         with ThreadPoolExecutor(len(checks)) as executor:
             list(executor.map(lambda check: check(tools), checks))
-        return {"checked_commands": sorted(tools.checked_commands)}
-
-
-if __name__ == "__main__":
-    run_test(check_tools, parse_arguments(__doc__))
+        print_report({"checked_commands": sorted(tools.checked_commands)})

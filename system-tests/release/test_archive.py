@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Unpacks the release archive outside the checkout, and runs a cluster from it without a JDK.
 
 On that cluster it checks the metrics with promtool, and the status page in headless Chromium
@@ -12,15 +11,13 @@ import sys
 import urllib.request
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[1]
-sys.path.append(str(ROOT / "system-tests"))
-
-from acceptance import status_page
-from acceptance.archive import format_configuration, install_archive, parse_arguments
-from acceptance.browser import Browser
-from acceptance.installation import PEER_PORT_OFFSET
-from acceptance.large_cluster import MARKUP, serve_large_cluster
-from harness.support import check_condition, run_test, wait_until
+from harness.promise import mark_ci
+from harness.support import ROOT_DIRECTORY, check_condition, wait_until
+from release import status_page
+from release.archive import format_configuration, install_archive
+from release.browser import Browser
+from release.installation import PEER_PORT_OFFSET
+from release.large_cluster import MARKUP, serve_large_cluster
 
 TIMEOUT_SECONDS = 120
 RECORDS = "".join(f"record {index}\n" for index in range(100))
@@ -58,7 +55,9 @@ def check_resize(installation, browser):
         installation.run_command(f"append {partition}", RECORDS)
     installation.run_command("resize --groups 1 --yes")
     moves = wait_until(
-        "a partition moves", lambda: json.loads(fetch_text(url + "v1/activity"))["moves"], TIMEOUT_SECONDS
+        "a partition moves",
+        lambda: json.loads(fetch_text(url + "v1/activity"))["moves"],
+        TIMEOUT_SECONDS,
     )
     check_condition(moves[0]["partition"] in PARTITIONS, f"Unexpected moves: {moves}")
     status_page.check_blocked_resize(browser, 3, [moves[0]["partition"]])
@@ -77,10 +76,12 @@ def check_metrics(installation):
         complete = [text for text in scrapes if all(line in text for line in catalog_series)]
         return complete and (complete[0], "".join(scrapes))
 
-    leader_scrape, all_scrapes = wait_until("a node leads the catalog", fetch_scrapes, TIMEOUT_SECONDS)
+    leader_scrape, all_scrapes = wait_until(
+        "a node leads the catalog", fetch_scrapes, TIMEOUT_SECONDS
+    )
     metrics_file = installation.directory / "metrics.txt"
     metrics_file.write_text(leader_scrape)
-    result = subprocess.run([ROOT / "monitoring/check", metrics_file], stdout=sys.stderr)
+    result = subprocess.run([ROOT_DIRECTORY / "monitoring/check", metrics_file], stdout=sys.stderr)
     check_condition(result.returncode == 0, "monitoring/check rejects the metrics")
     check_condition("audit.log" not in all_scrapes, "A series names a topic")
     for name in ("append_latency", "read_latency", "seal_duration", "fsync_latency"):
@@ -106,8 +107,10 @@ def check_configured_node(installation, root, browser):
     check_condition(server.wait(TIMEOUT_SECONDS) == 0, f"SIGTERM gave status {server.returncode}")
 
 
-def check_archive(arguments):
-    with install_archive(arguments, node_count=4) as (installation, root), Browser() as browser:
+@mark_ci
+def test_archive(create_arguments):
+    arguments = create_arguments(archive="")
+    with install_archive(arguments) as (installation, root), Browser() as browser:
         check_files(installation, root)
         installation.start_cluster(node_count=3, group_count=2)
         installation.run_command("topic create audit.log --partitions 2")
@@ -115,8 +118,3 @@ def check_archive(arguments):
         check_configured_node(installation, root, browser)
         with serve_large_cluster() as url:
             status_page.check_large_cluster(browser, url)
-        return {"base_port": installation.base_port}
-
-
-if __name__ == "__main__":
-    run_test(check_archive, parse_arguments(__doc__))

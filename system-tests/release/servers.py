@@ -29,7 +29,9 @@ class Servers:
     def write_configuration(self, node_id, join_node_ids):
         installation = self._installation
         join = installation.format_addresses(join_node_ids, PEER_PORT_OFFSET)
-        text = format_configuration(installation, self._root, node_id, join=join, host=f"host-{node_id}")
+        text = format_configuration(
+            installation, self._root, node_id, join=join, host=f"host-{node_id}"
+        )
         (installation.directory / f"node-{node_id}.properties").write_text(text)
 
     def start_nodes(self, node_ids):
@@ -44,14 +46,23 @@ class Servers:
             self._processes[node_id].terminate()
         for node_id in node_ids:
             exit_status = self._processes.pop(node_id).wait(TIMEOUT_SECONDS)
-            check_condition(exit_status == 0, f"SIGTERM gave node {node_id} exit_status={exit_status}")
+            check_condition(
+                exit_status == 0, f"SIGTERM gave node {node_id} exit_status={exit_status}"
+            )
 
     def get_states(self):
-        return {node["id"]: node["state"] for node in self._installation.run_json("status")["nodes"]}
+        return {
+            node["id"]: node["state"] for node in self._installation.run_json("status")["nodes"]
+        }
 
     def wait_for_state(self, node_ids, expected_state):
         def have_state():
             states = self.get_states()
             return all(states.get(node_id) == expected_state for node_id in node_ids)
 
-        wait_until(f"nodes {node_ids} are {expected_state}", have_state, TIMEOUT_SECONDS, interval_seconds=1)
+        wait_until(
+            f"nodes {node_ids} are {expected_state}",
+            have_state,
+            TIMEOUT_SECONDS,
+            interval_seconds=1,
+        )

@@ -1,1 +1,0 @@
-"""The parts of packaging/check and packaging/operator-trial."""
