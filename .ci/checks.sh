@@ -18,7 +18,8 @@ reset_results() {
 run_check() {
   local start_seconds=$SECONDS outcome=passed prefix=$output_directory/$1
   echo "FAILED $1: it has not finished" >"$prefix.result"
-  "${@:2}" >"$prefix.log" 2>&1 </dev/null || outcome=FAILED
+  # A background job ignores these signals, and the processes that tests interrupt would inherit that.
+  env --default-signal=INT,QUIT "${@:2}" >"$prefix.log" 2>&1 </dev/null || outcome=FAILED
   printf '%s %-20s %5d s\n' $outcome "$1" $((SECONDS - start_seconds)) >"$prefix.result"
   flock "$output_directory" cat "$prefix.log" "$prefix.result"
 }

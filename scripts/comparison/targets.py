@@ -1,10 +1,8 @@
 """Starts the servers under test. A target is a context manager that yields a Cluster."""
 
 import base64
-import json
 import os
 import shutil
-import signal
 import socket
 import subprocess
 import time
@@ -13,6 +11,10 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+
+from harness.launcher import Launcher
+from harness.local_cluster import LocalCluster
+from harness.support import TestFailure
 
 ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = ROOT / "bin/flotilla"
@@ -28,7 +30,7 @@ KAFKA_JAVA_OPTIONS = (
 ).split()
 
 
-class ComparisonError(Exception):
+class ComparisonError(TestFailure):
     """A failure that is reported without a stack trace."""
 
 
@@ -85,38 +87,15 @@ def wait_until_listening(process, port, log_directory):
 
 @contextmanager
 def start_flotilla(launcher, layout):
-    directory = ["--directory", layout.data_directory]
-
-    def list_pids():
-        status = json.loads(run_command(launcher, "local", "status", *directory, "--json"))
-        return [node["pid"] for node in status["nodes"] if node["running"]]
-
-    pids = None
+    cluster = LocalCluster(Launcher(launcher), layout.data_directory)
     try:
-        run_command(
-            *[launcher, "local", "start", *directory, "--nodes", layout.node_count],
-            *["--groups", layout.group_count, "--base-port", layout.base_port],
-        )
-        pids = list_pids()
-        yield Cluster(pids)
+        cluster.start_cluster(layout.node_count, layout.group_count, layout.base_port)
+        yield Cluster(list(cluster.pids.values()))
     finally:
+        # The data is discarded, so a graceful stop would only take time.
+        cluster.kill_cluster()
         if (layout.data_directory / "logs").exists():
-            # The data is discarded, so a graceful stop would only take time.
-            kill_processes(pids or list_pids())
             shutil.copytree(layout.data_directory / "logs", layout.log_directory / "nodes")
-
-
-def kill_processes(pids):
-    def is_running(pid):
-        try:
-            return len(os.listdir(f"/proc/{pid}/task")) > 1
-        except OSError:
-            return False
-
-    for pid in filter(is_running, pids):
-        os.kill(pid, signal.SIGKILL)
-    while any(map(is_running, pids)):
-        time.sleep(0.02)
 
 
 @contextmanager

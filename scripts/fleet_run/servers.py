@@ -4,11 +4,11 @@ import functools
 import http.server
 import json
 import os
-import subprocess
 import threading
 import time
 from pathlib import Path
 
+from harness.launcher import Launcher
 from harness.support import check_condition
 
 from fleet_run import files, routes
@@ -52,21 +52,18 @@ def measure_process(pid):
 
 
 def start_server(arguments, node_id, port_offset, zone):
-    command = [
-        arguments.launcher,
-        "server",
-        "--insecure",
-        f"--node-id={node_id}",
-        f"--data-directory={arguments.data_directory}/{node_id}",
-        f"--listen-host={arguments.host}",
-        f"--zone=zone-{zone}",
-        f"--kafka-port={KAFKA_PORT + port_offset}",
-        f"--peer-port={PEER_PORT + port_offset}",
-        f"--admin-port={ADMIN_PORT + port_offset}",
-        f"--join={','.join(list_seed_addresses(arguments, PEER_PORT))}",
-    ]
-    with open(arguments.directory / f"node-{node_id}.log", "a") as log:
-        return subprocess.Popen(command, stdout=log, stderr=log)
+    flags = {
+        "insecure": "true",
+        "node-id": node_id,
+        "data-directory": f"{arguments.data_directory}/{node_id}",
+        "listen-host": arguments.host,
+        "zone": f"zone-{zone}",
+        "kafka-port": KAFKA_PORT + port_offset,
+        "peer-port": PEER_PORT + port_offset,
+        "admin-port": ADMIN_PORT + port_offset,
+        "join": ",".join(list_seed_addresses(arguments, PEER_PORT)),
+    }
+    return Launcher(arguments.launcher).start_server(flags, arguments.directory / f"node-{node_id}.log")
 
 
 def run_servers(arguments):

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import json
 import os
 import resource
 import signal
@@ -12,6 +11,8 @@ import tempfile
 from pathlib import Path
 
 from harness.admin import AdminClient
+from harness.launcher import Launcher
+from harness.local_cluster import LocalCluster
 from harness.support import LAUNCHER, TestFailure, check_condition, log_event
 
 
@@ -60,42 +61,25 @@ class Cluster:
         check_condition(subprocess.call(command, shell=True) == 0, f"Failed: {command}")
 
 
-class LocalCluster(Cluster):
-    def __init__(self, arguments):
-        size_flags = [f"--nodes={arguments.nodes}", f"--groups={arguments.groups}"]
-        if arguments.node_heap_mb:
-            size_flags.append(f"--node-heap-mb={arguments.node_heap_mb}")
-        status = self.run_local(
-            arguments, "start", *size_flags, f"--base-port={arguments.base_port}"
-        )
-        super().__init__(arguments, status["bootstrap_servers"], status["admin"])
-        self._record_pids(status)
+class TemporaryCluster(Cluster):
+    """Starts local_cluster."""
 
-    @staticmethod
-    def run_local(arguments, *command):
-        return run_flotilla(
-            arguments, "local", *command, f"--directory={arguments.directory}/cluster"
-        )
+    def __init__(self, arguments, local_cluster):
+        flags = [f"--node-heap-mb={arguments.node_heap_mb}"] if arguments.node_heap_mb else []
+        local_cluster.start_cluster(arguments.nodes, arguments.groups, arguments.base_port, *flags)
+        super().__init__(arguments, local_cluster.bootstrap_servers, local_cluster.admin_addresses)
+        self.local_cluster = local_cluster
 
     def signal_node(self, node_id, signal_name):
-        os.kill(self._pids[node_id], signal.Signals[f"SIG{signal_name}"])
+        os.kill(self.local_cluster.pids[node_id], signal.Signals[f"SIG{signal_name}"])
 
     def start_node(self, node_id):
-        self._record_pids(self.run_local(self.arguments, "start-node", f"--node={node_id}"))
-
-    def _record_pids(self, status):
-        self._pids = {node["id"]: node["pid"] for node in status["nodes"]}
+        self.local_cluster.start_node(node_id)
 
 
 def run_flotilla(arguments, *command):
     """Returns the JSON document of a command, which must succeed."""
-    result = subprocess.run(
-        [arguments.launcher, *command, "--json"], capture_output=True, text=True
-    )
-    check_condition(
-        result.returncode == 0, f"flotilla {command[0]} has failed: {result.stderr}{result.stdout}"
-    )
-    return json.loads(result.stdout)
+    return Launcher(arguments.launcher, timeout_seconds=None).run_json(*command)
 
 
 def print_table(rows):
@@ -124,8 +108,8 @@ def run_scenario(parser, scenario):
             if arguments.admin:
                 cluster = Cluster(arguments, arguments.bootstrap, arguments.admin)
             else:
-                cleanup.callback(LocalCluster.run_local, arguments, "stop")
-                cluster = LocalCluster(arguments)
+                local_cluster = LocalCluster(Launcher(arguments.launcher), arguments.directory / "cluster")
+                cluster = TemporaryCluster(arguments, cleanup.enter_context(local_cluster))
             log_event("the cluster is healthy")
             scenario(cluster)
     except TestFailure as failure:

@@ -6,11 +6,13 @@ import os
 import random
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
+
+from harness.launcher import Launcher
+from harness.local_cluster import LocalCluster, is_process_alive, list_thread_states
 
 CLOCK_SCRIPT = Path(__file__).resolve().with_name("node_clock.sh")
 NODE_HEAP_MB = 256
@@ -47,80 +49,40 @@ def wait_until(get_result, description, timeout_seconds=WAIT_TIMEOUT_SECONDS):
     return result
 
 
-def list_thread_states(pid):
-    states = []
-    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
-        try:
-            states.append(path.read_text().rpartition(")")[2].split()[0])
-        except OSError:
-            continue  # The thread has exited.
-    return states
-
-
-def is_process_alive(pid):
-    return any(state not in "ZX" for state in list_thread_states(pid))
-
-
 def remove_faketime_objects(pid):
     """libfaketime leaks these after SIGKILL, and then fails in a process that reuses `pid`."""
     for name in (f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"):
         Path("/dev/shm", name).unlink(missing_ok=True)
 
 
-class Cluster:
+class Cluster(LocalCluster):
     def __init__(self, directory, checkout):
-        self.directory = directory
-        self._launcher = checkout / "bin/flotilla"
         self._clock_directory = directory.with_name("clocks")
         self._clock_directory.mkdir()
         self.build_directory = None
-        self.nodes = {}
-        self._pids = {}  # Of the nodes that are expected to run.
         self._suspended_ids = set()
         self._deleted_ids = set()
+        launcher = Launcher(checkout / "bin/flotilla", environment=self.create_environment())
+        super().__init__(launcher, directory)
 
     def start_cluster(self, node_count, group_count, base_port):
-        self._start_arguments = [
-            *("start", "--nodes", node_count, "--groups", group_count, "--base-port", base_port),
-            *("--node-heap-mb", NODE_HEAP_MB, "--node-processors", 2),
-        ]
-        self.restart_cluster()
+        flags = [f"--node-heap-mb={NODE_HEAP_MB}", "--node-processors=2"]
+        super().start_cluster(node_count, group_count, base_port, *flags)
         # Later commands use this build, even if the sources change during the run.
-        arguments = Path(f"/proc/{self._pids[1]}/cmdline").read_text().split("\0")
+        arguments = Path(f"/proc/{self.pids[1]}/cmdline").read_text().split("\0")
         (build_option,) = [a for a in arguments if a.startswith("-Dflotilla.build=")]
         self.build_directory = Path(build_option.partition("=")[2])
-
-    def restart_cluster(self):
-        self._start_processes(*self._start_arguments)
-
-    def start_node(self, node_id):
-        self._start_processes("start-node", "--node", node_id)
+        self.launcher.environment = self.create_environment()
 
     def add_node(self):
-        self._start_processes("add-nodes", "--count", 1)
+        self.add_nodes(1)
         return max(self.nodes)
 
-    def stop_node(self, node_id):
-        self._run_local_command("stop-node", "--node", node_id)
-        del self._pids[node_id]
-
-    def stop_cluster(self):
-        self._run_local_command("stop")
-        self._pids.clear()
-
     def kill_nodes(self, node_ids):
-        pids = [self._pids.pop(node_id) for node_id in node_ids]
-        for pid in filter(is_process_alive, pids):
-            os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_process_alive, pids)), f"the exit of {pids=}")
+        pids = [self.pids[node_id] for node_id in node_ids]
+        super().kill_nodes(node_ids)
         for pid in pids:
             remove_faketime_objects(pid)
-
-    def kill_cluster(self):
-        """Also ends the nodes that an interrupted command has started."""
-        if (self.directory / "logs").exists():
-            self._refresh_nodes()
-        self.kill_nodes(self.list_running_ids())
 
     def delete_node(self, node_id):
         self._deleted_ids.add(node_id)
@@ -130,7 +92,7 @@ class Cluster:
     def suspend_nodes(self, node_ids):
         """Returns when every thread of the nodes has stopped."""
         self._suspended_ids.update(node_ids)
-        pids = [self._pids[node_id] for node_id in node_ids]
+        pids = [self.pids[node_id] for node_id in node_ids]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         wait_until(
@@ -140,14 +102,14 @@ class Cluster:
 
     def resume_nodes(self, node_ids):
         for node_id in node_ids:
-            os.kill(self._pids[node_id], signal.SIGCONT)
+            os.kill(self.pids[node_id], signal.SIGCONT)
         self._suspended_ids.difference_update(node_ids)
 
     def list_running_ids(self):
-        return sorted(self._pids)
+        return sorted(self.pids)
 
     def list_crashed_ids(self):
-        return [node_id for node_id, pid in self._pids.items() if not is_process_alive(pid)]
+        return [node_id for node_id, pid in self.pids.items() if not is_process_alive(pid)]
 
     def create_backup(self, node_id, destination):
         """Copies the data and the state directory, without the files that only reserve space."""
@@ -185,8 +147,10 @@ class Cluster:
         return Path(self.nodes[node_id]["data_directory"])
 
     def recover_group(self, group):
-        addresses = ",".join(self.nodes[node_id]["admin_address"] for node_id in self._pids)
-        self._run_command("group", "recover", group, "--accept-data-loss", "--admin", addresses)
+        addresses = ",".join(self.nodes[node_id]["admin_address"] for node_id in self.pids)
+        self.launcher.run_command(
+            "group", "recover", group, "--accept-data-loss", "--admin", addresses
+        )
 
     def call_admin(self, path, body=None):
         """Repeats the request at random nodes until one answers it."""
@@ -194,7 +158,7 @@ class Cluster:
 
     def try_admin_call(self, path, body=None):
         """Returns the response of a random node, or None if it is unavailable."""
-        node_ids = sorted(set(self._pids) - self._suspended_ids)
+        node_ids = sorted(set(self.pids) - self._suspended_ids)
         if not node_ids:
             return None
         connection = http.client.HTTPConnection(
@@ -221,24 +185,3 @@ class Cluster:
 
     def _list_present_nodes(self):
         return [node for node_id, node in self.nodes.items() if node_id not in self._deleted_ids]
-
-    def _start_processes(self, *arguments):
-        self._run_local_command(*arguments)
-        self._refresh_nodes()
-
-    def _refresh_nodes(self):
-        nodes = json.loads(self._run_local_command("status", "--json"))["nodes"]
-        self.nodes = {node["id"]: node for node in nodes}
-        self._pids.update({node["id"]: node["pid"] for node in nodes if node["running"]})
-
-    def _run_local_command(self, *arguments):
-        return self._run_command("local", *arguments, "--directory", self.directory)
-
-    def _run_command(self, *arguments):
-        command = [self._launcher, *map(str, arguments)]
-        result = subprocess.run(
-            command, capture_output=True, text=True, env=self.create_environment(), timeout=300
-        )
-        if result.returncode != 0:
-            raise ChildProcessError(f"flotilla {command[1:]}: {result.stderr.strip()}")
-        return result.stdout

@@ -11,6 +11,7 @@ from clock_faults import ClockFaultInjector
 from cluster import AdminRefusal, wait_until
 from faults import FaultInjector, get_segment_name, read_segment_without_padding
 from group_clients import fetch_final_offsets
+from harness.support import TestFailure
 from history import AGE_LIMIT_SECONDS, PARTITION_COUNT, TOPIC, Interval, PlannedFault, group_by
 from operations import Operator, list_groups, monitor_membership, move_partitions_continuously
 from recreation import TopicRecreator
@@ -22,7 +23,7 @@ from workload import Workload
 WARMUP_SECONDS = 6
 # A report that is older than a restart can still show a lost replica as healthy.
 HEALTHY_SECONDS = 1.5
-CLUSTER_FAILURES = (TimeoutError, ChildProcessError, AdminRefusal)
+CLUSTER_FAILURES = (TimeoutError, ChildProcessError, AdminRefusal, TestFailure)
 
 OPERATIONS = [
     Operator.submit_resize,

@@ -15,7 +15,7 @@ import threading
 import time
 from collections import namedtuple
 
-from compatibility.local_cluster import (
+from compatibility.support import (
     SUITE_DIRECTORY,
     TIMEOUT_SECONDS,
     get_java_command,

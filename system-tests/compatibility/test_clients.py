@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from compatibility.client_run import ClientRun, list_clients
-from compatibility.local_cluster import TIMEOUT_SECONDS, start_cluster
+from compatibility.support import TIMEOUT_SECONDS, start_cluster
 from harness.promise import mark_ci
 from harness.support import (
     RepeatingTask,

@@ -9,7 +9,7 @@ import statistics
 import time
 
 from compatibility.client_run import KCAT, SARAMA_SOURCE, DriverProcess, read_stored_keys
-from compatibility.local_cluster import TIMEOUT_SECONDS, run_command, start_cluster
+from compatibility.support import TIMEOUT_SECONDS, run_command, start_cluster
 from harness.drivers import build_go_program
 from harness.promise import mark_ci
 from harness.support import check_condition, log_event, print_report, wait_until
@@ -87,7 +87,7 @@ def test_idempotent_producer(directory):
                 # Responses that were already sent must not count as progress.
                 time.sleep(1)
                 wait_for_acknowledgments(driver)
-                cluster.restart_killed_nodes()
+                cluster.restart_cluster()
         finally:
             driver.kill_process()
         report = verify_records(driver, cluster.bootstrap_servers)

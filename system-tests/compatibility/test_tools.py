@@ -4,7 +4,7 @@ import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from compatibility.local_cluster import (
+from compatibility.support import (
     get_java_command,
     run_command,
     start_cluster,

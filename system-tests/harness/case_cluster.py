@@ -9,6 +9,7 @@ import subprocess
 
 from harness import network
 from harness.admin import FINAL_STATES
+from harness.launcher import Launcher
 from harness.machine import Machine
 from harness.support import LAUNCHER, check_condition, log_event, poll_until, wait_until
 
@@ -138,8 +139,8 @@ class CaseCluster:
             f"FLOTILLA_{name.upper().replace('-', '_')}": value for name, value in variables.items()
         }
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        command = [LAUNCHER, *shlex.split(command_line)]
-        return subprocess.Popen(command, env=environment, text=True, **(pipes | options))
+        launcher = Launcher(LAUNCHER, environment=environment)
+        return launcher.start_command(*shlex.split(command_line), **(pipes | options))
 
     def try_command(self, command_line, input_text="", timeout_seconds=120, node_ids=None):
         """Returns the result, whose exit status after timeout_seconds is TIMEOUT_EXIT_STATUS."""

@@ -36,7 +36,9 @@ class TestIsolator:
         item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
         directory = self._create_directory(item)
         reports = self._run_test(item, directory)
-        shutil.rmtree(directory / "nodes", ignore_errors=True)
+        if "cluster" in getattr(item, "fixturenames", ()):
+            # The data of a case can have gigabytes, so only its logs are kept.
+            shutil.rmtree(directory / "nodes", ignore_errors=True)
         for report in reports:
             if report.failed:
                 log_path = directory / LOG_FILE_NAME

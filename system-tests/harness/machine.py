@@ -10,7 +10,7 @@ import uuid
 from pathlib import Path
 
 from harness import network
-from harness.cluster import Node
+from harness.node import Node
 from harness.support import log_event, wait_until
 
 

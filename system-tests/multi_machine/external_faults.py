@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Runs load and operations on an initialized cluster while something else injects faults.
 
 End the faults and restart every node before --duration is over, or before creating --stop-file.

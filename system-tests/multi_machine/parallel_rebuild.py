@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Retires nodes 3 and 4 of four onto three new nodes, over capped links, while the load changes.
 
 See docs/development/load-scenarios.md.
@@ -7,7 +6,7 @@ See docs/development/load-scenarios.md.
 import argparse
 import time
 
-from harness.scenario import MEGABYTE, Scenario, add_scenario_arguments, summarize_transfers
+from multi_machine.scenario import MEGABYTE, Scenario, add_scenario_arguments, summarize_transfers
 from harness.support import check_condition, run_test, wait_until
 
 OLD_NODE_COUNT = 4

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures one group of three nodes while a follower's disk is slow, and then its leader's.
 
 See docs/development/load-scenarios.md.
@@ -6,7 +5,7 @@ See docs/development/load-scenarios.md.
 
 import argparse
 
-from harness.scenario import Scenario, add_scenario_arguments
+from multi_machine.scenario import Scenario, add_scenario_arguments
 from harness.support import run_test
 
 RECOVERY_SECONDS = 15

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Replaces node 3 of one group by node 4, whose disk is capped, while node 2's disk is slow.
 
 See docs/development/load-scenarios.md.
@@ -6,7 +5,7 @@ See docs/development/load-scenarios.md.
 
 import argparse
 
-from harness.scenario import Scenario, add_scenario_arguments, summarize_transfers
+from multi_machine.scenario import Scenario, add_scenario_arguments, summarize_transfers
 from harness.support import check_condition, run_test
 
 FINAL_SECONDS = 30

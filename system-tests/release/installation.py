@@ -6,9 +6,10 @@ import random
 import socket
 import subprocess
 
-from harness.support import check_condition, log_event
+from harness.launcher import Launcher
+from harness.local_cluster import LocalCluster
+from harness.support import log_event
 
-COMMAND_TIMEOUT_SECONDS = 300
 PEER_PORT_OFFSET = 348
 ADMIN_PORT_OFFSET = 548
 
@@ -36,12 +37,12 @@ def find_base_port(node_count):
 class Installation:
     """Runs commands in `directory`. Leaving the context stops every process that it started."""
 
-    def __init__(self, launcher, directory, base_port, environment):
-        self.launcher = launcher
+    def __init__(self, launcher_path, directory, base_port, environment):
+        self.launcher = Launcher(launcher_path, directory=directory, environment=environment)
+        self.cluster = LocalCluster(self.launcher, directory / "cluster")
         self.directory = directory
         self.base_port = base_port
         self._processes = []
-        self._environment = dict(environment)
         self.select_nodes([1])
 
     def __enter__(self):
@@ -51,8 +52,7 @@ class Installation:
         for process in self._processes:
             process.kill()
             process.wait()
-        if (self.directory / "cluster/cluster.json").exists():
-            self.run_local("stop")
+        self.cluster.__exit__()
 
     def format_addresses(self, node_ids, port_offset=0):
         return ",".join(
@@ -61,53 +61,30 @@ class Installation:
 
     def select_nodes(self, node_ids):
         """Later commands connect to these nodes."""
-        self._environment["FLOTILLA_BOOTSTRAP"] = self.format_addresses(node_ids)
-        self._environment["FLOTILLA_ADMIN"] = self.format_addresses(node_ids, ADMIN_PORT_OFFSET)
+        self.launcher.environment["FLOTILLA_BOOTSTRAP"] = self.format_addresses(node_ids)
+        self.launcher.environment["FLOTILLA_ADMIN"] = self.format_addresses(
+            node_ids, ADMIN_PORT_OFFSET
+        )
 
     def get_admin_url(self, node_id):
         return f"http://127.0.0.1:{self.base_port + ADMIN_PORT_OFFSET + node_id - 1}/"
 
-    def run_command(self, arguments, input_text="", exit_status=0, **variables):
+    def run_command(self, arguments, input_text="", exit_status=0):
         """Spaces separate the arguments. Returns standard output, or the errors of a failure."""
         log_event(f"flotilla {arguments}")
-        result = subprocess.run(
-            [self.launcher, *arguments.split()],
-            cwd=self.directory,
-            env={**self._environment, **variables},
-            input=input_text,
-            text=True,
-            capture_output=True,
-            timeout=COMMAND_TIMEOUT_SECONDS,
+        return self.launcher.run_command(
+            *arguments.split(), input_text=input_text, exit_status=exit_status
         )
-        check_condition(
-            result.returncode == exit_status,
-            f"'flotilla {arguments}' exited with {result.returncode}, expected {exit_status}:\n"
-            f"{result.stdout}{result.stderr}",
-        )
-        return result.stdout if exit_status == 0 else result.stderr
 
     def run_json(self, arguments):
         return json.loads(self.run_command(f"{arguments} --json"))
-
-    def run_local(self, arguments):
-        return self.run_json(f"local {arguments} --directory cluster")
-
-    def start_cluster(self, node_count, group_count):
-        return self.run_local(
-            f"start --nodes {node_count} --groups {group_count} --base-port {self.base_port}"
-        )
 
     def start_command(self, arguments, log_name=None):
         """Its output goes to log_name, by default COMMAND.log."""
         log_event(f"flotilla {arguments} &")
         with open(self.directory / (log_name or f"{arguments.split()[0]}.log"), "a") as log:
-            process = subprocess.Popen(
-                [self.launcher, *arguments.split()],
-                cwd=self.directory,
-                env=self._environment,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
+            process = self.launcher.start_command(
+                *arguments.split(), stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
         self._processes.append(process)
         return process

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import urllib.request
 from pathlib import Path
+from unittest.mock import patch
 
 from harness.promise import mark_ci
 from harness.support import ROOT_DIRECTORY, check_condition, wait_until
@@ -26,8 +27,9 @@ PARTITIONS = ("audit.log:0", "audit.log:1")
 
 def check_files(installation, root):
     # With this flag, the JVM fails instead of ignoring a cache that does not match.
-    for arguments in ("--version", "verify --help"):
-        installation.run_command(arguments, FLOTILLA_JAVA_OPTIONS="-XX:AOTMode=on")
+    with patch.dict(installation.launcher.environment, FLOTILLA_JAVA_OPTIONS="-XX:AOTMode=on"):
+        for arguments in ("--version", "verify --help"):
+            installation.run_command(arguments)
     script = (
         'source "$1"; COMP_WORDS=(flotilla resize --gr); COMP_CWORD=2; '
         'COMP_LINE="flotilla resize --gr"; _complete_flotilla; echo "${COMPREPLY[@]}"'
@@ -50,7 +52,7 @@ def check_resize(installation, browser):
     url = installation.get_admin_url(1)
     browser.open_page(url)
     status_page.expect_texts(browser, "#health", ["Healthy"])
-    installation.run_local("stop-node --node 3")
+    installation.cluster.stop_node(3)
     for partition in PARTITIONS:
         installation.run_command(f"append {partition}", RECORDS)
     installation.run_command("resize --groups 1 --yes")
@@ -64,7 +66,7 @@ def check_resize(installation, browser):
     records = installation.run_command(f"read {moves[0]['partition']}")
     check_condition(records == RECORDS, f"Unexpected records: {records}")
     check_metrics(installation)
-    installation.run_local("start-node --node 3")
+    installation.cluster.start_node(3)
     status_page.check_finished_resize(browser)
     status_page.check_page_is_self_contained(browser, url)
 
@@ -112,7 +114,9 @@ def test_archive(create_arguments):
     arguments = create_arguments(archive="")
     with install_archive(arguments) as (installation, root), Browser() as browser:
         check_files(installation, root)
-        installation.start_cluster(node_count=3, group_count=2)
+        installation.cluster.start_cluster(
+            node_count=3, group_count=2, base_port=installation.base_port
+        )
         installation.run_command("topic create audit.log --partitions 2")
         check_resize(installation, browser)
         check_configured_node(installation, root, browser)

@@ -8,10 +8,10 @@ seal commit.
 import time
 
 from harness import faults, network, produce
-from harness.cluster import Cluster
 from harness.promise import mark_ci, mark_timed
 from harness.support import check_condition, log_event, print_report, wait_until
 from harness.workload import TOPIC, Workload, summarize_load
+from scenarios.cluster import Cluster
 
 MOVED_TOPIC = "moved"
 MOVED_PARTITION_COUNT = 20

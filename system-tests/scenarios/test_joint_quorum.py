@@ -10,9 +10,9 @@ import subprocess
 import time
 
 from harness import network, produce
-from harness.cluster import Cluster
 from harness.promise import mark_ci, mark_timed
 from harness.support import LAUNCHER, check_condition, log_event, print_report, wait_until
+from scenarios.cluster import Cluster
 
 TOPIC = "joint"
 # The catalog is on the nodes of group 1, where the faults must not reach it.

@@ -9,12 +9,12 @@ import random
 import time
 
 from harness import faults, network
-from harness.cluster import Cluster
 from harness.load_run import RECOVERY_TIMEOUT_SECONDS, check_recovery, start_operations
 from harness.operations import OperationDriver
 from harness.promise import mark_ci, mark_slow
 from harness.support import log_event, print_report, wait_until
 from harness.workload import Workload
+from scenarios.cluster import Cluster
 
 
 class FaultInjector:

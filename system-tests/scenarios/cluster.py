@@ -1,88 +1,12 @@
-"""Server processes in network namespaces."""
+"""The cluster of a scenario. Its admin client retries, and its nodes must not exit."""
 
-import os
 import shutil
-import signal
-import subprocess
 
-from harness import network
-from harness.admin import AdminClient, send_request
+from harness.admin import AdminClient
+from harness.launcher import Launcher
+from harness.node import PORTS, Node
 from harness.produce import NO_ERROR, send_produce_request
-from harness.support import LAUNCHER, check_condition, log_event, wait_until
-
-JAVA_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=2 -XX:-AOTCompileEagerly"
-PORTS = {"kafka": 27000, "peer": 27001, "admin": 27002}
-
-
-class Node:
-    def __init__(self, node_id, directory):
-        self.node_id = node_id
-        self.directory = directory / "nodes" / str(node_id)
-        self.data_directory = self.directory / "data"
-        self.state_directory = self.directory / "state"
-        self.log_path = directory / f"node-{node_id}.log"
-        self.host = network.get_host(node_id)
-        self.ports = dict(PORTS)
-        self.process = None
-        self.java_options = JAVA_OPTIONS
-        self.command_prefix = []
-        self.launcher_command = [LAUNCHER]
-        # Each value replaces the default of that server flag. None omits the flag.
-        self.flags = {}
-        network.create_namespace(node_id)
-
-    def get_address(self, port_name):
-        return f"{self.host}:{self.ports[port_name]}"
-
-    def wait_until_live(self):
-        def is_live():
-            self.check_process()
-            return send_request(self.get_address("admin"), "GET", "/health/live")[0] == 200
-
-        wait_until(f"node {self.node_id} listens", is_live, 120)
-
-    def start_process(self, join_addresses, stderr=None):
-        flags = {
-            "node-id": self.node_id,
-            "listen-host": self.host,
-            "insecure": "true",
-            "data-directory": self.data_directory,
-            "state-directory": self.state_directory,
-            "join": ",".join(join_addresses),
-        }
-        flags |= {f"{name}-port": port for name, port in self.ports.items()} | self.flags
-        command = [*network.get_command_prefix(self.node_id), *self.command_prefix]
-        command += [*self.launcher_command, "server"]
-        command += [f"--{name}={value}" for name, value in flags.items() if value is not None]
-        environment = os.environ | {"FLOTILLA_JAVA_OPTIONS": self.java_options}
-        with self.log_path.open("a") as log:
-            self.process = subprocess.Popen(
-                command, env=environment, stdout=log, stderr=stderr or log
-            )
-
-    def check_process(self):
-        """Fails if the process has ended without being killed."""
-        exit_status = self.process and self.process.poll()
-        check_condition(
-            exit_status is None,
-            f"Node {self.node_id} has stopped: exit_status={exit_status} log={self.log_path}",
-        )
-
-    def kill_process(self):
-        self.check_process()
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-            self.process = None
-
-    def pause_process(self):
-        """Returns when all threads have stopped, so that a copy of the disk is consistent."""
-        self.check_process()
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-
-    def resume_process(self):
-        self.process.send_signal(signal.SIGCONT)
+from harness.support import LAUNCHER, log_event, wait_until
 
 
 class Cluster:
@@ -98,8 +22,7 @@ class Cluster:
             self.start_node(node_id)
         for node in self.nodes.values():
             node.wait_until_live()
-        network.run_command(
-            LAUNCHER,
+        Launcher(LAUNCHER).run_command(
             "init",
             f"--admin={','.join(self.list_addresses('admin'))}",
             f"--groups={group_count}",
@@ -171,5 +94,7 @@ class Cluster:
 
     def read_records(self, topic, partition_index):
         bootstrap_flag = f"--bootstrap={','.join(self.list_addresses('kafka'))}"
-        output = network.run_command(LAUNCHER, "read", bootstrap_flag, f"{topic}:{partition_index}")
+        output = Launcher(LAUNCHER).run_command(
+            "read", bootstrap_flag, f"{topic}:{partition_index}"
+        )
         return output.splitlines()
