@@ -101,17 +101,30 @@ public final class FlotillaClient implements AutoCloseable {
    * request, as older Kafka clients do. That is slower, and meant for tests of servers.
    */
   public Producer createProducer(boolean followsLeaderHints) {
+    return createProducer(followsLeaderHints, /* sharesRoutes= */ true);
+  }
+
+  private Producer createProducer(boolean followsLeaderHints, boolean sharesRoutes) {
     var producer =
         new Producer(
             producerLoops.next(),
             options,
             followsLeaderHints,
+            sharesRoutes,
             metadata,
             operations,
             bufferBytes,
             producers::remove);
     producers.add(producer);
     return producer;
+  }
+
+  /**
+   * Creates a producer that keeps its routes until one of its own requests fails, as if it ran in a
+   * process of its own. That is meant for load generators.
+   */
+  public Producer createIndependentProducer() {
+    return createProducer(/* followsLeaderHints= */ true, /* sharesRoutes= */ false);
   }
 
   /**

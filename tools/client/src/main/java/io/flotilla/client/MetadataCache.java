@@ -58,6 +58,7 @@ final class MetadataCache {
   private final Map<String, TopicVersion> topicVersions = new HashMap<>();
   private final Set<String> trackedTopics = new LinkedHashSet<>();
   private volatile List<Broker> listedBrokers = List.of();
+  private volatile Partition.@Nullable Route[] routeSnapshot = {};
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
@@ -99,6 +100,22 @@ final class MetadataCache {
     return version == null
         ? null
         : requireNonNull(getPartitions(topic)).subList(0, version.partitionCount());
+  }
+
+  /** Returns immutable routes by partition ID. That of {@code partition} is the current one. */
+  Partition.@Nullable Route[] getRouteSnapshot(Partition partition) {
+    Partition.@Nullable Route[] routes = routeSnapshot;
+    if (partition.id >= routes.length || partition.hasRouteChanged(routes[partition.id])) {
+      List<Partition> partitions =
+          partitionsByTopic.values().stream().flatMap(List::stream).toList();
+      routes =
+          new Partition.Route[partitions.stream().mapToInt(known -> known.id + 1).max().orElse(0)];
+      for (Partition known : partitions) {
+        routes[known.id] = known.getRoute();
+      }
+      routeSnapshot = routes;
+    }
+    return routes;
   }
 
   Broker registerBroker(int nodeId, String host, int port) {
@@ -232,6 +249,7 @@ final class MetadataCache {
         }
       }
     }
+    routeSnapshot = new Partition.Route[0];
     return topicErrors;
   }
 

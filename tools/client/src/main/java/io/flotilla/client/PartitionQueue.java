@@ -145,6 +145,7 @@ final class PartitionQueue {
   }
 
   private void recoverFromFailure(String reason) {
+    producer.routes.refreshRoutes(partition);
     if (producerExpired && window.stream().allMatch(ProduceBatch::isRefused)) {
       dissolveRefusedBatches();
       startNextEpoch();
@@ -152,7 +153,7 @@ final class PartitionQueue {
     } else if (failurePermanent) {
       failWindow(reason);
       resumeSending();
-    } else if (partition.hasRouteChanged(attemptRoute)) {
+    } else if (producer.routes.hasRouteChanged(partition, attemptRoute)) {
       resumeSending();
     } else {
       producer.metadata.requestRefresh();
@@ -163,6 +164,7 @@ final class PartitionQueue {
 
   private void resumeSending() {
     if (failureReason != null) {
+      producer.routes.refreshRoutes(partition);
       failExpiredAppends(failureReason);
     }
     retryScheduled = false;
@@ -212,8 +214,8 @@ final class PartitionQueue {
 
   private void fillWindow() {
     if (inFlightCount == 0) {
-      attemptRoute = partition.getRoute();
-    } else if (partition.hasRouteChanged(attemptRoute)) {
+      attemptRoute = producer.routes.getRoute(partition);
+    } else if (producer.routes.hasRouteChanged(partition, attemptRoute)) {
       return;
     }
     Connection connection =

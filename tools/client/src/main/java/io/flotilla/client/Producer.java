@@ -34,6 +34,7 @@ public final class Producer implements AutoCloseable {
   final MetadataCache metadata;
   final ConnectionPool connections;
   final boolean followsLeaderHints;
+  final ProducerRoutes routes;
   private final long operationTimeoutNanos;
   private final ClusterOperations operations;
   private final Semaphore bufferBytes;
@@ -56,6 +57,7 @@ public final class Producer implements AutoCloseable {
       EventLoop eventLoop,
       ClientOptions options,
       boolean followsLeaderHints,
+      boolean sharesRoutes,
       MetadataCache metadata,
       ClusterOperations operations,
       Semaphore bufferBytes,
@@ -63,6 +65,7 @@ public final class Producer implements AutoCloseable {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
     this.followsLeaderHints = followsLeaderHints;
+    this.routes = new ProducerRoutes(metadata, sharesRoutes);
     this.connections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     this.operationTimeoutNanos = options.operationTimeout().toNanos();
     this.operations = operations;
@@ -156,7 +159,7 @@ public final class Producer implements AutoCloseable {
     CompletableFuture<Integer> connectedCount = CompletableFuture.completedFuture(0);
     Set<Broker> leaders = new HashSet<>();
     for (Partition partition : partitions) {
-      Partition.Route route = partition.getRoute();
+      Partition.Route route = routes.getRoute(partition);
       Connection connection =
           route != null && leaders.add(route.leader())
               ? connections.getConnection(route.leader())

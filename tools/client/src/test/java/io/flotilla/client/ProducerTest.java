@@ -110,6 +110,20 @@ final class ProducerTest extends ClientFixture {
   }
 
   @Test
+  void independentProducerKeepsItsRouteUntilItsOwnRequestFails() {
+    Partition partition = partitions.getFirst();
+    Producer independent = client.createIndependentProducer();
+    independent.openConnections(partitions).join();
+    cluster.moveLeaders(2);
+    assertAppendedAt(0, "redirects only the other producer");
+    assertThat(independent.routes.getRoute(partition)).isNotEqualTo(partition.getRoute());
+
+    assertThat(independent.append(partition, new byte[1]).join())
+        .isEqualTo(new AppendResult.Acknowledged(1));
+    assertThat(independent.routes.getRoute(partition)).isEqualTo(partition.getRoute());
+  }
+
+  @Test
   void failsOverFromAKilledLeader() throws IOException {
     assertAppendedAt(0, "before");
     cluster.nodes.getFirst().close();

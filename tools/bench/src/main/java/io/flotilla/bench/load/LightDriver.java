@@ -29,7 +29,7 @@ final class LightDriver implements Driver {
     int clientCount = options.getLocalClientCount();
     List<CompletableFuture<Integer>> connections = new ArrayList<>();
     while (producers.size() < clientCount) {
-      producers.add(client.createProducer());
+      producers.add(client.createIndependentProducer());
       connections.add(producers.getLast().openConnections(partitions));
       if (producers.size() == 1) {
         checkDescriptorLimit(clientCount, ClientException.awaitResult(connections.getFirst()));

@@ -68,6 +68,7 @@ final class ResultCollector implements AutoCloseable {
   private void recordAppend(AppendOutcome outcome) {
     HistoryEvent.Append append = outcome.append;
     LatencyStatistics statistics = outcome.statistics;
+    statistics.recordSendDelay(Math.max(0, append.sentMicros() - append.scheduledMicros()));
     if (append.outcome() == HistoryEvent.Outcome.ACKNOWLEDGED) {
       long latencyMicros = append.completedMicros() - append.scheduledMicros();
       statistics.recordAcknowledgment(latencyMicros);

@@ -36,6 +36,9 @@ public record BenchReport(
       int tailReaderCount,
       int historyReaderCount) {}
 
+  /**
+   * The send delay is the part of the latency before the generator passes an append to a client.
+   */
   public record Summary(
       String name,
       double startSeconds,
@@ -52,7 +55,9 @@ public record BenchReport(
       double tailReadP50Ms,
       double tailReadP99Ms,
       double deliveryP50Ms,
-      double deliveryP99Ms) {}
+      double deliveryP99Ms,
+      double sendDelayP99Ms,
+      double sendDelayMaxMs) {}
 
   /**
    * {@code unreadRecordCount} is the tail readers' backlog when they were stopped. {@code
@@ -90,7 +95,7 @@ public record BenchReport(
         Math.max(
             overall.name.length(),
             phases.stream().mapToInt(phase -> phase.name.length()).max().orElse(0));
-    String rowFormat = "%-" + nameWidth + "s %8s %10s %8s %8s %9s %8s %8s %17s\n";
+    String rowFormat = "%-" + nameWidth + "s %8s %10s %8s %8s %9s %8s %8s %17s %18s\n";
     var text =
         new StringBuilder(
             rowFormat.formatted(
@@ -102,7 +107,8 @@ public record BenchReport(
                 "P99.9 MS",
                 "MAX MS",
                 "ERRORS",
-                "TAIL READ P99 MS"));
+                "TAIL READ P99 MS",
+                "SEND DELAY P99 MS"));
     Stream.concat(phases.stream(), Stream.of(overall))
         .forEach(
             row ->
@@ -116,7 +122,8 @@ public record BenchReport(
                         formatNumber(row.p999Ms),
                         formatNumber(row.maxMs),
                         row.refusedCount + row.unknownCount,
-                        formatNumber(row.tailReadP99Ms))));
+                        formatNumber(row.tailReadP99Ms),
+                        formatNumber(row.sendDelayP99Ms))));
     text.append(
         String.format(
             Locale.ROOT,

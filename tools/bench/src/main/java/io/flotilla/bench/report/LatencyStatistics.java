@@ -16,17 +16,23 @@ public final class LatencyStatistics {
       long maxLatencyMicros,
       byte[] latencyHistogram,
       byte[] readDelayHistogram,
-      byte[] deliveryDelayHistogram) {}
+      byte[] deliveryDelayHistogram,
+      byte[] sendDelayHistogram) {}
 
   private final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram readDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram deliveryDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram sendDelayMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final LongAdder scheduledCount = new LongAdder();
   private long refusedCount;
   private long maxLatencyMicros;
 
   public void recordScheduled() {
     scheduledCount.increment();
+  }
+
+  public synchronized void recordSendDelay(long micros) {
+    sendDelayMicros.recordValue(micros);
   }
 
   public synchronized void recordRefusal() {
@@ -50,7 +56,8 @@ public final class LatencyStatistics {
         maxLatencyMicros,
         encodeHistogram(latencyMicros),
         encodeHistogram(readDelayMicros),
-        encodeHistogram(deliveryDelayMicros));
+        encodeHistogram(deliveryDelayMicros),
+        encodeHistogram(sendDelayMicros));
   }
 
   synchronized void addSnapshot(Snapshot snapshot) {
@@ -60,6 +67,7 @@ public final class LatencyStatistics {
     latencyMicros.add(decodeHistogram(snapshot.latencyHistogram()));
     readDelayMicros.add(decodeHistogram(snapshot.readDelayHistogram()));
     deliveryDelayMicros.add(decodeHistogram(snapshot.deliveryDelayHistogram()));
+    sendDelayMicros.add(decodeHistogram(snapshot.sendDelayHistogram()));
   }
 
   synchronized BenchReport.Summary createSummary(
@@ -81,7 +89,9 @@ public final class LatencyStatistics {
         readDelayMicros.getValueAtPercentile(50) / 1000.0,
         readDelayMicros.getValueAtPercentile(99) / 1000.0,
         deliveryDelayMicros.getValueAtPercentile(50) / 1000.0,
-        deliveryDelayMicros.getValueAtPercentile(99) / 1000.0);
+        deliveryDelayMicros.getValueAtPercentile(99) / 1000.0,
+        sendDelayMicros.getValueAtPercentile(99) / 1000.0,
+        sendDelayMicros.getMaxValue() / 1000.0);
   }
 
   /** An append without an acknowledgment ranks above all others, with infinite latency. */

@@ -9,7 +9,7 @@ import java.util.Map;
 /** Adds up the user and system CPU time of a cluster's processes. */
 final class CpuMeter {
   private final LocalCluster cluster;
-  private final Map<Integer, Duration> cpuTimeByNodeId = new HashMap<>();
+  private final Map<Long, Duration> cpuTimeByPid = new HashMap<>();
 
   CpuMeter(LocalCluster cluster) {
     this.cluster = cluster;
@@ -18,10 +18,12 @@ final class CpuMeter {
   /** A node that has exited counts with its last reading, so read once before killing it. */
   double readTotalSeconds() {
     for (LocalNode node : cluster.getNodes()) {
-      node.findProcess()
-          .flatMap(process -> process.info().totalCpuDuration())
-          .ifPresent(cpuTime -> cpuTimeByNodeId.put(node.id(), cpuTime));
+      node.findProcess().ifPresent(this::readCpuTime);
     }
-    return cpuTimeByNodeId.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
+    return cpuTimeByPid.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
+  }
+
+  private void readCpuTime(ProcessHandle process) {
+    process.info().totalCpuDuration().ifPresent(time -> cpuTimeByPid.put(process.pid(), time));
   }
 }

@@ -7,10 +7,13 @@ import io.flotilla.bench.verify.PartitionShare;
 import io.flotilla.bench.verify.VerificationReport;
 import io.flotilla.bench.verify.Verifier;
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Progress;
 import io.flotilla.cli.local.LocalStatus;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -55,13 +58,23 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     var nodePool = new NodePool(demo.cluster, progress, options.prestartsNodes);
     nodePool.prestartNodes(options.getAddedNodeCount() + 1);
-    progress.printMessage(
-        "Warming up: %,d appends/s from %,d clients to %,d partitions, with readers attached"
-            .formatted(benchOptions.rate, benchOptions.clientCount, benchOptions.partitionCount));
     if (options.secure) {
       benchOptions.credentials = ResizeScenarioSecurity.createLoadUser(demo.cluster);
     }
     benchOptions.historyFile = demo.getHistoryFile();
+    List<Path> historyFiles = new ArrayList<>(List.of(demo.getHistoryFile()));
+    BenchOptions preloadOptions = options.createPreloadOptions();
+    if (preloadOptions != null) {
+      progress.printMessage(
+          "Preloading for " + Formats.formatMillis(preloadOptions.duration.toMillis()));
+      historyFiles.add(demo.directory.resolve("preload.history"));
+      preloadOptions.historyFile = historyFiles.getLast();
+      preloadOptions.credentials = benchOptions.credentials;
+      BenchRun.start(getBootstrapServers(demo), preloadOptions).awaitMeasurements();
+    }
+    progress.printMessage(
+        "Warming up: %,d appends/s from %,d clients to %,d partitions, with readers attached"
+            .formatted(benchOptions.rate, benchOptions.clientCount, benchOptions.partitionCount));
     BenchRun load = BenchRun.start(getBootstrapServers(demo), benchOptions);
     load.findDescriptorShortage()
         .ifPresent(message -> progress.printMessage("warning: " + message));
@@ -78,7 +91,7 @@ public final class DemoCommand implements Callable<Integer> {
         Verifier.verifyHistories(
             getBootstrapServers(demo),
             benchOptions.credentials,
-            List.of(demo.getHistoryFile()),
+            historyFiles,
             PartitionShare.ALL,
             options.maxLatency);
     return new ResizeScenarioReport(

@@ -35,6 +35,9 @@ final class DemoOptions {
   /** Leaves the clients' event loops room for the retries and connections after a move. */
   private static final int RATE_PER_THREAD = 5000;
 
+  private static final int PRELOAD_RECORD_BYTES = 100_000;
+  private static final int PRELOAD_RATE_PER_CORE = 40;
+
   private static final int MAX_SMALL_MACHINE_CORE_COUNT = 4;
 
   /** The run ends when the season does; this only bounds a season that is stuck. */
@@ -101,7 +104,19 @@ final class DemoOptions {
   Duration maxLatency = Duration.ofSeconds(30);
 
   @Option(
+      names = "--kill-leader",
+      description = "After the growth, kill -9 the leader of a group, and start it again.")
+  boolean killsLeader;
+
+  @Option(
+      names = "--preload-mb",
+      paramLabel = "MB",
+      description = "Megabytes to append to each group before the load (default: 0).")
+  private int preloadMegabytes;
+
+  @Option(
       names = "--prestart-nodes",
+      negatable = true,
       description =
           "Start the added nodes before the load and delete the retired ones after it, so that neither takes CPU or disk time from it.")
   boolean prestartsNodes;
@@ -126,6 +141,7 @@ final class DemoOptions {
   @Mixin private final ResourceOptions resources = new ResourceOptions();
 
   void checkValues() {
+    CommandException.checkRange("--preload-mb", preloadMegabytes, 0, 1_000_000);
     CommandException.checkRange(
         "--nodes", nodeCount, MIN_NODE_COUNT, (LocalSettings.MAX_NODE_COUNT - 1) * 2 / 3);
     CommandException.checkRange("--groups", getGroupCount(), 1, partitionCount);
@@ -163,6 +179,27 @@ final class DemoOptions {
         requireNonNullElseGet(
             basePort, () -> FreePorts.findBasePort(nodeCount + getAddedNodeCount() + 1));
     return resources.applyOverrides(LocalSettings.createDefault(port, nodeCount, getGroupCount()));
+  }
+
+  /** Returns the load that fills the groups evenly, or null without {@code --preload-mb}. */
+  @Nullable BenchOptions createPreloadOptions() {
+    if (preloadMegabytes == 0) {
+      return null;
+    }
+    var options = new BenchOptions();
+    options.topic = TOPIC;
+    options.partitionCount = partitionCount;
+    options.zipfExponent = 0;
+    options.clientCount = scale;
+    options.recordBytes = PRELOAD_RECORD_BYTES;
+    options.rate = PRELOAD_RATE_PER_CORE * scale;
+    options.tailReaderCount = 0;
+    options.historyReaderCount = 0;
+    options.probeRate = 0;
+    options.warmup = Duration.ZERO;
+    long recordCount = 1_000_000L * preloadMegabytes * getGroupCount() / PRELOAD_RECORD_BYTES;
+    options.duration = Duration.ofMillis(Math.ceilDiv(1000 * recordCount, options.rate));
+    return options;
   }
 
   BenchOptions createBenchOptions() {

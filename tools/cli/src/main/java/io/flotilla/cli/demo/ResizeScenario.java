@@ -48,6 +48,8 @@ final class ResizeScenario {
   /** The nodes that the shrink retires. */
   private final List<LocalNode> addedNodes = new ArrayList<>();
 
+  private List<LocalNode> killedNodes = List.of();
+
   ResizeScenario(
       DemoOptions options,
       LocalCluster cluster,
@@ -67,6 +69,10 @@ final class ResizeScenario {
     waitUntil(() -> load.getProgress().phase().equals(FIRST_PHASE));
     runPhase(FIRST_PHASE, () -> announcePhase("no change, to measure the baseline"));
     runPhase("grow", this::growCluster);
+    if (options.killsLeader) {
+      runPhase("kill", this::killLeaderNode);
+      runPhase("restart", this::restartKilledNode);
+    }
     if (options.secure) {
       runPhase("rotate", this::rotateCertificates);
     }
@@ -111,6 +117,27 @@ final class ResizeScenario {
     runOperation(new OperationSpec.Resize(options.getGrownGroupCount(), List.of()));
   }
 
+  private void killLeaderNode() throws InterruptedException {
+    announcePhase("the node of a group's leader, with SIGKILL");
+    killedNodes = List.of(cluster.getNode(fetchFirstLeaderId()));
+    cpuMeter.readTotalSeconds();
+    LocalCluster.killNodes(killedNodes);
+  }
+
+  private void restartKilledNode() throws IOException, InterruptedException {
+    announcePhase("the killed node, which catches up");
+    cluster.startNodes(killedNodes, progress);
+    killedNodes = List.of();
+  }
+
+  private int fetchFirstLeaderId() throws InterruptedException {
+    return fetchGroups().stream()
+        .filter(group -> group.leader() != null)
+        .map(GroupStatus::leader)
+        .findFirst()
+        .orElseThrow(() -> new CommandException("no group has a leader"));
+  }
+
   private void rotateCertificates() throws IOException, InterruptedException {
     announcePhase("the key and the certificate of every node, without a restart");
     ResizeScenarioSecurity.rotateCertificates(cluster);
@@ -120,12 +147,7 @@ final class ResizeScenario {
     announcePhase("the node of a group's leader, by a spare node");
     nodePool.provideNodes(1);
     LocalNode spareNode = findSpareNode();
-    int leaderId =
-        fetchGroups().stream()
-            .filter(group -> group.leader() != null)
-            .map(GroupStatus::leader)
-            .findFirst()
-            .orElseThrow(() -> new CommandException("no group has a leader"));
+    int leaderId = fetchFirstLeaderId();
     runOperation(new OperationSpec.ReplaceNode(leaderId, spareNode.id()));
     cluster.getNodes().stream()
         .filter(node -> node.id() > options.nodeCount)
@@ -232,7 +254,7 @@ final class ResizeScenario {
   /** Replication would hide the crash of one node, so the season checks for it. */
   private void checkProcesses() {
     for (LocalNode node : cluster.getNodes()) {
-      if (!nodePool.isRetired(node)) {
+      if (!nodePool.isRetired(node) && !killedNodes.contains(node)) {
         node.checkRunning();
       }
     }

@@ -26,6 +26,9 @@ import java.util.stream.Collectors;
 
 /** The files, ports and process of one node of the local cluster in {@code clusterDirectory}. */
 public record LocalNode(Path clusterDirectory, int basePort, int id) {
+  /** Names the {@code bin/flotilla} of another build that runs the servers, for comparisons. */
+  private static final String LAUNCHER_VARIABLE = "FLOTILLA_SERVER_LAUNCHER";
+
   private static final String HOST = ServerOptions.DEFAULT_LISTEN_HOST;
   private static final String JAVA_OPTIONS_VARIABLE = "FLOTILLA_JAVA_OPTIONS";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -88,7 +91,10 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true);
-    builder.environment().put("FLOTILLA_BUILD", System.getProperty("flotilla.build", ""));
+    boolean usesOwnBuild = System.getenv(LAUNCHER_VARIABLE) == null;
+    builder
+        .environment()
+        .put("FLOTILLA_BUILD", usesOwnBuild ? System.getProperty("flotilla.build", "") : "");
     builder
         .environment()
         .merge(
@@ -133,7 +139,8 @@ public record LocalNode(Path clusterDirectory, int basePort, int id) {
 
   private List<String> createCommand(List<String> commandPrefix, List<LocalNode> seeds)
       throws IOException {
-    String launcher = System.getProperty("flotilla.launcher");
+    String launcher =
+        System.getenv().getOrDefault(LAUNCHER_VARIABLE, System.getProperty("flotilla.launcher"));
     if (launcher == null) {
       throw new CommandException("local clusters must be started through bin/flotilla");
     }

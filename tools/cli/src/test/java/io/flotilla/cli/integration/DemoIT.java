@@ -61,6 +61,22 @@ class DemoIT {
   }
 
   @Test
+  void seasonWithPreloadAndKilledLeaderPassesVerification() throws Exception {
+    JsonNode report =
+        cluster.runJson(
+            "demo --directory cluster --rate 200 --nodes 3 --partitions 12 --preload-mb 10 --kill-leader --phase-duration 1s --warmup 1s --base-port "
+                + cluster.basePort);
+
+    assertThat(report.at("/verification/passed").asBoolean()).isTrue();
+    assertThat(report.at("/bench/phases").valueStream())
+        .map(phase -> phase.get("name").asString())
+        .containsSequence("grow", "kill", "restart");
+    assertThat(report.at("/operations/0/bytes_copied").asLong()).isGreaterThan(3_000_000);
+    assertThat(report.at("/bench/overall/send_delay_p99_ms").asDouble())
+        .isStrictlyBetween(0.0, report.at("/bench/overall/max_ms").asDouble());
+  }
+
+  @Test
   void signalStopsNodesAndDeletesTemporaryDirectory() throws Exception {
     TestProcess demo = cluster.startCommand("demo --nodes 3 --base-port " + cluster.basePort);
     await().atMost(Duration.ofMinutes(5)).until(() -> demo.readErrors().contains("Warming up"));
