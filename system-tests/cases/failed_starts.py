@@ -17,7 +17,7 @@ def upgrade_after_failed_start(cluster, error_text):
     for node in cluster.nodes.values():
         node.launcher_command = [LAUNCHER]
     restarts.check_start(cluster, [1, 2, 3], 90)
-    releases.check_format_version(cluster, 2)
+    releases.check_format_version(cluster, 3)
 
 
 def check_records(cluster, producers):
@@ -36,7 +36,7 @@ def start_all_nodes(cluster):
 
 @mark_slow
 def test_wal_header_in_record(cluster):
-    releases.select_previous_release(cluster, [1, 2, 3])
+    releases.select_previous_release(cluster, [1, 2, 3], format_version=2)
     value = restarts.append_wal_headers(cluster, 20)
     producer = restarts.restart_between_appends(cluster)
     cluster.stop_nodes([1, 2, 3])
@@ -49,7 +49,7 @@ def test_wal_header_in_record(cluster):
 
 @mark_slow
 def test_replay_of_large_records(cluster):
-    releases.select_previous_release(cluster, [1, 2, 3])
+    releases.select_previous_release(cluster, [1, 2, 3], format_version=2)
     producers = restarts.kill_nodes_with_long_wal(cluster, "100G")
     start_all_nodes(cluster)
     upgrade_after_failed_start(cluster, "OutOfMemoryError")

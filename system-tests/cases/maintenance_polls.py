@@ -60,7 +60,7 @@ def test_full_catalog_disks(cluster):
 
 @mark_slow
 def test_rolling_upgrade_by_zone(cluster):
-    """Upgrades from 0.2 under load, finishes the upgrade, and restarts the catalog's leaders."""
+    """Upgrades from 0.3 under load, finishes the upgrade, and restarts the catalog's leaders."""
 
     def restart_zone(zone, node_ids):
         check_equal(time_command(cluster, f"node maintenance start --zone {zone} --wait"), 0)

@@ -1,4 +1,4 @@
-"""Faults in a cluster that release 0.2 has created, before `upgrade finish`."""
+"""Faults in a cluster that release 0.3 has created, before `upgrade finish`."""
 
 import time
 
@@ -7,6 +7,13 @@ from harness import releases, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, wait_until
+
+
+def finish_upgrade(cluster):
+    absent_ids = sorted(cluster.nodes.keys() - cluster.list_running_ids())
+    flags = f"--without-nodes {' '.join(map(str, absent_ids))}" if absent_ids else ""
+    result = cluster.try_command(f"upgrade finish --yes {flags}")
+    check_promise(result.returncode == 0, "the upgrade finishes", result.stderr)
 
 
 def finish_upgrade_on_refusal(cluster):
@@ -18,10 +25,7 @@ def finish_upgrade_on_refusal(cluster):
         if not command_line.startswith("group recover") or "upgrade finish" not in result.stderr:
             return result
         cluster.try_command = try_command
-        lost_ids = sorted(cluster.nodes.keys() - cluster.list_running_ids())
-        flags = f"--without-nodes {' '.join(map(str, lost_ids))}" if lost_ids else ""
-        result = try_command(f"upgrade finish --yes {flags}")
-        check_promise(result.returncode == 0, "the upgrade finishes", result.stderr)
+        finish_upgrade(cluster)
         return try_command(command_line, *arguments, **options)
 
     cluster.try_command = try_command_with_remedy
@@ -37,7 +41,7 @@ def run_with_pending_upgrade(cluster, test_function):
         releases.select_previous_release(cluster, node_ids)
         initialize(node_count, group_count)
         releases.upgrade_nodes(cluster, node_ids)
-        releases.check_format_version(cluster, 2)
+        releases.check_format_version(cluster, 3)
         if finishes_upgrade:
             cluster.run_command("upgrade finish --yes")
 
@@ -48,7 +52,7 @@ def run_with_pending_upgrade(cluster, test_function):
 
 @mark_slow
 def test_finish_at_node_of_previous_release(cluster):
-    """Node 1 still runs 0.2. Only a control run asks an upgraded node."""
+    """Node 1 still runs 0.3. Only a control run asks an upgraded node."""
     releases.select_previous_release(cluster, [1, 2, 3])
     cluster.initialize(3, 1)
     releases.upgrade_nodes(cluster, [2, 3])
@@ -74,7 +78,7 @@ def test_dry_run_before_catalog_election(cluster):
 def initialize_previous_release(cluster, node_count):
     releases.select_previous_release(cluster, range(1, node_count + 1))
     partition, acknowledged = reboots.initialize_cluster(cluster, node_count)
-    releases.check_format_version(cluster, 2)
+    releases.check_format_version(cluster, 3)
     time.sleep(2)
     return partition, acknowledged
 
@@ -87,11 +91,12 @@ def check_partition(cluster, partition, acknowledged):
 
 
 def recover_groups(cluster, *groups):
-    finish_upgrade_on_refusal(cluster)
+    time.sleep(5)
+    finish_upgrade(cluster)
     for group in groups:
         time.sleep(5)
         cluster.recover_group(group)
-    check_equal(f"format_version={cluster.get_status()['format_version']}", "format_version=3")
+    check_equal(f"format_version={cluster.get_status()['format_version']}", "format_version=4")
 
 
 @mark_slow
@@ -106,20 +111,17 @@ def test_lost_catalog_majority(cluster):
 
 @mark_slow
 def test_lost_group_majority(cluster):
-    """The survivor still runs 0.2, and forwards a dry run to the upgraded catalog."""
+    """The survivor still runs 0.3 when the majority is lost."""
     partition, acknowledged = initialize_previous_release(cluster, 6)
     releases.upgrade_nodes(cluster, [1, 2, 3])
     cluster.kill_nodes([5, 6])
-    time.sleep(5)
-    result = cluster.try_command("group recover 2 --dry-run", node_ids=[4])
-    check_promise("At format version 2" in result.stderr, "the dry run is refused", result)
     releases.restart_with_current_release(cluster, [4])
     recover_groups(cluster, 2)
     check_partition(cluster, partition, acknowledged)
 
 
 def check_return_of_lost_majority(cluster, node_count, *groups):
-    """The lost nodes return after the recovery, with 0.2 except in a control run."""
+    """The lost nodes return after the recovery, with 0.3 except in a control run."""
     partition, acknowledged = initialize_previous_release(cluster, node_count)
     lost_ids = [node_count - 1, node_count]
     cluster.kill_nodes(lost_ids)
@@ -162,7 +164,7 @@ def test_backups_of_previous_release(cluster):
 
 @mark_slow
 def test_recovery_begun_by_previous_release(cluster):
-    """The reconciliation waits for group 3 until all nodes are upgraded, and ends at version 2."""
+    """The reconciliation waits for group 3 until all nodes are upgraded, and ends at version 3."""
 
     def get_running_flag():
         return cluster.call_admin("/v1/recovery").get("running")
@@ -181,7 +183,7 @@ def test_recovery_begun_by_previous_release(cluster):
     releases.restart_with_current_release(cluster, cluster.list_running_ids() + stopped_ids)
     has_ended = poll_until(lambda: get_running_flag() is False, 60)
     check_promise(has_ended, "the recovery ends", cluster.list_problems())
-    releases.check_format_version(cluster, 2)
+    releases.check_format_version(cluster, 3)
     check_partition(cluster, partition, acknowledged)
 
 
@@ -202,7 +204,7 @@ def test_reboot_with_dead_voter(cluster):
 @mark_slow
 @mark_expected_failure
 def test_restore_at_upgrade(cluster):
-    """Node 2 is restored whole before its first start with 0.3, or in a control run after it."""
+    """Node 2 is restored whole before its first start with 0.4, or in a control run after it."""
     releases.select_previous_release(cluster, [1, 2, 3])
     cluster.initialize(3, 1)
     cluster.create_topic("auth")
@@ -232,11 +234,11 @@ def test_restore_at_upgrade(cluster):
     check_equal(f"{lost_count=}", "lost_count=0")
 
 
-def check_upgrade_with_dead_voter(cluster, format_version):
+@mark_slow
+def test_upgrade_with_dead_voter(cluster):
     """Node 1 is upgraded without a reboot while node 3 is dead, except in a control run."""
-    releases.select_previous_release(cluster, [1, 2, 3], format_version)
-    with releases.use_previous_command(format_version):
-        partition, _ = reboots.initialize_cluster(cluster, 3)
+    releases.select_previous_release(cluster, [1, 2, 3])
+    partition, _ = reboots.initialize_cluster(cluster, 3)
     if not cluster.is_control:
         cluster.kill_nodes([3])
     time.sleep(6)
@@ -245,11 +247,22 @@ def check_upgrade_with_dead_voter(cluster, format_version):
 
 
 @mark_slow
-def test_upgrade_with_dead_voter(cluster):
-    check_upgrade_with_dead_voter(cluster, 2)
+def test_node_that_missed_upgrade(cluster):
+    """Node 4 returns with 0.3 after the upgrade. It is reported, and gets no replica."""
 
+    def is_reported():
+        return "Node 4 runs a release" in cluster.try_command("status --problems").stdout
 
-@mark_slow
-@mark_expected_failure
-def test_first_release_with_dead_voter(cluster):
-    check_upgrade_with_dead_voter(cluster, 1)
+    releases.select_previous_release(cluster, range(1, 6))
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4, 5])
+    releases.upgrade_nodes(cluster, [1, 2, 3, 5])
+    cluster.kill_nodes([4])
+    finish_upgrade(cluster)
+    cluster.start_nodes([4])
+    check_promise(poll_until(is_reported, 30), "node 4 is reported", cluster.list_problems())
+    cluster.run_command("node retire 3 --wait --yes", node_ids=[1])
+    check_equal(sorted(cluster.get_group(1)["voters"]), [1, 2, 5])
+    releases.upgrade_nodes(cluster, [4])
+    is_cleared = poll_until(lambda: not is_reported(), 10)
+    check_promise(is_cleared, "the problem ends", cluster.list_problems())

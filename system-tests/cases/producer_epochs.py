@@ -155,7 +155,7 @@ def test_recovery_with_shorter_fsyncs(cluster):
 
 @mark_slow
 def test_faults_in_mixed_cluster(cluster):
-    """Node 3 runs 0.2. Fsyncs take 40 ms during cuts, pauses, moves and kills."""
+    """Node 3 runs 0.3. Fsyncs take 40 ms during cuts, pauses, moves and kills."""
     releases.select_previous_release(cluster, [1, 2, 3])
     cluster.initialize(3, 2)
     releases.upgrade_nodes(cluster, [1, 2])

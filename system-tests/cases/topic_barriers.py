@@ -1,4 +1,4 @@
-"""Extensions and deletions by ID, with missing nodes, ACLs and release 0.2."""
+"""Extensions and deletions by ID, with missing nodes, ACLs and release 0.3."""
 
 import os
 import struct
@@ -72,7 +72,7 @@ def test_pair_starts_after_extension(cluster):
 
 @mark_slow
 def test_mixed_cluster(cluster):
-    """Nodes 1 to 3 hold the catalog on 0.2 and are upgraded later. Nodes 5 and 6 stay on 0.2."""
+    """Nodes 1 to 3 hold the catalog on 0.3 and are upgraded later. Nodes 5 and 6 stay on 0.3."""
     releases.select_previous_release(cluster, range(1, 7))
     cluster.create_separate_partition()
     releases.upgrade_nodes(cluster, [4])

@@ -1,9 +1,6 @@
 """Runs the nodes of a case on an earlier release, and upgrades them."""
 
-import contextlib
-import os
 from pathlib import Path
-from unittest.mock import patch
 
 from harness.network import run_command
 from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
@@ -14,18 +11,7 @@ def get_launcher(format_version):
     return Path(run_command(script, str(format_version)).strip())
 
 
-@contextlib.contextmanager
-def use_previous_command(format_version):
-    """Runs the cluster's commands with that release. Nodes of 0.1 refuse a later `init`."""
-    with (
-        patch("harness.case_cluster.LAUNCHER", get_launcher(format_version)),
-        patch.dict(os.environ),
-    ):
-        del os.environ["FLOTILLA_BUILD"]
-        yield
-
-
-def select_previous_release(cluster, node_ids, format_version=2):
+def select_previous_release(cluster, node_ids, format_version=3):
     """Applies to later starts. FLOTILLA_BUILD would select the jars of this checkout."""
     launcher = get_launcher(format_version)
     for node in map(cluster.get_node, node_ids):

@@ -6,7 +6,6 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
-import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
@@ -117,11 +116,6 @@ public final class AdminClient implements TopicService {
       fetchView(request, this::listStaleProblems, callback);
     } else if (request instanceof AdminRequest.RecoverGroup recover) {
       recoverGroup(recover, callback);
-    } else if (request instanceof AdminRequest.ReinstateNodes && messenger.getFormatVersion() < 2) {
-      callback.accept(
-          new AdminResponse.Failure(
-              AdminResponse.FailureKind.REFUSED,
-              "Reinstating a node needs format version 2; run 'flotilla upgrade finish'"));
     } else if (request instanceof AdminRequest.SetSetting change
         && !change.key().isAvailableAt(messenger.getFormatVersion())) {
       callback.accept(
@@ -132,7 +126,7 @@ public final class AdminClient implements TopicService {
     } else if (request instanceof AdminRequest.ScrubNode scrub) {
       createCaller().runIfSenderWaits(() -> scrubNode(scrub, callback), callback);
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {
-      // The catalog can lack a quorum, because its recovery needs the new version.
+      // The catalog can lack a quorum, because its recovery can need the new version.
       refreshTopics(_ -> upgrades.finishUpgrade(lostNodeIds, createCaller(), callback));
     } else if (request instanceof AdminRequest.ChangeAccess) {
       changeAccess(request, callback);
@@ -238,8 +232,6 @@ public final class AdminClient implements TopicService {
           new AdminResponse.Failure(
               AdminResponse.FailureKind.INVALID_REQUEST,
               "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
-    } else if (messenger.getFormatVersion() < ReplicaSurvey.MIN_FORMAT_VERSION) {
-      callback.accept(ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion()).toFailure());
     } else if (request.group() == CATALOG_GROUP_ID) {
       new CatalogRecoveryClient(cluster, messenger, createCaller(), scheduler, catalogSurvivors)
           .recoverCatalog(request, callback);

@@ -52,7 +52,7 @@ final class StaleStatus {
   /** A group without partitions has no route that names its leader. */
   private void collectLeaders(Messenger messenger, Consumer<AdminResponse.Status> callback) {
     messenger.callAll(
-        messenger.getFormatVersion() >= 3 ? List.copyOf(upNodeIds) : List.of(),
+        List.copyOf(upNodeIds),
         ControlEndpoints.LIST_LEADERSHIPS,
         new Endpoint.Empty(),
         PING_TIMEOUT_NANOS,

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * A node's membership in its cluster: identity, discovery, init, topology and routes. Confined to
  * the node thread, except for {@link #getView}.
  *
- * <p>The node calls {@link #recover}, recovers its own storage, calls {@link #renewDirectoryId} if
- * that storage has lost synced writes, and then calls {@link #start}.
+ * <p>The node calls {@link #recover}, passes the {@link FullStopBarrier}, recovers its own storage,
+ * calls {@link #renewDirectoryId} if that storage has lost synced writes, and then calls {@link
+ * #start}.
  */
 public final class Cluster {
   /** Receives events on the node thread, never before {@link #start} has returned. */
@@ -52,6 +53,7 @@ public final class Cluster {
   private final RouteTable routes = new RouteTable();
   private final GroupClient groupClient;
   private final FormatUpgrade formatUpgrade;
+  private final FullStopBarrier fullStopBarrier;
   private final RouteDistribution routeDistribution;
   private @Nullable InitProposer initProposer;
 
@@ -66,6 +68,7 @@ public final class Cluster {
     this.addresses = addresses;
     this.groupClient = new GroupClient(context.messenger(), context.scheduler(), context.tuning());
     this.formatUpgrade = new FormatUpgrade(context, identity);
+    this.fullStopBarrier = new FullStopBarrier(context, identity, topologies, addresses);
     this.routeDistribution = new RouteDistribution(context, routes, topologies);
     applyTopology(topologies.getTopology());
     topologies.addListener(this::applyTopology);
@@ -223,6 +226,10 @@ public final class Cluster {
 
   public FormatUpgrade getFormatUpgrade() {
     return formatUpgrade;
+  }
+
+  public FullStopBarrier getFullStopBarrier() {
+    return fullStopBarrier;
   }
 
   public GroupClient getGroupClient() {

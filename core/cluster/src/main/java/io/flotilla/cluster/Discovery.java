@@ -292,7 +292,7 @@ final class Discovery {
         requireNonNull(identity.findBootstrapRecord()),
         topologies.getEncoded(),
         List.of(context.options().peerAddress()),
-        messenger.getFormatVersion() < 3 ? 0 : deriveCopyId(),
+        deriveCopyId(),
         () -> {});
   }
 

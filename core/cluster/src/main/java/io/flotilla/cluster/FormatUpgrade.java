@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class FormatUpgrade {
   private record Target(int formatVersion) {}
 
-  /** A release with format version 1 does not answer. */
   public static final Endpoint<Empty, Release> GET_RELEASE =
       Endpoint.create("get-release", Lane.CONTROL, Empty.class, Release.class);
 

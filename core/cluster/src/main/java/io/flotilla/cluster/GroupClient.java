@@ -120,7 +120,7 @@ public final class GroupClient {
         membersByGroup.getOrDefault(forwardingGroupId, List.of()).stream()
             .filter(id -> id != nodeId && id != messenger.getLocalNodeId())
             .toList();
-    if (failedCallCount > 0 && !memberNodeIds.isEmpty() && messenger.getFormatVersion() >= 3) {
+    if (failedCallCount > 0 && !memberNodeIds.isEmpty()) {
       forwarder.forwardCall(
           memberNodeIds.get(failedCallCount % memberNodeIds.size()),
           nodeId,
@@ -248,8 +248,7 @@ public final class GroupClient {
     }
 
     private void forwardIfUnreachable(int memberNodeId, int leaderNodeId) {
-      if (messenger.getFormatVersion() < 3
-          || memberNodeId == messenger.getLocalNodeId()
+      if (memberNodeId == messenger.getLocalNodeId()
           || scheduler.getNanoTime() - nextForwardNanos < 0
           || !unansweredSinceNanos.containsKey(leaderNodeId)
           || !messenger.isSilentFor(leaderNodeId, tuning.resendIntervalNanos())) {

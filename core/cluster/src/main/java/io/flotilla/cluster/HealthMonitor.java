@@ -84,9 +84,7 @@ final class HealthMonitor {
     context
         .messenger()
         .serve(
-            HealthRelay.EXCHANGE,
-            new HealthRelay(context.scheduler(), topologies, context.messenger()::getFormatVersion)
-                ::handleReport);
+            HealthRelay.EXCHANGE, new HealthRelay(context.scheduler(), topologies)::handleReport);
     table.addListener(this::handleRouteChanges);
     context.scheduler().scheduleRepeatedly(HealthRelay.REPORT_INTERVAL_NANOS, this::startRound);
   }
@@ -143,11 +141,10 @@ final class HealthMonitor {
 
   private void finishRound(Map<Integer, Summary> summariesByNode, List<Integer> relayNodeIds) {
     Set<Defect> defects = new LinkedHashSet<>();
-    // Before version 2, the leader can be on a node that sends no reports.
-    if (context.messenger().getFormatVersion() >= 2) {
-      findLeaderlessGroups(summariesByNode, relayNodeIds)
-          .forEach(groupId -> defects.add(Defect.createLeaderless(groupId)));
-    }
+
+    findLeaderlessGroups(summariesByNode, relayNodeIds)
+        .forEach(groupId -> defects.add(Defect.createLeaderless(groupId)));
+
     for (Summary summary : summariesByNode.values()) {
       for (Observation group : summary.degradedGroups()) {
         group

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,15 +57,13 @@ final class HealthRelay {
 
   private final Scheduler scheduler;
   private final TopologyStore topologies;
-  private final IntSupplier formatVersions;
   private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
   private @Nullable Summary summary;
   private long summaryNanos;
 
-  HealthRelay(Scheduler scheduler, TopologyStore topologies, IntSupplier formatVersions) {
+  HealthRelay(Scheduler scheduler, TopologyStore topologies) {
     this.scheduler = scheduler;
     this.topologies = topologies;
-    this.formatVersions = formatVersions;
   }
 
   void handleReport(int nodeId, Report report, Consumer<Summary> responder) {
@@ -102,12 +99,10 @@ final class HealthRelay {
         created.leaderlessGroupIds.add(group.groupId());
       }
     }
-    if (formatVersions.getAsInt() >= 3) {
-      Topologies.listUnretiredNodes(topologies.getTopology()).stream()
-          .map(NodeInfo::nodeId)
-          .filter(nodeId -> !reportsByNode.containsKey(nodeId))
-          .forEach(created.silentNodeIds::add);
-    }
+    Topologies.listUnretiredNodes(topologies.getTopology()).stream()
+        .map(NodeInfo::nodeId)
+        .filter(nodeId -> !reportsByNode.containsKey(nodeId))
+        .forEach(created.silentNodeIds::add);
     return created;
   }
 }

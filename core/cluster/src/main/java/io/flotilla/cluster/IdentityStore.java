@@ -51,7 +51,10 @@ final class IdentityStore {
   private final IoExecutor executor;
   private long clusterId;
   private long directoryId;
-  private int formatVersion = FormatVersion.FIRST;
+
+  /** 0 before the first join, and at version 1. */
+  private int formatVersion;
+
   private int requiredFormatVersion = FormatVersion.FIRST;
   private @Nullable BootstrapRecord bootstrapRecord;
   private InitAcceptor.State initState = InitAcceptor.State.INITIAL;
@@ -103,7 +106,7 @@ final class IdentityStore {
   void saveBootstrapRecord(BootstrapRecord newBootstrapRecord, Runnable onDurable) {
     clusterId = newBootstrapRecord.clusterId();
     bootstrapRecord = newBootstrapRecord;
-    writeDataFile(() -> {});
+    saveFormatVersion(Math.max(formatVersion, FormatVersion.MIN_RUNNING));
     saveInitState(InitAcceptor.State.INITIAL, onDurable);
   }
 
@@ -137,8 +140,7 @@ final class IdentityStore {
   }
 
   private DataIdentity createDataIdentity() {
-    return new DataIdentity(
-        nodeId, directoryId, bootstrapRecord, FormatVersion.toComponent(formatVersion));
+    return new DataIdentity(nodeId, directoryId, bootstrapRecord, formatVersion);
   }
 
   private <T> void write(MirroredFile file, Codec<T> codec, T value, Runnable onDurable) {

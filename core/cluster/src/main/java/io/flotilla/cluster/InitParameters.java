@@ -3,7 +3,6 @@ package io.flotilla.cluster;
 import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
-import io.flotilla.schema.FormatVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,8 +71,8 @@ record InitParameters(
         List.copyOf(voters),
         groupCount,
         replicationFactor,
-        FormatVersion.toComponent(formatVersion),
-        formatVersion >= 2 ? requestId : "");
+        formatVersion,
+        requestId);
   }
 
   boolean matchesBootstrapRecord(BootstrapRecord bootstrapRecord) {

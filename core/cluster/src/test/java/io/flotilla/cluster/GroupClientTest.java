@@ -31,6 +31,7 @@ class GroupClientTest {
   private final Simulation simulation = new Simulation(1);
   private final List<SimulatedMachine> machines = new ArrayList<>();
   private final List<Integer> askedNodeIds = new ArrayList<>();
+  private final List<Integer> leaderCallerIds = new ArrayList<>();
 
   /** The leader according to each node, by node ID. */
   private final int[] leaderNodeIds = new int[6];
@@ -79,7 +80,6 @@ class GroupClientTest {
   @Test
   void memberForwardsCallToUnreachableLeader() {
     Arrays.fill(leaderNodeIds, 1);
-    messengers.forEach(messenger -> messenger.raiseFormatVersion(3));
     messengers.getLast().setAddressFilter(address -> !address.equals(TestCluster.getAddress(1)));
     assertThat(callLeader()).isEqualTo(ACCEPTED);
     assertThat(askedNodeIds).containsOnlyOnce(1);
@@ -89,7 +89,6 @@ class GroupClientTest {
   @Test
   void memberForwardsCallToLeaderWhoseOwnFramesArrive() {
     Arrays.fill(leaderNodeIds, 1);
-    messengers.forEach(messenger -> messenger.raiseFormatVersion(3));
     simulation
         .getNetwork()
         .partitionOneWay(List.of(TestCluster.getAddress(5)), List.of(TestCluster.getAddress(1)));
@@ -107,7 +106,8 @@ class GroupClientTest {
     Arrays.fill(leaderNodeIds, 1);
     responseDelayNanos = MILLISECONDS.toNanos(400);
     assertThat(callLeader()).isEqualTo(ACCEPTED);
-    assertThat(askedNodeIds).containsOnlyOnce(1);
+    // Node 2 forwards one copy, because the link to a silent leader can be down.
+    assertThat(leaderCallerIds).containsExactly(5, 2);
   }
 
   @Test
@@ -135,9 +135,10 @@ class GroupClientTest {
     IntStream.rangeClosed(1, 5).forEach(id -> messenger.setAddress(id, TestCluster.getAddress(id)));
     messenger.serve(
         ENDPOINT,
-        (_, _, responder) -> {
+        (senderNodeId, _, responder) -> {
           askedNodeIds.add(nodeId);
           if (leaderNodeIds[nodeId] == nodeId) {
+            leaderCallerIds.add(senderNodeId);
             process.schedule(responseDelayNanos, () -> responder.accept(ACCEPTED));
           } else {
             responder.accept(new GroupResponse.NotLeader(leaderNodeIds[nodeId]));

@@ -32,8 +32,7 @@ final class GroupExpiry {
         continue;
       }
       GroupRecord.Header header = group.getHeader();
-      if (context.getFormatVersion() >= 2
-          && idleMillis - header.idleMillis() > retentionMillis / IDLE_TIME_WRITE_COUNT) {
+      if (idleMillis - header.idleMillis() > retentionMillis / IDLE_TIME_WRITE_COUNT) {
         store.writeRecord(
             new GroupRecord.Header(
                 header.summary(),

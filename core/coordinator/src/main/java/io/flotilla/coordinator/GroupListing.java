@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * answered before it took over. So its former leader still includes it, by asking the new one.
  */
 final class GroupListing {
-  /** An earlier release does not answer {@link #LIST}. */
-  private static final int MIN_FORMAT_VERSION = 3;
 
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -84,8 +82,7 @@ final class GroupListing {
       callback.accept(GroupResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
       return;
     }
-    boolean coversDelay =
-        duplicatesAllowed && messenger != null && context.getFormatVersion() >= MIN_FORMAT_VERSION;
+    boolean coversDelay = duplicatesAllowed && messenger != null;
     // A listing can have waited for this node, which has forgotten what it led before its start.
     boolean listsAll =
         coversDelay && context.scheduler().getNanoTime() - startNanos < STARTUP_NANOS;
@@ -137,7 +134,7 @@ final class GroupListing {
       collector.handleResponse(null);
     } else if (partition.isRoutedHere()) {
       listLocalGroups(partition, collector::handleResponse);
-    } else if (messenger == null || context.getFormatVersion() < MIN_FORMAT_VERSION) {
+    } else if (messenger == null) {
       callback.accept(GroupResult.createFailure(GroupError.NOT_COORDINATOR));
     } else if (forwardingAllowed) {
       callOrForward(messenger, route, unreachableNodeIds, collector);

@@ -134,7 +134,7 @@ final class GroupStore {
   }
 
   private long getMemoryBytes() {
-    return table.getMemoryBytes(context.getFormatVersion());
+    return table.getMemoryBytes();
   }
 
   private void requestFlush() {

@@ -34,14 +34,9 @@ final class GroupTable {
     return keys.getKeys();
   }
 
-  /**
-   * Returns an estimate of the memory. At format version 1, a release that shares no keys may have
-   * to load the partition.
-   */
-  long getMemoryBytes(int formatVersion) {
-    return formatVersion >= 2
-        ? Math.min(sizeBytes, getBytesWithoutOffsets() + keys.getSizeBytes() + offsetTableBytes)
-        : sizeBytes;
+  /** Returns an estimate of the memory. */
+  long getMemoryBytes() {
+    return Math.min(sizeBytes, getBytesWithoutOffsets() + keys.getSizeBytes() + offsetTableBytes);
   }
 
   /** Returns an upper estimate of the bytes that a compaction writes. */

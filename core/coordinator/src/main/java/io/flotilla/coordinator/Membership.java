@@ -464,6 +464,6 @@ final class Membership {
             new GroupSummary(groupId, phase, generation, protocolType, protocolName, leaderId),
             scheduler.getWallClockMillis(),
             /* idleMillis= */ 0,
-            partitionIdLimit > 0 && context.getFormatVersion() >= 3 ? partitionIdLimit : 0));
+            partitionIdLimit));
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
-import io.flotilla.schema.FormatVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +33,12 @@ final class GroupTableTest {
         .keySet()
         .forEach(groupId -> table.applyRecord(new GroupRecord.GroupRemoval(groupId)));
     assertThat(table.getPartitionKeys()).isEmpty();
-    assertThat(table.getMemoryBytes(FormatVersion.LATEST)).isZero();
+    assertThat(table.getMemoryBytes()).isZero();
     assertThat(table.getEncodedBytes()).isZero();
   }
 
   @Test
-  void sharedKeysSaveMemoryOnlyFromFormatVersion2() {
+  void sharedKeysSaveMemory() {
     for (int index = 0; index < 6400; index++) {
       var key = new PartitionKey(new UUID(0, 0), index % 64);
       table.applyRecord(
@@ -47,8 +46,7 @@ final class GroupTableTest {
               "group-" + index / 64, Map.of(key, new CommittedOffset(1, 1, ""))));
     }
 
-    assertThat(table.getMemoryBytes(1)).isEqualTo(100 * 1024 + 6400 * 128);
-    assertThat(table.getMemoryBytes(2)).isLessThan(100 * 1024 + 6400 * 17);
+    assertThat(table.getMemoryBytes()).isLessThan(100 * 1024 + 6400 * 17);
   }
 
   private void applyRandomRecord(String groupId) {

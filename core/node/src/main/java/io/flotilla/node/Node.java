@@ -16,7 +16,6 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
-import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.coordinator.Coordinator;
 import io.flotilla.coordinator.CoordinatorContext;
 import io.flotilla.node.append.AppendService;
@@ -108,17 +107,10 @@ public final class Node {
         new NodeReporter(context, host, storage.getWal(), cluster.getProcessId(), consumerGroups);
   }
 
-  /**
-   * Recovers the node from its disks, which blocks, and starts it. Called on the node thread. If
-   * the cluster later refuses the node, a task of that thread throws {@link NodeRefusedException}.
-   *
-   * @throws IOException with a message for the operator
-   */
-  public static Node start(NodeOptions options, NodeRuntime processRuntime) throws IOException {
-    NodeTuning tuning = options.tuning();
-    var runtime = new ReservingRuntime(processRuntime, tuning.reservedDiskBytes());
-    Messenger messenger = Messenger.create(options.nodeId(), options.peerAddress(), runtime);
-    Cluster cluster = Cluster.recover(options.createClusterOptions(), runtime, messenger);
+  /** See {@link NodeStarter#startNode}. */
+  static Node start(
+      NodeTuning tuning, ReservingRuntime runtime, Messenger messenger, Cluster cluster)
+      throws IOException {
     SegmentStore store = SegmentStore.open(runtime, tuning.store(), cluster::getClusterId);
     RecoveredStorage storage = RecoveredStorage.recover(runtime, tuning, cluster, store);
 

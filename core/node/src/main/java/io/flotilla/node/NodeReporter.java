@@ -25,7 +25,6 @@ import io.flotilla.raft.StallCause;
 import io.flotilla.schema.Release;
 import io.flotilla.storage.wal.Wal;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -134,23 +133,15 @@ final class NodeReporter {
             context.getDiskSpace().totalBytes(),
             context.getTuning().reservedDiskBytes(),
             syncLatencyNanos,
-            context.getMessenger().getFormatVersion() >= 2 ? Release.CURRENT : null,
-            context.getMessenger().getFormatVersion() >= 2
-                ? coordinator.findNearlyFullPartitions()
-                : Map.of(),
+            Release.CURRENT,
+            coordinator.findNearlyFullPartitions(),
             host.listReplicas().stream().map(this::describeReplica).toList(),
-            context.getMessenger().getFormatVersion() >= 2
-                ? host.getDivergedReplicas().listReplicas()
-                : List.of(),
-            context.getMessenger().getFormatVersion() >= 2
-                && context.getProducerBudget().isExhausted(),
-            context.getMessenger().getFormatVersion() >= 2 ? summarizeTopology() : null,
-            context.getMessenger().getFormatVersion() >= 3
-                ? context.getTuning().catalog().maxHeapBytes()
-                : 0,
-            context.getMessenger().getFormatVersion() >= 3
-                && wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
-            context.getMessenger().getFormatVersion() >= 3 ? stallCause : null);
+            host.getDivergedReplicas().listReplicas(),
+            context.getProducerBudget().isExhausted(),
+            summarizeTopology(),
+            context.getTuning().catalog().maxHeapBytes(),
+            wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
+            stallCause);
     context
         .getGroupClient()
         .call(
@@ -219,9 +210,7 @@ final class NodeReporter {
         usage.storedBytes(),
         usage.remoteBytes(),
         usage.appendsPerSecond(),
-        context.getMessenger().getFormatVersion() >= 3
-            ? SupersededEntries.listCommittedEntries(replica)
-            : List.of());
+        SupersededEntries.listCommittedEntries(replica));
   }
 
   /** An unknown lag does not count as current, so the report is repeated soon. */

@@ -28,10 +28,7 @@ final class LeaderState implements RoleState {
   LeaderState(ReplicaContext context) {
     this.context = context;
     this.replicator = new Replicator(context);
-    long leadershipId =
-        context.output().canEncodeLeadershipId()
-            ? context.random().nextLong(1, Long.MAX_VALUE)
-            : EntryId.NO_LEADERSHIP_ID;
+    long leadershipId = context.random().nextLong(1, Long.MAX_VALUE);
     this.firstIndex = context.appendPayload(new Payload.NoOp(leadershipId));
     this.lastVoterNanos = context.getNowNanos();
     this.commits = new CommitMonitor(context, replicator);

@@ -52,11 +52,6 @@ public interface RaftOutput {
     return true;
   }
 
-  /** Returns whether all members can read an {@link EntryId#leadershipId}. */
-  default boolean canEncodeLeadershipId() {
-    return true;
-  }
-
   /** Returns whether {@code learner} has fsynced all data that the log references. */
   boolean hasCompleteHistory(Member learner);
 }

@@ -11,6 +11,7 @@ import io.flotilla.kafka.KafkaServerOptions;
 import io.flotilla.node.Node;
 import io.flotilla.node.NodeOptions;
 import io.flotilla.node.NodeRefusedException;
+import io.flotilla.node.NodeStarter;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.security.NodeTls;
 import io.flotilla.security.TlsFiles;
@@ -142,7 +143,7 @@ public final class Server implements AutoCloseable {
                 tls,
                 TransportOptions.createDefault(maxHeapBytes)));
     var runtime = addComponent(new ProcessRuntime(nodeThread, transport, dataDisk, stateDisk));
-    Node node = nodeThread.callAndWait(() -> Node.start(createNodeOptions(), runtime));
+    Node node = startNode(nodeThread, runtime);
     components.add(startKafkaServer(tls, nodeThread, node));
     components.add(
         AdminServer.start(
@@ -155,6 +156,18 @@ public final class Server implements AutoCloseable {
         options.getKafkaAddress(),
         options.getPeerAddress(),
         options.getAdminAddress());
+  }
+
+  private Node startNode(NodeThread nodeThread, ProcessRuntime runtime) throws IOException {
+    NodeStarter starter =
+        nodeThread.callAndWait(() -> new NodeStarter(createNodeOptions(), runtime));
+    CompletableFuture<Boolean> startable = new CompletableFuture<>();
+    nodeThread.execute(
+        () ->
+            starter.waitUntilStartable(
+                options.upgradeWithoutNodeIds(), () -> startable.complete(true)));
+    startable.join();
+    return nodeThread.callAndWait(starter::startNode);
   }
 
   private NodeOptions createNodeOptions() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone empty if the fleet has no zones
  * @param tlsFiles turns on TLS, authentication and ACLs on all ports
  * @param insecure permits a listen host other than loopback without TLS and authentication
+ * @param upgradeWithoutNodeIds lost nodes, for which an upgrade with a full stop does not wait
  */
 public record ServerOptions(
     int nodeId,
@@ -34,7 +35,8 @@ public record ServerOptions(
     String zone,
     @Nullable TlsFiles tlsFiles,
     ClientLimits clientLimits,
-    boolean insecure) {
+    boolean insecure,
+    List<Integer> upgradeWithoutNodeIds) {
   public static final String DEFAULT_LISTEN_HOST = "127.0.0.1";
   public static final int DEFAULT_KAFKA_PORT = 9092;
   public static final int DEFAULT_PEER_PORT = 9440;
@@ -137,6 +139,7 @@ public record ServerOptions(
     private ClientLimits clientLimits = ClientLimits.DEFAULT;
     private @Nullable TlsFiles tlsFiles;
     private boolean insecure;
+    private List<Integer> upgradeWithoutNodeIds = List.of();
 
     private Builder(int nodeId, Path dataDirectory) {
       this.nodeId = nodeId;
@@ -198,6 +201,11 @@ public record ServerOptions(
       return this;
     }
 
+    public Builder setUpgradeWithoutNodeIds(List<Integer> nodeIds) {
+      upgradeWithoutNodeIds = List.copyOf(nodeIds);
+      return this;
+    }
+
     public ServerOptions build() {
       String effectiveAdvertisedHost = advertisedHost == null ? listenHost : advertisedHost;
       return new ServerOptions(
@@ -216,7 +224,8 @@ public record ServerOptions(
           zone,
           tlsFiles,
           clientLimits,
-          insecure);
+          insecure,
+          upgradeWithoutNodeIds);
     }
   }
 }

@@ -65,10 +65,9 @@ public final class ClusterRun {
     log = new SimulationLog(simulation, printer);
     random = simulation.getRandom();
     upgraded = random.nextInt(RUNS_PER_UPGRADE) == 0;
-    int earlierVersion =
-        FormatVersion.FIRST + Math.floorMod(seed, FormatVersion.LATEST - FormatVersion.FIRST);
     cluster =
-        new SimulatedCluster(simulation, log, upgraded ? earlierVersion : FormatVersion.LATEST);
+        new SimulatedCluster(
+            simulation, log, upgraded ? FormatVersion.MIN_RUNNING : FormatVersion.LATEST);
     faultFree = random.nextInt(8) == 0;
     retention = drawRetention(random);
     checkers = new Checkers(cluster, faultFree, retention);

@@ -33,9 +33,7 @@ final class AccessRequests {
         .steps()
         .commitCommand(
             new CatalogCommand.ChangeAccess(
-                change,
-                context.steps().getMessenger().getFormatVersion() >= 3,
-                context.steps().getLeadershipId()),
+                change, /* raisesTopicsVersion= */ true, context.steps().getLeadershipId()),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

@@ -169,41 +169,24 @@ public final class Controller {
     if (known == null || !known.info().equals(report.node())) {
       context
           .steps()
-          .propose(
-              new CatalogCommand.RegisterNode(
-                  report.node(), environment.messenger().getFormatVersion() >= 2));
+          .propose(new CatalogCommand.RegisterNode(report.node(), /* keepsRetirement= */ true));
     }
     for (NodeReport.Replica replica : report.replicas()) {
       if (context.isRemoved(replica)) {
-        deleteRemovedReplica(report, replica);
+        context
+            .steps()
+            .deleteReplica(
+                nodeId,
+                new ControlEndpoints.DeleteReplica(
+                    replica.groupId(),
+                    replica.replicaId(),
+                    ControlEndpoints.DeleteReplica.ANY_TERM));
       } else if (replica.leadership() != null) {
         environment.groupClient().setLeaderHint(replica.groupId(), nodeId);
       }
     }
     if (context.nodes().recordReport(report)) {
       requestPass();
-    }
-  }
-
-  /** A lost member can return with an earlier release after the upgrade. */
-  private void deleteRemovedReplica(NodeReport report, NodeReport.Replica replica) {
-    StepExecutor steps = context.steps();
-    int nodeId = report.node().nodeId();
-    var request =
-        new ControlEndpoints.DeleteReplica(
-            replica.groupId(), replica.replicaId(), ControlEndpoints.DeleteReplica.ANY_TERM);
-    if (report.release() == null) {
-      steps.callNode(
-          nodeId,
-          ControlEndpoints.LEGACY_DELETE_REPLICA,
-          new ControlEndpoints.LegacyDeleteReplica(replica.groupId(), replica.replicaId()));
-    }
-    if (report.release() == null || !context.hasOutdatedRelease(nodeId)) {
-      steps.deleteReplica(nodeId, request);
-    } else if (replica.leadership() != null) {
-      // Only a deletion stops a leader on release 0.2. That release cannot read its group's term
-      // history, so followers keep their entries until their nodes are upgraded.
-      steps.callNode(nodeId, ControlEndpoints.DELETE_REPLICA.withoutVersion(), request);
     }
   }
 

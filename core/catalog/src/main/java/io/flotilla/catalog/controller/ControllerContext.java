@@ -150,11 +150,9 @@ record ControllerContext(
     return nodes.getFreeDiskBytes(nodeId);
   }
 
-  /** Before format version 3, nodes report no heap, and this node's stands in for it. */
   @Override
   public long getMaxHeapBytes(int nodeId) {
-    long reportedBytes = nodes.getMaxHeapBytes(nodeId);
-    return reportedBytes == 0 && nodes.hasReported(nodeId) ? tuning.maxHeapBytes() : reportedBytes;
+    return nodes.getMaxHeapBytes(nodeId);
   }
 
   @Override

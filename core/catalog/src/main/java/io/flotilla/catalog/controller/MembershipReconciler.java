@@ -110,7 +110,7 @@ final class MembershipReconciler {
       steps.propose(
           List.of("recreate"),
           new CatalogCommand.RecreateGroup(
-              group.groupId(), nodeIds, steps.getMessenger().getFormatVersion() >= 3));
+              group.groupId(), nodeIds, /* persistsSubstitute= */ true));
     } catch (RefusalException e) {
       LOGGER.debug(
           "Cannot recreate a group yet: groupId={} cause={}", group.groupId(), e.getMessage());
@@ -217,11 +217,8 @@ final class MembershipReconciler {
             .hasQuorum(voter -> !voter.equals(outgoing) && leader.isCurrent(voter))) {
       return;
     }
-    // Release 0.1 does not answer. It would obey its own request also after the voter has caught
-    // up.
-    steps.callNode(
+    steps.deleteReplica(
         outgoing.nodeId(),
-        ControlEndpoints.DELETE_REPLICA,
         new ControlEndpoints.DeleteReplica(group.groupId(), outgoing.replicaId(), leader.term()));
   }
 

@@ -62,9 +62,6 @@ final class NodeMonitor {
   private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
   private final Int2LongMap lastResigningNanos = new Int2LongOpenHashMap();
 
-  /** When the first report of format version 2 arrived. Only such a report names a release. */
-  private @Nullable Long firstReleaseNanos;
-
   NodeMonitor(Scheduler scheduler, long downTimeoutNanos) {
     this.scheduler = scheduler;
     this.downTimeoutNanos = downTimeoutNanos;
@@ -97,9 +94,6 @@ final class NodeMonitor {
     }
     unreachableIds.remove(nodeId);
     absences.handleReport(nodeId);
-    if (firstReleaseNanos == null && report.release() != null) {
-      firstReleaseNanos = now;
-    }
     if (getUsableDiskBytes(nodeId) < 0) {
       fullSinceNanos.putIfAbsent(nodeId, now);
     } else {
@@ -183,21 +177,10 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().release() : null;
   }
 
-  /**
-   * Returns whether the node runs a release that does not support {@code formatVersion}. Release
-   * 0.1 names none in its reports.
-   */
+  /** Returns whether the node runs a release that does not support {@code formatVersion}. */
   boolean hasOutdatedRelease(int nodeId, int formatVersion) {
     Release release = findRelease(nodeId);
-    if (release != null) {
-      return release.formatVersion() < formatVersion;
-    }
-    if (!isUp(nodeId) || firstReleaseNanos == null) {
-      return false;
-    }
-    Contact contact = contacts.get(nodeId);
-    return contact.receivedNanos() - firstReleaseNanos >= downTimeoutNanos
-        && contact.receivedNanos() - contact.upSinceNanos() >= downTimeoutNanos;
+    return release != null && release.formatVersion() < formatVersion;
   }
 
   List<NodeReport.DivergedReplica> listDivergedReplicas(int nodeId) {

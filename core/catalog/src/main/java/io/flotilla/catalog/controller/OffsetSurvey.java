@@ -87,10 +87,6 @@ final class OffsetSurvey {
       Predicate<Recovery.LogBounds> isIncluded,
       Consumer<@Nullable List<AdminResponse.LostOffsets>> callback) {
     Messenger messenger = context.steps().getMessenger();
-    if (messenger.getFormatVersion() < 3) {
-      callback.accept(null);
-      return;
-    }
     List<Integer> nodeIds =
         context.getNodeGroupTable().listNodes().stream()
             .map(CatalogNode::getNodeId)

@@ -13,8 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** Finds the groups that one failure would stop, although all their voters are healthy. */
-record PlacementProblems(
-    NodeGroupTable nodeGroupTable, ProblemCollector problems, int formatVersion) {
+record PlacementProblems(NodeGroupTable nodeGroupTable, ProblemCollector problems) {
   /** The fewest voters that keep a majority when one fails. */
   private static final int MIN_REPLICATION_FACTOR = 3;
 
@@ -23,7 +22,7 @@ record PlacementProblems(
     int replicationFactor = nodeGroupTable.getReplicationFactor();
     if (replicationFactor < MIN_REPLICATION_FACTOR) {
       problems.addProblem(
-          selectKind(ProblemKind.LOW_REPLICATION),
+          ProblemKind.LOW_REPLICATION,
           "The cluster has replication_factor=%d, so the loss of one node %s. Adding nodes adds no copies: that takes a new cluster"
               .formatted(
                   replicationFactor,
@@ -53,7 +52,7 @@ record PlacementProblems(
       Integer otherNodeId = nodeIdsByHost.put(host, voter.nodeId());
       if (otherNodeId != null) {
         problems.addProblem(
-            selectKind(ProblemKind.ZONE_DEPENDENCY),
+            ProblemKind.ZONE_DEPENDENCY,
             "The voters of %s on nodes %d and %d share host '%s', so they fail together. A rebalance separates them if another host has a node"
                 .formatted(
                     NameFormatter.formatGroup(group.groupId()), otherNodeId, voter.nodeId(), host),
@@ -81,7 +80,7 @@ record PlacementProblems(
             .findFirst()
             .orElseThrow();
     problems.addProblem(
-        selectKind(ProblemKind.ZONE_DEPENDENCY),
+        ProblemKind.ZONE_DEPENDENCY,
         "An outage of zone '%s' would leave no quorum in groups %s%s. Spread the voters of each over at least three zones"
             .formatted(
                 zone,
@@ -89,10 +88,5 @@ record PlacementProblems(
                 groupIds.contains(Topology.CATALOG_GROUP_ID) ? " (0 is the catalog)" : ""),
         problems.selectPartitionsOfGroups(new IntOpenHashSet(groupIds)),
         "flotilla node replace %d --with NODE_IN_ANOTHER_ZONE".formatted(voter.nodeId()));
-  }
-
-  /** Version 1 cannot encode {@code kind}, and gets the closest one that it has. */
-  private ProblemKind selectKind(ProblemKind kind) {
-    return formatVersion >= 2 ? kind : ProblemKind.MISSING_VOTER;
   }
 }

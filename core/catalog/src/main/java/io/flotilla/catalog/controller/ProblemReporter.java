@@ -47,8 +47,7 @@ final class ProblemReporter {
             context.getPartitions()::getOwner,
             context.nodes()::isDown,
             this::sumRemainingCopyBytes);
-    new PlacementProblems(context.getNodeGroupTable(), problems, messenger.getFormatVersion())
-        .addProblems();
+    new PlacementProblems(context.getNodeGroupTable(), problems).addProblems();
     addRecoveryProblems(problems);
     addFullDisks(problems);
     context.getNodeGroupTable().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
@@ -88,9 +87,7 @@ final class ProblemReporter {
     if (recovery.isRunning()) {
       problems.addProblem(
           AdminResponse.ProblemKind.RECOVERY_PENDING,
-          messenger.getFormatVersion() >= 2
-              ? "A recovery is reconciling ownership, which needs a leader in every group"
-              : "A recovery that the previous release has begun waits for 'flotilla upgrade finish'",
+          "A recovery is reconciling ownership, which needs a leader in every group",
           partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
           "flotilla status --problems");
     }

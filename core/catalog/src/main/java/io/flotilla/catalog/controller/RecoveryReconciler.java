@@ -47,8 +47,7 @@ final class RecoveryReconciler {
     if (!context.hasNodeStates()) {
       return;
     }
-    // Only the previous release begins a recovery at format version 1, which cannot store a gap.
-    boolean recovering = recovery.isRunning() && messenger.getFormatVersion() >= 2;
+    boolean recovering = recovery.isRunning();
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       if (context.hasRecordedLeader(group)) {
         addVoter(group);
@@ -225,9 +224,7 @@ final class RecoveryReconciler {
     }
     var planner = new OwnershipPlanner(context.state(), inventories, survey);
     Map<Integer, Recovery.Step> raises =
-        messenger.getFormatVersion() >= 3 && !leaderEpochsRaised
-            ? planner.planLeaderEpochRaises()
-            : Map.of();
+        leaderEpochsRaised ? Map.of() : planner.planLeaderEpochRaises();
     if (raises.isEmpty() && closeOutdatedOwners(planner)) {
       onComplete.run();
       return;
@@ -261,8 +258,7 @@ final class RecoveryReconciler {
    * whether there is such a group, whose recovery the reconciliation must then wait for.
    */
   private boolean closeOutdatedOwners(OwnershipPlanner planner) {
-    Map<Integer, List<Integer>> idsByGroup =
-        messenger.getFormatVersion() >= 3 ? planner.findSupersededPartitionIds() : Map.of();
+    Map<Integer, List<Integer>> idsByGroup = planner.findSupersededPartitionIds();
     idsByGroup.forEach(
         (groupId, supersededIds) -> {
           Configuration configuration =

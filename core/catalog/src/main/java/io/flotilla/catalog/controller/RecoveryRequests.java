@@ -64,10 +64,6 @@ final class RecoveryRequests {
 
   void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
-    // A node of an earlier release forwards the request without this check.
-    if (messenger.getFormatVersion() < ReplicaSurvey.MIN_FORMAT_VERSION) {
-      throw ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion());
-    }
     SpecChecks.checkDataGroup(context.state(), request.group());
     long minTerm = context.nodes().getLastLeaderTerm(request.group());
     ReplicaSurvey.surveyNodes(

@@ -25,17 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What all reachable nodes have of one group. It needs no catalog. */
 public final class ReplicaSurvey {
-  /** The lowest format version at which a recovery can begin. */
-  public static final int MIN_FORMAT_VERSION = 3;
 
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
   private final int groupId;
+  private final int formatVersion;
   private final Map<Integer, Recovery.Inspection> inspectionsByNode;
   private final List<Recovery.ReplicaPosition> replicas;
 
-  private ReplicaSurvey(int groupId, Map<Integer, Recovery.Inspection> inspectionsByNode) {
+  private ReplicaSurvey(
+      int groupId, int formatVersion, Map<Integer, Recovery.Inspection> inspectionsByNode) {
     this.groupId = groupId;
+    this.formatVersion = formatVersion;
     this.inspectionsByNode = inspectionsByNode;
     this.replicas =
         inspectionsByNode.values().stream()
@@ -50,7 +51,8 @@ public final class ReplicaSurvey {
         Recovery.INSPECT,
         new Recovery.InspectReplica(groupId),
         TIMEOUT_NANOS,
-        inspections -> callback.accept(new ReplicaSurvey(groupId, inspections)));
+        inspections ->
+            callback.accept(new ReplicaSurvey(groupId, messenger.getFormatVersion(), inspections)));
   }
 
   /** Returns a digest of the survivors, and of the terms and indexes on which a plan depends. */
@@ -70,13 +72,6 @@ public final class ReplicaSurvey {
                 request.planId(),
                 plan.generation(),
                 plan.planId()));
-  }
-
-  public static RefusalException createVersionRefusal(int formatVersion) {
-    return new RefusalException(
-        AdminResponse.FailureKind.REFUSED,
-        "At format version %d, a recovery can delete history that has survived. First restart the running nodes with the new release, and run 'flotilla upgrade finish', or 'flotilla upgrade finish --without-nodes ID...' if nodes are lost"
-            .formatted(formatVersion));
   }
 
   int getGroupId() {
@@ -116,13 +111,13 @@ public final class ReplicaSurvey {
    * @param minTerm a term in which the group had committed an entry before the survey. A quorum
    *     without such an entry was rolled back, and the routes of its leader are outdated.
    * @throws RefusalException if the group can continue without a recovery, or if a replica runs
-   *     below {@link #MIN_FORMAT_VERSION}
+   *     below the cluster's format version
    */
   public Recovery.@Nullable ReplicaPosition findSurvivor(long minTerm) throws RefusalException {
     List<Integer> outdatedIds =
         listNodeIds(
             inspection ->
-                inspection.replica() != null && inspection.formatVersion() < MIN_FORMAT_VERSION);
+                inspection.replica() != null && inspection.formatVersion() < formatVersion);
     if (!outdatedIds.isEmpty()) {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
@@ -130,7 +125,7 @@ public final class ReplicaSurvey {
               .formatted(
                   NameFormatter.formatList(outdatedIds),
                   NameFormatter.formatGroup(groupId),
-                  MIN_FORMAT_VERSION));
+                  formatVersion));
     }
     Recovery.ReplicaPosition best =
         replicas.stream()

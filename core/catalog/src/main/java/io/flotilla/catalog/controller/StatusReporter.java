@@ -123,8 +123,7 @@ final class StatusReporter {
   }
 
   private @Nullable Boolean findRunning(CatalogNode node) {
-    if (getState(node) != AdminResponse.NodeState.MAINTENANCE
-        || context.steps().getMessenger().getFormatVersion() < 3) {
+    if (getState(node) != AdminResponse.NodeState.MAINTENANCE) {
       return null;
     }
     return !nodes.isDown(node.getNodeId());

@@ -74,22 +74,18 @@ final class StepExecutor {
    * but not the random process ID.
    */
   long getLeadershipId() {
-    return getMessenger().getFormatVersion() < 3
-        ? ChangeId.NO_LEADERSHIP_ID
-        : environment.processId() + log.getTerm();
+    return environment.processId() + log.getTerm();
   }
 
   /** Returns the value for {@link GroupRequest.PartitionRequest#generation}. */
   long getGeneration(int groupId) {
     CatalogGroup group = state.getNodeGroupTable().findGroup(groupId);
-    return group == null || getMessenger().getFormatVersion() < 2
-        ? 0
-        : Recovery.getGeneration(group.configuration().index());
+    return group == null ? 0 : Recovery.getGeneration(group.configuration().index());
   }
 
   /** Returns the value for {@link GroupRequest.FencedRequest#fenceEpoch}. */
   int getFenceEpoch() {
-    return getMessenger().getFormatVersion() < 2 ? 0 : state.getRecovery().getFenceEpoch();
+    return state.getRecovery().getFenceEpoch();
   }
 
   void stop() {
@@ -201,12 +197,6 @@ final class StepExecutor {
 
   void deleteReplica(int nodeId, ControlEndpoints.DeleteReplica request) {
     callNode(nodeId, ControlEndpoints.DELETE_REPLICA, request);
-    if (getMessenger().getFormatVersion() < 2) {
-      callNode(
-          nodeId,
-          ControlEndpoints.LEGACY_DELETE_REPLICA,
-          new ControlEndpoints.LegacyDeleteReplica(request.groupId(), request.replicaId()));
-    }
   }
 
   /** Calls a node without a key. */

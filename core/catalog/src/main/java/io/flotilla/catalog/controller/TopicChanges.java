@@ -64,7 +64,7 @@ public final class TopicChanges {
       StepExecutor steps = context.steps();
       steps.commitPartitions(
           new CatalogCommand.ChangeTopics(
-              pending, steps.getMessenger().getFormatVersion() >= 3, steps.getLeadershipId()),
+              pending, /* recordsDeletions= */ true, steps.getLeadershipId()),
           addedCount,
           limit,
           applied ->

@@ -18,17 +18,13 @@ public final class ControlEndpoints {
   public static final Endpoint<CreateReplica, GroupResponse> CREATE_REPLICA =
       Endpoint.create("create-replica", Lane.CONTROL, CreateReplica.class, GroupResponse.class);
 
-  /** Not served by release 0.1. Answers Accepted once the tombstone is durable, or Refused. */
+  /**
+   * Answers Accepted once the tombstone is durable, or Refused. It also stops a lost member that
+   * returns with the previous release after an upgrade.
+   */
   public static final Endpoint<DeleteReplica, GroupResponse> DELETE_REPLICA =
       Endpoint.create(
-          "delete-replica-up-to-term", Lane.CONTROL, DeleteReplica.class, GroupResponse.class);
-
-  /**
-   * Served by every node, and called only on one that can run release 0.1. Answers like the former.
-   */
-  public static final Endpoint<LegacyDeleteReplica, GroupResponse> LEGACY_DELETE_REPLICA =
-      Endpoint.create(
-              "delete-replica", Lane.CONTROL, LegacyDeleteReplica.class, GroupResponse.class)
+              "delete-replica-up-to-term", Lane.CONTROL, DeleteReplica.class, GroupResponse.class)
           .withoutVersion();
 
   /**
@@ -42,13 +38,13 @@ public final class ControlEndpoints {
   public static final Endpoint<StartScrub, ScrubProgress> SCRUB =
       Endpoint.create("scrub", Lane.CONTROL, StartScrub.class, ScrubProgress.class);
 
-  /** Served by every node from format version 2 on. Answers Encoded {@link Topology}. */
+  /** Served by every node. Answers Encoded {@link Topology}. */
   public static final Endpoint<Endpoint.Empty, GroupResponse> GET_TOPOLOGY =
       Endpoint.create("get-topology", Lane.BULK, Endpoint.Empty.class, GroupResponse.class);
 
   public static final Codec<Topology> TOPOLOGY_CODEC = Codec.create(Topology.class);
 
-  /** Asks a node which groups it leads. Needs format version 3. */
+  /** Asks a node which groups it leads. */
   public static final Endpoint<Endpoint.Empty, Leaderships> LIST_LEADERSHIPS =
       Endpoint.create("list-leaderships", Lane.CONTROL, Endpoint.Empty.class, Leaderships.class);
 
@@ -88,10 +84,4 @@ public final class ControlEndpoints {
     /** The {@code maxTerm} of a replica whose removal, or whose group's deletion, is committed. */
     public static final long ANY_TERM = Long.MAX_VALUE;
   }
-
-  /**
-   * The {@link DeleteReplica} of release 0.1. It does not show whether it is outdated, so it is
-   * refused for a replica that can be an intact voter.
-   */
-  public record LegacyDeleteReplica(int groupId, long replicaId) {}
 }

@@ -19,9 +19,8 @@ public sealed interface GroupRequest {
   /** A request about the partitions of a data group. */
   sealed interface PartitionRequest extends GroupRequest {
     /**
-     * Returns the group's generation according to the catalog, or 0 at format version 1. A leader
-     * of a lower generation was elected by lost members, and answers {@link
-     * GroupResponse.NotLeader}.
+     * Returns the group's generation according to the catalog. A leader of a lower generation was
+     * elected by lost members, and answers {@link GroupResponse.NotLeader}.
      */
     long generation();
   }
@@ -29,8 +28,8 @@ public sealed interface GroupRequest {
   /** A request that changes partitions without naming an ownership epoch. */
   sealed interface FencedRequest extends PartitionRequest {
     /**
-     * Returns the catalog's fence epoch, or 0 at format version 1. A leader with a higher one
-     * answers {@link GroupResponse.Refused}: the request is delayed, or from a lost catalog.
+     * Returns the catalog's fence epoch. A leader with a higher one answers {@link
+     * GroupResponse.Refused}: the request is delayed, or from a lost catalog.
      */
     int fenceEpoch();
   }

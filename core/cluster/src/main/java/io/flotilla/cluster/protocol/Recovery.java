@@ -29,21 +29,21 @@ public final class Recovery {
   public static final Endpoint<RecoverReplica, GroupResponse> RECOVER =
       Endpoint.create("recover-replica", Lane.BULK, RecoverReplica.class, GroupResponse.class);
 
-  /** Served by every node that supports format version 2. */
+  /** Served by every node. */
   public static final Endpoint<SegmentQueries, StoredPrefixes> FIND_SEGMENTS =
       Endpoint.create("find-segments", Lane.BULK, SegmentQueries.class, StoredPrefixes.class);
 
-  /** Served by every node that supports format version 3. Answers Accepted. */
+  /** Served by every node. Answers Accepted. */
   public static final Endpoint<CloseReplica, GroupResponse> CLOSE =
       Endpoint.create("close-replica", Lane.CONTROL, CloseReplica.class, GroupResponse.class);
 
-  /** Served by every node that supports format version 3. */
+  /** Served by every node. */
   public static final Endpoint<Endpoint.Empty, NodeOffsets> LIST_OFFSETS =
       Endpoint.create("list-stored-offsets", Lane.BULK, Endpoint.Empty.class, NodeOffsets.class);
 
   /**
-   * Served by every node that supports format version 3. Answers Accepted if a quorum still follows
-   * the node's replica in that term.
+   * Served by every node. Answers Accepted if a quorum still follows the node's replica in that
+   * term.
    */
   public static final Endpoint<ConfirmTerm, GroupResponse> CONFIRM_TERM =
       Endpoint.create("confirm-term", Lane.CONTROL, ConfirmTerm.class, GroupResponse.class);

@@ -44,6 +44,7 @@ public final class Messenger implements Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
   private static final int HEADER_BYTES = 28;
   private static final int ANY_NODE = 0;
+  private static final int MAX_LOGGED_ADDRESS_COUNT = 1000;
 
   /** Serves one endpoint. */
   public interface Handler<Q, R> {
@@ -60,7 +61,7 @@ public final class Messenger implements Transport.Listener {
   private record Service<Q, R>(Endpoint<Q, R> endpoint, Handler<Q, R> handler, boolean discovery) {}
 
   private record PendingCall<R>(
-      String address, Codec<R> codec, Callback<R> callback, Scheduler.Timer timer) {}
+      String address, Endpoint<?, R> endpoint, Callback<R> callback, Scheduler.Timer timer) {}
 
   private final int localNodeId;
   private final String localAddress;
@@ -72,9 +73,10 @@ public final class Messenger implements Transport.Listener {
   private final Int2LongMap lastResponseNanos = new Int2LongOpenHashMap();
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
+  private final Set<String> outdatedAddresses = new HashSet<>();
   private Predicate<String> addressFilter = _ -> true;
   private long clusterId = NO_CLUSTER;
-  private int formatVersion = FormatVersion.FIRST;
+  private int formatVersion = FormatVersion.MIN_RUNNING;
   private long nextCallId;
 
   private Messenger(int localNodeId, String localAddress, NodeRuntime runtime) {
@@ -233,8 +235,9 @@ public final class Messenger implements Transport.Listener {
       return;
     }
     ByteBuffer source = ByteBuffer.wrap(frame);
+    long senderClusterId = source.getLong();
     boolean sameCluster =
-        source.getLong() == clusterId
+        senderClusterId == clusterId
             && clusterId != NO_CLUSTER
             && addressFilter.test(senderAddress);
     int senderNodeId = source.getInt();
@@ -242,6 +245,12 @@ public final class Messenger implements Transport.Listener {
     Service<?, ?> service = services.get(source.getInt());
     long callId = source.getLong();
     if (recipientNodeId != localNodeId && recipientNodeId != ANY_NODE) {
+      return;
+    }
+    if (senderClusterId != NO_CLUSTER
+        && Codec.peekVersion(source) < FormatVersion.MIN_RUNNING
+        && !acceptsAnyVersion(service, callId)) {
+      logOutdatedPeer(senderAddress, Codec.peekVersion(source));
       return;
     }
     if (sameCluster) {
@@ -276,6 +285,24 @@ public final class Messenger implements Transport.Listener {
     }
   }
 
+  private boolean acceptsAnyVersion(@Nullable Service<?, ?> service, long callId) {
+    if (callId < 0) {
+      PendingCall<?> call = pendingCalls.get(-callId);
+      return call != null && call.endpoint.unversioned();
+    }
+    return service == null || service.discovery || service.endpoint.unversioned();
+  }
+
+  private void logOutdatedPeer(String address, int peerFormatVersion) {
+    if (outdatedAddresses.size() < MAX_LOGGED_ADDRESS_COUNT && outdatedAddresses.add(address)) {
+      LOGGER.error(
+          "Ignoring the node at {}, which runs at format version {}, below this release's minimum of {}. Stop all such nodes, and then start them with this release.",
+          address,
+          peerFormatVersion,
+          FormatVersion.MIN_RUNNING);
+    }
+  }
+
   private void register(Service<?, ?> service) {
     if (services.put(service.endpoint.name().hashCode(), service) != null) {
       throw new InvariantViolationError("Duplicate endpoint: name=" + service.endpoint.name());
@@ -291,12 +318,13 @@ public final class Messenger implements Transport.Listener {
       Callback<R> callback) {
     long callId = nextCallId++;
     Scheduler.Timer timer = scheduler.schedule(timeoutNanos, () -> failCall(callId));
-    pendingCalls.put(callId, new PendingCall<>(address, endpoint.responseCodec(), callback, timer));
+    pendingCalls.put(callId, new PendingCall<>(address, endpoint, callback, timer));
     sendFrame(address, nodeId, endpoint, callId, encodeRequest(endpoint, request));
   }
 
   private <Q> byte[] encodeRequest(Endpoint<Q, ?> endpoint, Q request) {
-    int minVersion = endpoint.unversioned() ? FormatVersion.FIRST : formatVersion;
+    int minVersion =
+        endpoint.unversioned() || clusterId == NO_CLUSTER ? FormatVersion.FIRST : formatVersion;
     return endpoint.requestCodec().encode(request, HEADER_BYTES, minVersion);
   }
 
@@ -310,7 +338,7 @@ public final class Messenger implements Transport.Listener {
 
   private static <R> void completeCall(PendingCall<R> call, ByteBuffer source) {
     call.timer.cancel();
-    call.callback.handleResponse(decodeOrLog(call.codec, call.address, source));
+    call.callback.handleResponse(decodeOrLog(call.endpoint.responseCodec(), call.address, source));
   }
 
   private <Q, R> void dispatchRequest(

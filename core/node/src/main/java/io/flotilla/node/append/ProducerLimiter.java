@@ -169,9 +169,7 @@ public final class ProducerLimiter {
     admittedRowCount += movedRowCount;
     unappliedMovedRowCount += movedRowCount;
     Messenger messenger = context.getMessenger();
-    if (movedRowCount == 0
-        || rowCount + admittedRowCount <= limits.maxRowCount()
-        || messenger.getFormatVersion() < 3) {
+    if (movedRowCount == 0 || rowCount + admittedRowCount <= limits.maxRowCount()) {
       onAdmitted.run();
       return;
     }

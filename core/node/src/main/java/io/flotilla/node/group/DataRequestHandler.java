@@ -59,9 +59,7 @@ public final class DataRequestHandler {
       return;
     }
     int fenceEpoch = group.getState().getRecovery().getFenceEpoch();
-    if (request instanceof GroupRequest.FencedRequest fenced
-        && fenced.fenceEpoch() < fenceEpoch
-        && group.getContext().getMessenger().getFormatVersion() >= 2) {
+    if (request instanceof GroupRequest.FencedRequest fenced && fenced.fenceEpoch() < fenceEpoch) {
       responder.accept(
           new GroupResponse.Refused(
               "The request precedes a recovery: fenceEpoch=%d groupFenceEpoch=%d"
@@ -77,14 +75,14 @@ public final class DataRequestHandler {
               new GroupCommand.CreatePartitions(
                   create.partitionIds(),
                   chooseFirstLeaderEpoch(group.getContext(), create),
-                  group.getContext().getMessenger().getFormatVersion() >= 2),
+                  /* timestampsValidated= */ true),
               GroupResponse.Accepted::new,
               responder);
       case GroupRequest.DeletePartitions delete ->
           commitCommand(
               group,
               new GroupCommand.DeletePartitions(
-                  delete.partitionIds(), group.getContext().getMessenger().getFormatVersion() >= 2),
+                  delete.partitionIds(), /* recordsLeaderEpoch= */ true),
               () -> describeDeletion(group.getState()),
               responder);
       case GroupRequest.StartMoves start ->
@@ -114,8 +112,7 @@ public final class DataRequestHandler {
       case GroupRequest.ResumePartitions resume ->
           commitCommand(
               group,
-              new GroupCommand.ResumePartitions(
-                  resume.partitionIds(), group.getContext().getMessenger().getFormatVersion() >= 2),
+              new GroupCommand.ResumePartitions(resume.partitionIds(), /* beginsBranch= */ true),
               GroupResponse.Accepted::new,
               responder);
       case GroupRequest.DescribePartitions _ ->
@@ -342,14 +339,9 @@ public final class DataRequestHandler {
         : new GroupResponse.Deleted(state.getFirstLeaderEpoch());
   }
 
-  /**
-   * At format version 1, every partition starts in epoch 0. Only the routes know the epochs of
-   * partitions that were deleted at that version.
-   */
+  /** Only the routes know the epochs of partitions that were deleted at format version 1. */
   private static int chooseFirstLeaderEpoch(
       NodeContext context, GroupRequest.CreatePartitions request) {
-    return context.getMessenger().getFormatVersion() >= 2
-        ? Math.max(request.firstLeaderEpoch(), context.getRoutes().getHighestLeaderEpoch() + 1)
-        : 0;
+    return Math.max(request.firstLeaderEpoch(), context.getRoutes().getHighestLeaderEpoch() + 1);
   }
 }

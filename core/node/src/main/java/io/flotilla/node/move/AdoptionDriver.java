@@ -215,9 +215,7 @@ public final class AdoptionDriver {
   }
 
   private GroupCommand createReleaseCommand(List<PartitionEpoch> copies) {
-    return context.getMessenger().getFormatVersion() < 2
-        ? new GroupCommand.ReleaseRange(copies, /* senderEpoch= */ 0, /* fenceEpoch= */ 0)
-        : new GroupCommand.ReleaseRange(
-            copies, state.getHighestKnownEpoch(copies), state.getRecovery().getFenceEpoch());
+    return new GroupCommand.ReleaseRange(
+        copies, state.getHighestKnownEpoch(copies), state.getRecovery().getFenceEpoch());
   }
 }

@@ -124,9 +124,7 @@ public final class HandoffDriver {
           // The response follows a commit, so the destination has just shown a quorum.
           replica.propose(
               new GroupCommand.Seal(
-                      destinationGroupId,
-                      result.preparedMoves(),
-                      context.getMessenger().getFormatVersion() >= 2)
+                      destinationGroupId, result.preparedMoves(), /* recordsBounds= */ true)
                   .encode(),
               _ -> prepareNextBatch(destinationGroupId));
         });

@@ -114,10 +114,7 @@ final class CatchUp {
       return null;
     }
     long rate = (long) source.getGroup().getUsage().bytesPerSecond();
-    long producerRowCount =
-        context.getMessenger().getFormatVersion() >= 3
-            ? context.getProducerBudget().getRowCount(request.groupId)
-            : 0;
+    long producerRowCount = context.getProducerBudget().getRowCount(request.groupId);
     LongConsumer extendLogTail =
         request.withSnapshot
             ? sizeBytes -> host.getLogTailBudget().extendLogTail(source, receiver, sizeBytes)

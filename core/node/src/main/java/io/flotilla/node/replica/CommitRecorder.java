@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Records which entries a replica knows to be committed, so that it can detect their contradiction
- * after a restart too, and so that its peers can detect it in a snapshot. Needs format version 2.
+ * after a restart too, and so that its peers can detect it in a snapshot.
  */
 final class CommitRecorder {
   private final NodeContext context;
@@ -24,9 +24,9 @@ final class CommitRecorder {
     recordedIndex = Math.max(manifest.commitIndex(), manifest.raftState().snapshotIndex());
   }
 
-  /** Returns the {@link TermHistory#termEnds} of the applied log, as far as they can be encoded. */
+  /** Returns the {@link TermHistory#termEnds} of the applied log. */
   List<EntryId> listTermEnds() {
-    return isEnabled() ? termEnds : List.of();
+    return termEnds;
   }
 
   void setTermEnds(List<EntryId> snapshotTermEnds) {
@@ -39,12 +39,12 @@ final class CommitRecorder {
 
   /** Returns the commit index that a manifest must carry to replace the present WAL records. */
   long getRecordedIndex() {
-    return isEnabled() ? recordedIndex : 0;
+    return recordedIndex;
   }
 
   /** Adds {@code commitIndex} to the next write of the WAL. */
   void recordCommit(long commitIndex) {
-    if (commitIndex > recordedIndex && isEnabled()) {
+    if (commitIndex > recordedIndex) {
       recordedIndex = commitIndex;
       recordedSinceMaintenance = true;
       log.appendRecord(new WalRecord.Commit(replicaId, commitIndex));
@@ -57,9 +57,5 @@ final class CommitRecorder {
       recordCommit(commitIndex);
     }
     recordedSinceMaintenance = false;
-  }
-
-  private boolean isEnabled() {
-    return context.getMessenger().getFormatVersion() >= 2;
   }
 }

@@ -51,13 +51,12 @@ final class GapSearch {
         .serve(LIST_GAPS, (_, query, responder) -> responder.accept(listGaps(query)));
   }
 
-  /** Below format version 3, the other nodes can run a release that does not answer. */
   void compareWithGaps(Replica replica, Consumer<Result> callback) {
     List<SegmentInfo> segments =
         SegmentReferences.listNamedSegments(replica).stream()
             .filter(segment -> context.getStore().getLength(segment.id()) > 0)
             .toList();
-    if (segments.isEmpty() || context.getMessenger().getFormatVersion() < 3) {
+    if (segments.isEmpty()) {
       callback.accept(Result.NO_OVERLAP);
       return;
     }

@@ -50,9 +50,7 @@ final class QuorumWaitMonitor {
               responder.accept(
                   new QuorumStatus(
                       replica != null && isWaitingFor(senderNodeId, replica.getStatus()),
-                      replica != null && context.getMessenger().getFormatVersion() >= 3
-                          ? replica.getRaft().getLastIndex()
-                          : 0));
+                      replica != null ? replica.getRaft().getLastIndex() : 0));
             });
   }
 

@@ -208,7 +208,6 @@ public final class RebuildMonitor {
   private void releaseGroup(int groupId) {
     if (groupId == Topology.CATALOG_GROUP_ID
         || !quarantinedReplicas.listGroupIds().contains(groupId)
-        || context.getMessenger().getFormatVersion() < 2
         || context.isGroupDeleted(groupId)) {
       finishRelease(groupId);
       return;

@@ -8,7 +8,6 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.EntryId;
 import java.util.Collection;
 import java.util.HashSet;
@@ -51,11 +50,6 @@ public final class RemovalCheck {
         .serve(
             ControlEndpoints.DELETE_REPLICA,
             (_, request, responder) -> handleDeletion(request, responder));
-    context
-        .getMessenger()
-        .serve(
-            ControlEndpoints.LEGACY_DELETE_REPLICA,
-            (_, request, responder) -> handleLegacyDeletion(request, responder));
   }
 
   /**
@@ -71,31 +65,6 @@ public final class RemovalCheck {
         && !host.getDivergedReplicas().isExporting(groupId)) {
       checkReplica(replica, deletion);
     }
-  }
-
-  private void handleLegacyDeletion(
-      ControlEndpoints.LegacyDeleteReplica request, Consumer<GroupResponse> responder) {
-    Replica replica = host.findReplica(request.groupId());
-    if (replica != null && canBeIntactVoter(replica)) {
-      responder.accept(
-          new GroupResponse.Refused("The replica can be an intact voter: " + replica.getMember()));
-    } else {
-      handleDeletion(
-          new ControlEndpoints.DeleteReplica(
-              request.groupId(), request.replicaId(), ControlEndpoints.DeleteReplica.ANY_TERM),
-          responder);
-    }
-  }
-
-  /** A regressed replica is of unknown age until it has caught up, also after a restart. */
-  private boolean canBeIntactVoter(Replica replica) {
-    int groupId = replica.getGroupId();
-    return host.getDiskVerifier().getStatus(groupId, replica.getMember()) != DiskStatus.UNKNOWN_AGE
-        && context.getTopology().groups().stream()
-            .anyMatch(
-                group ->
-                    group.groupId() == groupId
-                        && group.voterNodeIds().contains(context.getNodeId()));
   }
 
   private void handleDeletion(
@@ -118,7 +87,6 @@ public final class RemovalCheck {
 
   private boolean isUnawareOfRemoval(Replica replica, ControlEndpoints.DeleteReplica request) {
     return request.maxTerm() == ControlEndpoints.DeleteReplica.ANY_TERM
-        && context.getMessenger().getFormatVersion() >= 2
         && replica.getGroupId() != Topology.CATALOG_GROUP_ID
         && replica.getMember().replicaId() <= request.replicaId()
         && replica.getAppliedIndex() > 0

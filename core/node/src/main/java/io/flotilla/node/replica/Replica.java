@@ -530,11 +530,6 @@ public final class Replica implements ReplicatedLog {
     }
 
     @Override
-    public boolean canEncodeLeadershipId() {
-      return context.getMessenger().getFormatVersion() >= 3;
-    }
-
-    @Override
     public boolean hasCompleteHistory(Member learner) {
       return learner.equals(learnerWithCompleteHistory);
     }

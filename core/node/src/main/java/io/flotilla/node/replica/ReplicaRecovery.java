@@ -18,7 +18,6 @@ import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
-import io.flotilla.schema.FormatVersion;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +104,7 @@ public final class ReplicaRecovery {
                   && !isDamagedOnlyVoter(replica));
     }
     return new Recovery.Inspection(
-        cluster.getTopology().version(),
-        position,
-        FormatVersion.toComponent(context.getMessenger().getFormatVersion()));
+        cluster.getTopology().version(), position, context.getMessenger().getFormatVersion());
   }
 
   private void confirmTerm(Recovery.ConfirmTerm request, Consumer<GroupResponse> responder) {
@@ -200,8 +197,8 @@ public final class ReplicaRecovery {
   }
 
   /**
-   * A delayed request must not restart a catalog that has had a leader since. Release 0.1 sends
-   * neither component, and without a fence epoch, lost and later appends would share a branch.
+   * A delayed request must not restart a catalog that has had a leader since. Without a fence
+   * epoch, lost and later appends would share a branch.
    */
   private boolean isOutdated(Recovery.RecoverReplica request) {
     if (request.groupId() != CATALOG_GROUP_ID) {

@@ -18,8 +18,7 @@ import java.util.function.Supplier;
 /**
  * Advances the {@link AppendAges} of a group's partitions. Every replica measures the time since it
  * applied the last step, so an election loses none. Each replica also counts ages in memory, with
- * every step of the clock: format version 1 cannot store them, and the replicated steps can be too
- * long for a later limit.
+ * every step of the clock, because the replicated steps can be too long for a later limit.
  */
 public final class AgeDriver {
   /** Also applies without an age limit, so that a later limit covers the earlier records. */
@@ -65,9 +64,7 @@ public final class AgeDriver {
   /** Called periodically on every replica. */
   public void advanceAges() {
     advanceLocalAges();
-    if (context.getMessenger().getFormatVersion() >= 2) {
-      proposeStep();
-    }
+    proposeStep();
   }
 
   private void proposeStep() {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 final class FrameLayoutTest {
   private record Message(int number) {}
 
-  private record ExtendedMessage(@Since(2) int number) {}
+  private record ExtendedMessage(@Since(4) int number) {}
 
   private static final Endpoint<Message, Endpoint.Empty> ENDPOINT =
       Endpoint.createOneWay("ab", Lane.CONTROL, Message.class);
@@ -39,10 +39,11 @@ final class FrameLayoutTest {
     Messenger messenger = createMessenger(1);
     messenger.setAddress(2, "b:1");
     messenger.send(2, ENDPOINT, new Message(7));
-    messenger.raiseFormatVersion(2);
+    messenger.raiseFormatVersion(4);
     messenger.send(2, ENDPOINT, new Message(7));
     assertThat(frames)
-        .containsExactly(HEADER + "00000007", HEADER + "f1464c5456a59c02" + "00000007");
+        .containsExactly(
+            HEADER + "f1464c5456a59c03" + "00000007", HEADER + "f1464c5456a59c04" + "00000007");
   }
 
   @Test
@@ -54,7 +55,7 @@ final class FrameLayoutTest {
     messenger.setAddress(2, "b:1");
     messenger.send(2, endpoint, new ExtendedMessage(7));
     assertThat(frames).isEmpty();
-    messenger.raiseFormatVersion(2);
+    messenger.raiseFormatVersion(4);
     messenger.send(2, endpoint, new ExtendedMessage(7));
     assertThat(frames).hasSize(1);
   }
@@ -66,14 +67,16 @@ final class FrameLayoutTest {
     messenger.serve(ENDPOINT, (_, _, _) -> versions.add(messenger.getFormatVersion()));
     for (String start :
         List.of(
-            "01" + HEADER.substring(2) + "f1464c5456a59c02",
+            "01" + HEADER.substring(2) + "f1464c5456a59c04",
             HEADER + "f1464c5456a59c63",
             HEADER,
             HEADER + "f1464c5456a59c02",
-            HEADER)) {
+            HEADER + "f1464c5456a59c03",
+            HEADER + "f1464c5456a59c04",
+            HEADER + "f1464c5456a59c03")) {
       messenger.handleFrame("b:1", HexFormat.of().parseHex(start + "00000007"));
     }
-    assertThat(versions).containsExactly(1, 2, 2);
+    assertThat(versions).containsExactly(3, 4, 4);
   }
 
   private Messenger createMessenger(int nodeId) {

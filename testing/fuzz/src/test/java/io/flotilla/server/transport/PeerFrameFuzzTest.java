@@ -22,14 +22,14 @@ class PeerFrameFuzzTest {
 
   static Stream<byte[]> listSeeds() {
     byte[] message =
-        ControlEndpoints.LEGACY_DELETE_REPLICA
+        ControlEndpoints.DELETE_REPLICA
             .requestCodec()
-            .encode(new ControlEndpoints.LegacyDeleteReplica(1, 2), 28);
+            .encode(new ControlEndpoints.DeleteReplica(1, 2, 3), 28);
     ByteBuffer.wrap(message)
         .putLong(CLUSTER_ID)
         .putInt(2)
         .putInt(1)
-        .putInt(ControlEndpoints.LEGACY_DELETE_REPLICA.name().hashCode())
+        .putInt(ControlEndpoints.DELETE_REPLICA.name().hashCode())
         .putLong(5);
     return Stream.of(Handshake.encodeFrame("host:1"), Handshake.encodeFrame("[::1]:9440"), message)
         .flatMap(frame -> Stream.of(frame, encodeStream(frame)));
@@ -61,7 +61,7 @@ class PeerFrameFuzzTest {
         Messenger.create(1, "host:1", new Simulation(1).createMachine("host:1").startProcess());
     messenger.setClusterId(CLUSTER_ID);
     messenger.serve(
-        ControlEndpoints.LEGACY_DELETE_REPLICA,
+        ControlEndpoints.DELETE_REPLICA,
         (_, _, _) -> assertThat(ByteBuffer.wrap(frame).getLong()).isEqualTo(CLUSTER_ID));
     messenger.handleFrame("host:2", frame);
   }

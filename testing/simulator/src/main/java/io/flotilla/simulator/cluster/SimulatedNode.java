@@ -3,6 +3,7 @@ package io.flotilla.simulator.cluster;
 import io.flotilla.node.Node;
 import io.flotilla.node.NodeOptions;
 import io.flotilla.node.NodeRefusedException;
+import io.flotilla.node.NodeStarter;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftStatus;
@@ -213,7 +214,7 @@ public final class SimulatedNode {
             cluster.getTuning());
     process.setExceptionHandler(this::handleException);
     process.setSendListener(frame -> cluster.handleSend(this, frame));
-    node = process.runBlocking(() -> Node.start(options, process));
+    node = process.runBlocking(() -> new NodeStarter(options, process).startNode());
   }
 
   /**

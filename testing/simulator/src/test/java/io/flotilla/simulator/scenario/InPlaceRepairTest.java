@@ -21,7 +21,7 @@ final class InPlaceRepairTest extends ScenarioBase {
 
   @Override
   int getFormatVersion() {
-    return FormatVersion.FIRST;
+    return FormatVersion.MIN_RUNNING;
   }
 
   @ParameterizedTest(name = "upgraded={0}")
@@ -31,16 +31,10 @@ final class InPlaceRepairTest extends ScenarioBase {
     SimulatedNode leader = cluster.waitForLeader(SOURCE);
     SimulatedNode restored = cluster.listVoters(SOURCE).getLast();
     List<PeerFrames.Frame> deletions =
-        frames.dropFrames(
-            frame ->
-                frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name())
-                    || frame.hasEndpoint(ControlEndpoints.LEGACY_DELETE_REPLICA.name()));
+        frames.dropFrames(frame -> frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name()));
     rollBackDisk(restored);
     cluster.waitUntil(() -> !deletions.isEmpty());
     cluster.runFor(ofMillis(100));
-    assertThat(deletions)
-        .noneMatch(frame -> frame.hasEndpoint(ControlEndpoints.LEGACY_DELETE_REPLICA.name()));
-    Member regressed = ScenarioCluster.findReplica(restored, SOURCE).getMember();
     restored.getMachine().crashProcess();
     leader.getMachine().crashProcess();
     cluster.startNode(leader);
@@ -54,24 +48,9 @@ final class InPlaceRepairTest extends ScenarioBase {
 
     frames.stopDropping();
     frames.replayFrames(deletions);
-    sendLegacyDeletion(restored, regressed);
     cluster.runFor(ofSeconds(10));
 
     assertThat(cluster.getConfiguration(SOURCE).listMembers()).isEqualTo(expected);
-  }
-
-  @Test
-  void requestOfPreviousReleaseDeletesRegressedVoter() {
-    SimulatedNode restored = cluster.listVoters(SOURCE).getLast();
-    Member regressed = ScenarioCluster.findReplica(restored, SOURCE).getMember();
-    frames.dropFrames(frame -> frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name()));
-
-    rollBackDisk(restored);
-    cluster.runFor(ofSeconds(1));
-    sendLegacyDeletion(restored, regressed);
-
-    cluster.waitUntil(() -> !cluster.listVoterMembers(SOURCE).contains(regressed));
-    assertThat(cluster.listVoters(SOURCE)).contains(restored);
   }
 
   @Test
@@ -115,14 +94,6 @@ final class InPlaceRepairTest extends ScenarioBase {
     cluster.waitUntil(() -> !leader.getAppliedConfiguration().learners().isEmpty());
     frames.stopDropping();
     return lateNode;
-  }
-
-  /** Sends the request of a controller that runs release 0.1. */
-  private void sendLegacyDeletion(SimulatedNode node, Member member) {
-    cluster.callNode(
-        node,
-        ControlEndpoints.LEGACY_DELETE_REPLICA,
-        new ControlEndpoints.LegacyDeleteReplica(SOURCE, member.replicaId()));
   }
 
   private void rollBackDisk(SimulatedNode node) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes crash with the longest WAL that they accept, because no checkpoint has finished. */
 @ParameterizedClass(name = "formatVersion={0}")
-@ValueSource(ints = {FormatVersion.FIRST, FormatVersion.LATEST})
+@ValueSource(ints = {FormatVersion.MIN_RUNNING, FormatVersion.LATEST})
 final class LongReplayTest {
   @Parameter int formatVersion;
 

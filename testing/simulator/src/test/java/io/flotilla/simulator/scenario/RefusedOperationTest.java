@@ -20,15 +20,11 @@ class RefusedOperationTest extends ScenarioBase {
     cluster.executeAdminRequest(REQUEST, AdminResponse.Submitted.class);
   }
 
-  /** An expected failure below format version 3, where no fence binds a request to one leader. */
   @Test
-  void duplicateAtNewLeaderStartsOperationOnlyWithoutFences() {
+  void duplicateAtNewLeaderStartsNoOperation() {
     Runnable election =
         () -> cluster.transferLeadership(CATALOG, cluster.listVoters(CATALOG).getLast());
-    boolean hasFences = getFormatVersion() >= 3;
-    int operationCount = countOperationsOfDuplicate(election);
-    ExpectedFailure.abortIfPromiseHeld(!hasFences && operationCount == 0);
-    assertThat(operationCount).isEqualTo(hasFences ? 0 : 1);
+    assertThat(countOperationsOfDuplicate(election)).isZero();
   }
 
   private int countOperationsOfDuplicate(Runnable beforeDuplicate) {

@@ -10,8 +10,6 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
-import io.flotilla.partition.AppendAges;
-import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -102,27 +100,6 @@ class RetentionScenarioTest {
     cluster.restartAfterPowerLoss(cluster.listNodes());
 
     assertThat(getStartOffsetAfter(ofSeconds(9))).isZero();
-    assertThat(getStartOffsetAfter(ofSeconds(16))).isEqualTo(client.getEndOffset());
-  }
-
-  @Test
-  void firstFormatVersionCountsAgeInMemoryOfEveryReplica() {
-    cluster = new ScenarioCluster(seed, FormatVersion.FIRST);
-    cluster.initializeNodes(3, 1);
-    client = cluster.createTopic(TOPIC_NAME, 1).getFirst();
-    setMaxAge(ofSeconds(40));
-    appendWithTimestamp(0);
-    cluster.runFor(ofSeconds(30));
-
-    shiftWallClocks(3, ofDays(40));
-    cluster.transferLeadership(GROUP_ID, cluster.listVoters(GROUP_ID).getLast());
-
-    assertThat(getStartOffsetAfter(ofSeconds(9))).isZero();
-    assertThat(
-            ScenarioCluster.getState(client.findLeader(), GROUP_ID)
-                .findPartition(client.getPartitionId())
-                .getAges())
-        .isEqualTo(AppendAges.EMPTY);
     assertThat(getStartOffsetAfter(ofSeconds(16))).isEqualTo(client.getEndOffset());
   }
 

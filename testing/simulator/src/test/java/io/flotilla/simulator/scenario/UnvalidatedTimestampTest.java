@@ -8,6 +8,7 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.simulated.Latency;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -41,7 +42,6 @@ class UnvalidatedTimestampTest {
     appendBatches(80, timestamp -> timestamp + (timestamp % 3 - 1) * 5000);
     assertLookups();
 
-    cluster.finishUpgrade(List.of());
     cluster.runFor(ofMinutes(11));
     appendBatches(40, timestamp -> timestamp);
     assertLookups();
@@ -109,8 +109,12 @@ class UnvalidatedTimestampTest {
   }
 
   private void createCluster(long seed) {
-    cluster = new ScenarioCluster(seed, /* formatVersion= */ 1);
+    cluster = new ScenarioCluster(seed);
     cluster.initializeNodes(6, 2);
+    int partitionId = cluster.createTopic("earlier", 2).getLast().getPartitionId() + 1;
+    // The command of format version 1, after which that of the topic's creation has no effect.
+    ScenarioCluster.findReplica(cluster.waitForLeader(1), 1)
+        .propose(new GroupCommand.CreatePartitions(new int[] {partitionId}).encode(), _ -> {});
     client = cluster.createTopic("events", 1).getFirst();
     cluster.waitForFullReplication();
   }

@@ -6,6 +6,7 @@ import io.flotilla.server.ServerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -78,6 +79,13 @@ final class ServerFlags {
       description = "Listen beyond loopback without encryption and authentication.")
   private boolean insecure;
 
+  @Option(
+      names = "--upgrade-without-nodes",
+      paramLabel = "ID[,...]",
+      description =
+          "Permanently lost nodes, for which data of format version 1 or 2 does not wait.")
+  private String upgradeWithoutNodes = "";
+
   @Mixin private final ClientLimitFlags clientLimits = new ClientLimitFlags();
 
   /** Applies the keys of a properties file, except the flags that {@code isOverridden} accepts. */
@@ -107,9 +115,24 @@ final class ServerFlags {
           .setClientLimits(clientLimits.createLimits())
           .setTlsFiles(createTlsFiles())
           .setInsecure(insecure)
+          .setUpgradeWithoutNodeIds(parseUpgradeWithoutNodes())
           .build();
     } catch (IllegalArgumentException e) {
       throw CommandException.createUsageError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private List<Integer> parseUpgradeWithoutNodes() {
+    try {
+      return Arrays.stream(upgradeWithoutNodes.split(","))
+          .map(String::strip)
+          .filter(id -> !id.isEmpty())
+          .map(Integer::valueOf)
+          .toList();
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "--upgrade-without-nodes must list node IDs, but is '%s'".formatted(upgradeWithoutNodes),
+          e);
     }
   }
 

@@ -40,10 +40,7 @@ class FormatFixtureIT {
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
     cluster.startCluster(NODE_IDS.size(), 2);
-    assertState(version);
-
-    assertThat(cluster.startCommand("group recover 1 --dry-run").assertExitCode(1).readErrors())
-        .contains("upgrade finish --without-nodes");
+    assertState(FormatVersion.MIN_RUNNING);
     cluster.killNodes(List.of(4));
     cluster.runJson("upgrade finish --without-nodes 4 --yes");
     cluster.runLocal("start-node --node 4");

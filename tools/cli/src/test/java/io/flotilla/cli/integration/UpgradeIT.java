@@ -11,14 +11,15 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A rolling upgrade under load. system-tests/compatibility/build-previous builds the earlier
+ * Upgrades from each earlier release. system-tests/compatibility/build-previous builds the earlier
  * releases.
  */
 class UpgradeIT {
@@ -29,9 +30,52 @@ class UpgradeIT {
 
   @AutoClose TestCluster cluster;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void upgradesNodeByNodeWithRollbacks(int previousVersion) throws Exception {
+  @ParameterizedTest(name = "formatVersion={0} runningRelease={1}")
+  @CsvSource({"1,1", "2,2", "2,3"})
+  void upgradesEarlierFormatOnlyAfterFullStop(int formatVersion, int runningRelease)
+      throws Exception {
+    cluster = new TestCluster(directory);
+    cluster.setLauncher(buildRelease(formatVersion));
+    cluster.startCluster(4, 2);
+    var before = new StoredState(cluster, "before");
+    before.writeState();
+    String previousLauncher = buildRelease(runningRelease);
+    cluster.killNodes(List.of(1, 2, 3, 4));
+    cluster.setLauncher(previousLauncher);
+    cluster.startCluster(4, 2);
+
+    cluster.killNodes(List.of(1));
+    cluster.setLauncher(CURRENT);
+    TestProcess start = cluster.startCommand("local start-node --directory cluster --node 1");
+    Path logFile = cluster.openCluster().getNode(1).getLogFile();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(logFile)
+                    .content()
+                    .contains(
+                        "has format version %d, whose upgrade needs a full stop"
+                            .formatted(formatVersion)));
+    cluster.killNodes(List.of(1));
+    start.assertExitCode(1);
+    cluster.setLauncher(previousLauncher);
+    cluster.runLocal("start-node --node 1");
+    var rolledBack = new StoredState(cluster, "rolled-back");
+    rolledBack.writeState();
+
+    cluster.killNodes(List.of(1, 2, 3, 4));
+    cluster.setLauncher(CURRENT);
+    cluster.startCluster(4, 2);
+    assertVersions(FormatVersion.MIN_RUNNING, Collections.nCopies(4, FormatVersion.LATEST));
+    before.assertState();
+    rolledBack.assertState();
+    cluster.assertNoReplicaWasRebuilt();
+  }
+
+  @Test
+  void upgradesNodeByNodeWithRollbacks() throws Exception {
+    int previousVersion = FormatVersion.MIN_RUNNING;
     String previousLauncher = buildRelease(previousVersion);
     cluster = new TestCluster(directory);
     cluster.setLauncher(previousLauncher);
@@ -45,10 +89,9 @@ class UpgradeIT {
 
     restartNode(1, CURRENT);
     restartNode(2, CURRENT);
-    int reportedVersion = FormatVersion.toComponent(previousVersion);
     assertVersions(
         previousVersion,
-        List.of(FormatVersion.LATEST, FormatVersion.LATEST, reportedVersion, reportedVersion));
+        List.of(FormatVersion.LATEST, FormatVersion.LATEST, previousVersion, previousVersion));
     assertThat(
             cluster
                 .startCommand("upgrade finish --yes" + getAdminFlag())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulator.checker.StoredBatch;
@@ -18,16 +19,32 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority is lost before an upgrade is finished. */
-abstract class PendingUpgradeScenarioBase extends RecoveredHistoryScenarioBase {
-  @ParameterizedTest
-  @ValueSource(ints = {CATALOG, SOURCE})
-  void refusesRecovery(int groupId) {
-    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
-    crashNodes(majority);
+final class PendingUpgradeTest extends RecoveredHistoryScenarioBase {
+  @Override
+  int getFormatVersion() {
+    return FormatVersion.MIN_RUNNING;
+  }
 
-    assertThat(requestRecovery(groupId, false, AdminResponse.Failure.class).message())
-        .contains("upgrade finish --without-nodes");
+  @Test
+  void sendsReadableDeletionToLostMembersWithPreviousRelease() {
+    List<SimulatedNode> majority = cluster.listVoters(SOURCE).subList(0, 2);
+    cluster.runFor(ofSeconds(1));
+    finishUpgradeWithout(majority);
+    recoverGroups(SOURCE);
+    resumePartitions();
+    waitForVoters(SOURCE);
+    List<PeerFrames.Frame> deletions =
+        frames.recordFrames(
+            frame ->
+                frame.hasEndpoint(ControlEndpoints.DELETE_REPLICA.name())
+                    && frame.getFormatVersion() == FormatVersion.FIRST);
+
     majority.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(majority)
+        .allMatch(node -> deletions.stream().anyMatch(frame -> frame.isAddressedTo(node)));
+    frames.stopDropping();
   }
 
   @Test
@@ -62,9 +79,6 @@ abstract class PendingUpgradeScenarioBase extends RecoveredHistoryScenarioBase {
     ScenarioCluster.findReplica(catalogLeader, CATALOG)
         .propose(CatalogCommand.CODEC.encode(command), _ -> {});
     cluster.runFor(ofSeconds(10));
-    assertThat(listProblemCauses())
-        .filteredOn(cause -> cause.contains("waits for 'flotilla upgrade finish'"))
-        .hasSize(getFormatVersion() == FormatVersion.FIRST ? 1 : 0);
 
     cluster.finishUpgrade(lostNodeIds);
     recoverGroups();
@@ -125,7 +139,7 @@ abstract class PendingUpgradeScenarioBase extends RecoveredHistoryScenarioBase {
   }
 
   /** Stops {@code nodes}. Like the previous release, they then read no frame of the new version. */
-  void finishUpgradeWithout(List<SimulatedNode> nodes) {
+  private void finishUpgradeWithout(List<SimulatedNode> nodes) {
     cluster.setAdminNode(cluster.waitForLeader(DESTINATION));
     crashNodes(nodes);
     frames.dropFrames(
@@ -137,14 +151,5 @@ abstract class PendingUpgradeScenarioBase extends RecoveredHistoryScenarioBase {
 
   private static List<Integer> listNodeIds(List<SimulatedNode> nodes) {
     return nodes.stream().map(SimulatedNode::getNodeId).toList();
-  }
-
-  List<String> listProblemCauses() {
-    return cluster
-        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
-        .problems()
-        .stream()
-        .map(AdminResponse.Problem::cause)
-        .toList();
   }
 }

@@ -6,43 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retired node starts with empty directories, and is switched off just before a growth. */
-final class RetirementAtFirstFormatVersionTest {
+final class EmptiedRetiredNodeTest {
   private static final int GROUP_ID = 2;
   private static final int RETIRED_NODE_ID = 4;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void newGroupAvoidsRetiredNodeAtLaterVersion(long seed) {
-    ScenarioCluster cluster = createGroupAfterRetirement(seed, FormatVersion.FIRST + 1);
+  void newGroupAvoidsRetiredNode(long seed) {
+    ScenarioCluster cluster = createGroupAfterRetirement(seed, FormatVersion.MIN_RUNNING);
 
     assertThat(cluster.listVoterNodeIds(GROUP_ID)).doesNotContain(RETIRED_NODE_ID);
-  }
-
-  /** Expected failure: asserts the outage of a known issue in the README, and its workaround. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void newGroupWaitsForRetiredNodeAfterPowerLoss(long seed) {
-    ScenarioCluster cluster = createGroupAfterRetirement(seed, FormatVersion.FIRST);
-    SimulatedNode retired = cluster.getNode(RETIRED_NODE_ID);
-    SimulatedNode leader = cluster.waitForLeader(GROUP_ID);
-    assertThat(cluster.listVoters(GROUP_ID)).contains(retired);
-
-    List<SimulatedNode> runningNodes = new ArrayList<>(cluster.listNodes());
-    runningNodes.remove(retired);
-    cluster.restartAfterPowerLoss(runningNodes);
-    cluster.runFor(ofSeconds(30));
-    ExpectedFailure.abortIfPromiseHeld(cluster.findLeader(GROUP_ID) != null);
-    assertThat(leader.findNode().getDiskVerifier().listAwaitedNodes(GROUP_ID))
-        .containsExactly(RETIRED_NODE_ID);
-
-    restartWithEmptyDirectories(cluster, retired);
-    cluster.waitForFullReplication();
   }
 
   private static ScenarioCluster createGroupAfterRetirement(long seed, int formatVersion) {
