@@ -2,13 +2,14 @@
 
 import time
 
+import kafka
 from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from harness import wire
 from harness.drivers import Driver, start_java
 from harness.librdkafka import create_consumer
-from harness.promise import check_equal
+from harness.promise import check_equal, mark_expected_failure
 from harness.support import log_event, poll_until, start_thread, wait_until
 
 
@@ -94,6 +95,68 @@ def test_resumed_position_without_epoch(cluster):
     poll_until(lambda: all(count_values(v, "new") == 150 for v in values.values()), 25)
     log_event({name: list_committed_offsets(cluster, name, 1) for name in values})
     check_equal({n: count_values(v, "new") for n, v in values.items()}, dict.fromkeys(values, 150))
+
+
+def create_consumer_without_epochs(cluster, partition_count):
+    consumer = kafka.KafkaConsumer(
+        bootstrap_servers=cluster.get_bootstrap(), auto_offset_reset="earliest"
+    )
+    consumer.assign([kafka.TopicPartition("auth", index) for index in range(partition_count)])
+    return consumer
+
+
+def test_consumers_without_epochs(cluster):
+    """kafka-python consumers without a group wait at offset 100 while their topic is recreated."""
+
+    def consume_values(values):
+        for message in create_consumer_without_epochs(cluster, 3):
+            values.add(message.value.decode())
+
+    def list_counts(prefix):
+        return [count_values(values, prefix) for values in value_sets]
+
+    cluster.initialize(3, 3)
+    cluster.create_topic("auth", 3)
+    append_records(cluster, "old", 100, 3)
+    value_sets = [set() for _ in range(8)]
+    for values in value_sets:
+        start_thread(lambda values=values: consume_values(values))
+        time.sleep(0.13)
+    wait_until("the old records are consumed", lambda: list_counts("old") == [300] * 8, 60)
+    recreate_topic(cluster, 3)
+    poll_until(lambda: list_counts("new") == [450] * 8, 20)
+    check_equal(list_counts("new"), [450] * 8)
+
+
+def check_busy_consumer(cluster, restarts_node):
+    """A kafka-python consumer without a group processes 100 records during the recreation."""
+
+    def poll_values(prefix, count):
+        for messages in consumer.poll(200).values():
+            values.update(message.value.decode() for message in messages)
+        return count_values(values, prefix) == count
+
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    append_records(cluster, "old", 100, 1)
+    consumer, values = create_consumer_without_epochs(cluster, 1), set()
+    wait_until("the old records are consumed", lambda: poll_values("old", 100), 60)
+    time.sleep(1)
+    recreate_topic(cluster, 1)
+    if restarts_node:
+        cluster.kill_nodes([1])
+        cluster.add_nodes([1])
+    poll_until(lambda: poll_values("new", 150), 15)
+    check_equal(count_values(values, "new"), 150)
+
+
+def test_busy_consumer_without_epochs(cluster):
+    check_busy_consumer(cluster, restarts_node=False)
+
+
+@mark_expected_failure
+def test_reconnected_consumer_without_epochs(cluster):
+    check_busy_consumer(cluster, restarts_node=not cluster.is_control)
 
 
 def test_copied_offset_with_foreign_epoch(cluster):

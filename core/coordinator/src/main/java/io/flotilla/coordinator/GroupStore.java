@@ -95,7 +95,9 @@ final class GroupStore {
     Map<PartitionKey, CommittedOffset> offsets = new LinkedHashMap<>();
     for (int index = 0; index < topic.partitionIds().length; index++) {
       var key = new PartitionKey(topic.topicId(), index);
-      if (group.getOffsets().findOffset(key) == null) {
+      CommittedOffset committed = group.getOffsets().findOffset(key);
+      // After OFFSET_OUT_OF_RANGE, kafkajs commits -1 for the end of the log.
+      if (committed == null || committed.offset() < 0) {
         offsets.put(key, initialOffset);
       }
     }

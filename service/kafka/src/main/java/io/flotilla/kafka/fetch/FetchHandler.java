@@ -1,4 +1,5 @@
 package io.flotilla.kafka.fetch;
+import io.flotilla.common.log.LogError;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogReader;
@@ -43,6 +44,7 @@ public final class FetchHandler implements ApiHandler {
   private final Semaphore waitingPartitionPermits;
   private final FetchResultGate resultGate;
   private final FetchState state;
+  private final ServedPositions servedPositions = new ServedPositions();
 
   public FetchHandler(
       Backend backend,
@@ -150,7 +152,7 @@ public final class FetchHandler implements ApiHandler {
   }
 
   /** Passes the request's positions to {@code session}, and missing partitions to the response. */
-  private static void setPositions(
+  private void setPositions(
       Request request,
       FetchRequestData fetch,
       TopicLookup lookup,
@@ -168,10 +170,12 @@ public final class FetchHandler implements ApiHandler {
         if (denied) {
           response.addMissingPartition(
               fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
+        } else if (servedPositions.tryInvalidatePosition(fetchTopic.topic(), position.partition(), position.fetchOffset(), lookup.view())) {
+          response.addMissingPartition(fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
         } else {
-          session.setPosition(topic, partitionId, position);
+          session.setPosition(topic, partitionId, position, usesTopicIds(request));
         }
       }
     }
@@ -255,6 +259,16 @@ public final class FetchHandler implements ApiHandler {
             .schedule(connection::resumeProcessing, pauseMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** After another error, the client would ask for metadata, and never return to this node. */
+  private LogReader.PartitionData trackPosition(FetchSession.Partition partition, LogReader.PartitionData result, ClusterView view) {
+    if (result.error() == LogError.NONE) {
+      servedPositions.recordResult(partition, result.endOffset());
+    } else if (servedPositions.tryInvalidatePosition(partition.topic().name(), partition.index(), partition.initialOffset(), view)) {
+      return new LogReader.PartitionData(result.partitionId(), LogError.OFFSET_OUT_OF_RANGE, -1, -1, result.batches(), null);
+    }
+    return result;
+  }
+
   private void sendResults(
       Request request,
       FetchSession session,
@@ -262,7 +276,8 @@ public final class FetchHandler implements ApiHandler {
       List<LogReader.PartitionData> results) {
     ClusterView view = backend.getView();
     for (LogReader.PartitionData result : results) {
-      response.addResult(session.getPartition(result.partitionId()), result, view);
+      FetchSession.Partition partition = session.getPartition(result.partitionId());
+      response.addResult(partition, trackPosition(partition, result, view), view);
     }
 
     state.finishPoll(response.getBatchBytes());

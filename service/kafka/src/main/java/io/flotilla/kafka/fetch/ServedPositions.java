@@ -1,0 +1,46 @@
+package io.flotilla.kafka.fetch;
+
+import io.flotilla.common.log.ClusterView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The topics from which the positions of a connection stem, if its client sends neither topic IDs
+ * nor leader epochs. Such a client would continue at its position in a new topic of the same name.
+ */
+final class ServedPositions {
+  /** Further partitions are not tracked. */
+  private static final int MAX_PARTITION_COUNT = 1024;
+
+  private record Key(String topicName, int partitionIndex) {}
+
+  /** The client's next position is between these offsets, inclusive, unless it seeks. */
+  private record Range(UUID topicId, long fetchOffset, long endOffset) {}
+
+  private final Map<Key, Range> ranges = new HashMap<>();
+
+  void recordResult(FetchSession.Partition partition, long endOffset) {
+    if (!partition.knownByNameOnly()) {
+      return;
+    }
+    var key = new Key(partition.topic().name(), partition.index());
+    if (ranges.size() < MAX_PARTITION_COUNT || ranges.containsKey(key)) {
+      ranges.put(key, new Range(partition.topic().topicId(), partition.initialOffset(), endOffset));
+    }
+  }
+
+  /** Returns true, once, if {@code offset} is a position in a topic that has been deleted. */
+  boolean tryInvalidatePosition(String topicName, int partitionIndex, long offset, ClusterView view) {
+    if (offset == 0 || ranges.isEmpty()) {
+      return false;
+    }
+    var key = new Key(topicName, partitionIndex);
+    Range range = ranges.get(key);
+    if (range == null || view.findTopic(range.topicId) != null) {
+      return false;
+    }
+    ranges.remove(key);
+    return offset >= range.fetchOffset && offset <= range.endOffset;
+  }
+}
