@@ -122,6 +122,23 @@ final class ConsumerGroupTest {
     consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(5)));
   }
 
+  @Test
+  void resetMarkerForRecreatedTopicIsReplacedByOffsetZero() throws IOException {
+    var consumer = subscribeConsumer(Map.of());
+    pollUntil(() -> !consumer.assignment().isEmpty());
+    servers.cluster.createTopic(PARTITION.topic(), 4);
+    var member = consumer.groupMetadata();
+    var commit = GroupRequests.createCommit(member.groupId()).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
+    commit.topics().getFirst().setName(PARTITION.topic()).partitions().getFirst().setPartitionIndex(PARTITION.partition()).setCommittedOffset(-1);
+    var response = servers.connectClient().call(commit, 5, OffsetCommitResponseData.class);
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
+
+    assertThatThrownBy(() -> consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(150))))
+        .isInstanceOf(CommitFailedException.class);
+
+    assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isZero();
+  }
+
   /** The member can have read records of that epoch at its position in the deleted topic. */
   @Test
   void positionWithLeaderEpochOfRecreatedTopicIsRefused() {

@@ -94,6 +94,23 @@ final class RecreatedTopicTest {
     assertThat(response.errorCode()).isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
   }
 
+  @Test
+  void positionInPredecessorIsOutOfRangeOnce() throws IOException {
+    client.appendBatch("auth", 0, TestBatches.createBatch(10));
+    assertThat(fetchError(predecessor, 0)).isEqualTo(Errors.NONE);
+    Topic successor = cluster.createTopic("auth", 1);
+    client.appendBatch("auth", 0, TestBatches.createBatch(10));
+    client.appendBatch("auth", 0, TestBatches.createBatch(10));
+
+    assertThat(fetchError(successor, 1)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(fetchError(successor, 1)).isEqualTo(Errors.NONE);
+  }
+
+  private Errors fetchError(Topic topic, long offset) throws IOException {
+    var response = client.call(TestRequests.createFetch(topic, offset, 0), 11, FetchResponseData.class);
+    return Errors.forCode(response.responses().getFirst().partitions().getFirst().errorCode());
+  }
+
   private short commitOffset(long offset) throws IOException {
     var commit = GroupRequests.createCommit(GROUP_ID);
     commit.topics().getFirst().partitions().getFirst().setCommittedOffset(offset);

@@ -170,10 +170,10 @@ public final class FetchHandler implements ApiHandler {
         if (denied) {
           response.addMissingPartition(
               fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
-        } else if (servedPositions.tryInvalidatePosition(fetchTopic.topic(), position.partition(), position.fetchOffset(), lookup.view())) {
-          response.addMissingPartition(fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
+        } else if (servedPositions.tryInvalidatePosition(topic, position.partition(), position.fetchOffset())) {
+          response.addMissingPartition(fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else {
           session.setPosition(topic, partitionId, position, usesTopicIds(request));
         }
@@ -259,16 +259,6 @@ public final class FetchHandler implements ApiHandler {
             .schedule(connection::resumeProcessing, pauseMillis, TimeUnit.MILLISECONDS);
   }
 
-  /** After another error, the client would ask for metadata, and never return to this node. */
-  private LogReader.PartitionData trackPosition(FetchSession.Partition partition, LogReader.PartitionData result, ClusterView view) {
-    if (result.error() == LogError.NONE) {
-      servedPositions.recordResult(partition, result.endOffset());
-    } else if (servedPositions.tryInvalidatePosition(partition.topic().name(), partition.index(), partition.initialOffset(), view)) {
-      return new LogReader.PartitionData(result.partitionId(), LogError.OFFSET_OUT_OF_RANGE, -1, -1, result.batches(), null);
-    }
-    return result;
-  }
-
   private void sendResults(
       Request request,
       FetchSession session,
@@ -277,7 +267,10 @@ public final class FetchHandler implements ApiHandler {
     ClusterView view = backend.getView();
     for (LogReader.PartitionData result : results) {
       FetchSession.Partition partition = session.getPartition(result.partitionId());
-      response.addResult(partition, trackPosition(partition, result, view), view);
+      response.addResult(partition, result, view);
+if (result.error() == LogError.NONE) {
+ servedPositions.recordResult(partition, result.endOffset());
+}
     }
 
     state.finishPoll(response.getBatchBytes());

@@ -1,6 +1,6 @@
 package io.flotilla.kafka.fetch;
 
-import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.Topic;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -30,17 +30,17 @@ final class ServedPositions {
     }
   }
 
-  /** Returns true, once, if {@code offset} is a position in a topic that has been deleted. */
-  boolean tryInvalidatePosition(String topicName, int partitionIndex, long offset, ClusterView view) {
-    if (offset == 0 || ranges.isEmpty()) {
+  /** Returns true, once, if {@code offset} is a position in a predecessor of {@code topic}. */
+  boolean tryInvalidatePosition(Topic topic, int partitionIndex, long offset) {
+    if (ranges.isEmpty()) {
       return false;
     }
-    var key = new Key(topicName, partitionIndex);
+    var key = new Key(topic.name(), partitionIndex);
     Range range = ranges.get(key);
-    if (range == null || view.findTopic(range.topicId) != null) {
+    if (range == null || range.topicId.equals(topic.topicId())) {
       return false;
     }
     ranges.remove(key);
-    return offset >= range.fetchOffset && offset <= range.endOffset;
+    return offset > 0 && offset >= range.fetchOffset && offset <= range.endOffset;
   }
 }
