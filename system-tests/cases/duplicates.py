@@ -324,3 +324,36 @@ def test_retry_of_batch_that_retention_deleted(cluster):
     network.set_rules([])
     producer.produce("auth", b"third")
     check_equal(f"pending_count={producer.flush(45)}", "pending_count=0")
+
+
+@mark_expected_failure
+def test_retry_with_further_records(cluster):
+    """As Sarama does, a retry has the stored records and a new one. The control has no new one."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    wire.append_values(cluster, 0, [b"other"])
+    error_codes = []
+    with wire.KafkaConnection(cluster.nodes[1]) as connection:
+        producer_id = connection.allocate_producer_id()
+        for values in ([b"first"], [b"first"] + [b"second"] * (not cluster.is_control)):
+            connection.send_batch("auth", 0, values, producer_id)
+            error_codes.append(connection.read_produce_response("auth")[0])
+    check_equal(error_codes, [0, 0])
+
+
+@mark_expected_failure
+def test_offset_after_request_timeout(cluster):
+    """The first of two pipelined requests times out in librdkafka, except in the control."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    producer = create_producer(cluster, {"socket.timeout.ms": 4000, "socket.max.fails": 0})
+    producer.produce("auth", b"first")
+    check_condition(not producer.flush(30), "The first record is not acknowledged")
+    cluster.nodes[1].pause_process()
+    offsets = []
+    for _ in range(2):
+        producer.produce("auth", b"later", on_delivery=lambda _, m: offsets.append(m.offset()))
+        time.sleep(1 if cluster.is_control else 3)
+    cluster.nodes[1].resume_process()
+    producer.flush(30)
+    check_equal(offsets, [1, 2])

@@ -115,7 +115,7 @@ def test_consumers_without_epochs(cluster):
     def list_counts(prefix):
         return [count_values(values, prefix) for values in value_sets]
 
-    cluster.initialize(3, 3)
+    cluster.initialize(3, 1)
     cluster.create_topic("auth", 3)
     append_records(cluster, "old", 100, 3)
     value_sets = [set() for _ in range(8)]
