@@ -1,4 +1,12 @@
 package io.flotilla.simulator.scenario;
+import java.time.Duration;
+import java.util.OptionalLong;
+import io.flotilla.simulated.Latency;
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.runtime.ClusterSetting;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,6 +117,38 @@ final class ExpiredProducerTest extends ScenarioBase {
   }
 
   @Test
+  void searchOutlastsTheAttemptThatHasStartedIt() {
+    ProducedBatch first = appendBatches(client, 1).getFirst();
+    client.changeProducerId();
+    client.appendBytes(4_000_000);
+    expireProducers(client, NO_ENTRIES);
+    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 1024L), AdminResponse.SettingList.class);
+    long operationId = activateMove(DESTINATION);
+    setSourceIoLatency(ofMillis(400));
+
+    var result = client.sendAppend(client.findLeader(), first);
+
+    assertThat(cluster.waitForResult(result).error()).isEqualTo(LogError.OUTCOME_UNKNOWN);
+    assertThat(tryAppend(client, first)).isEqualTo(LogError.UNAVAILABLE);
+    setSourceIoLatency(ofMillis(1));
+    cluster.waitUntil(() -> findPartition(DESTINATION).hasProducer(first.producerId()));
+    client.appendBatch(first);
+    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, null), AdminResponse.SettingList.class);
+    cluster.waitForSuccess(operationId);
+  }
+
+  @Test
+  void producerIdExceedsThoseThatCanHaveExpired() {
+    var singleGroup = ScenarioCluster.createWithTopic(1, 3, 1);
+    allocateProducerId(singleGroup, 1);
+    long earlierId = allocateProducerId(singleGroup, 2);
+
+    singleGroup.runFor(ofMinutes(6));
+
+    assertThat(allocateProducerId(singleGroup, 1)).isGreaterThan(earlierId);
+  }
+
+  @Test
   void producerThatTheLogLacksIsNew() {
     ScenarioClient other = cluster.createTopic("other", 1).getFirst();
     long issuedLaterId = 2 * GroupState.PRODUCER_ID_STRIDE;
@@ -147,6 +187,18 @@ final class ExpiredProducerTest extends ScenarioBase {
     cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
     assertThat(expiring.getOffsets(expiring.findLeader()).startOffset()).isPositive();
     return batch;
+  }
+
+  private static long allocateProducerId(ScenarioCluster target, int nodeId) {
+    SimulatedNode node = target.getNode(nodeId);
+    var result = new CompletableFuture<OptionalLong>();
+    node.getMachine().findProcess().schedule(0, () -> node.findNode().getLogService().allocateProducerId(result::complete));
+    return target.waitForResult(result).orElseThrow();
+  }
+
+  private void setSourceIoLatency(Duration duration) {
+    var latency = new Latency(duration.toNanos(), duration.toNanos());
+    cluster.listVoters(SOURCE).forEach(node -> node.getMachine().findProcess().setIoLatency(latency));
   }
 
   private ProducedBatch createFirstBatch(ScenarioClient target, long producerId) {
