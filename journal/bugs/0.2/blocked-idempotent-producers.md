@@ -19,3 +19,5 @@ clients' sources, and not built.
 | A permanent error | The client would [renumber its later batches](renumbered-batches.md), which can be stored already |
 
 **Tests.** `duplicates.librdkafka_continues_after_eviction` and `retry_of_batch_that_retention_deleted` are expected to fail.
+
+**Later.** Release 0.4 [fixes the first case](../../decisions/identity-of-a-batch.md).

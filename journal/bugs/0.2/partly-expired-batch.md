@@ -18,3 +18,5 @@ A new epoch reads all five batches, and parses those whose timestamps overlap. I
 
 **Tests.** The case `duplicates.partly_expired_batch` failed before the fix. `BatchValidatorTest.overlapNeedsEqualValuesAndTimestamps` checks the comparison,
 and the cases of `producer_epochs` check that producers recover from timeouts.
+
+**Later.** Release 0.4 [replaces this rule](../../decisions/identity-of-a-batch.md).

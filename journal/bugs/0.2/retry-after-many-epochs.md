@@ -1,4 +1,4 @@
-# A retry after more than 32 epochs is stored again (open)
+# A retry after more than 32 epochs is stored again
 
 **Found by** a model-made test of [the fix for renumbered batches](renumbered-batches.md), on real processes.
 
@@ -11,3 +11,5 @@ was then stored again, and acknowledged.
 epochs would end both faults, but needs state per producer that survives a change of leader.
 
 **Test.** `renumbered_batches.retry_after_many_epochs`, an expected failure.
+
+**Later.** Release 0.4 [replaces this rule](../../decisions/identity-of-a-batch.md).

@@ -41,3 +41,5 @@ librdkafka [stops](blocked-idempotent-producers.md) if `UNKNOWN_PRODUCER_ID` fol
 without any fault, to protect a retry after 15 minutes without a response. Starting at the batch's timestamp would not bound the scan for old events.
 
 `duplicates.retry_after_eviction_with_slow_search` is expected to fail.
+
+**Later.** Release 0.4 [replaces this rule](../../decisions/identity-of-a-batch.md).
