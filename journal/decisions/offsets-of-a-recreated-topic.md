@@ -13,8 +13,8 @@ These are single runs on real processes, with kafka-python 2.3 and `auto_offset_
 | `OFFSET_OUT_OF_RANGE` as soon as the topic is deleted (commit "Invalidate the position of a consumer as soon as its topic is deleted") | Of 450 records, eight consumers got 450, six times 350, and 0; in a second run all got 450. Release 0.3 gave 150 each. A client that learns of the deletion elsewhere has no reason to return to the node. I did not find why one consumer stopped |
 | **`OFFSET_OUT_OF_RANGE` once, when a connection continues in the successor at a position that it got from the predecessor** | Chosen. All eight got 450, and a consumer that was busy meanwhile 150 instead of 50. Clients already get this answer if the successor is shorter |
 
-**Why not the gap.** The guarantees say that a topic with the name of a deleted one starts at 0. Programs that reset a topic and then count by its end offset rely on that, and they are more common
-than consumers that outlive their topic. A gap also stands for lost records everywhere else, a restored topic must reuse its offsets anyway, and the catalog
+**Why not the gap.** The guarantees say that a topic with the name of a deleted one starts at 0. Programs that reset a topic and then count by its end offset rely on that.
+A gap also stands for lost records everywhere else, a restored topic must reuse its offsets anyway, and the catalog
 would keep an offset for every deleted name. If that promise is ever given up, the gap replaces both this rule and the check of members' commits.
 
 **Cost.** The consumer follows its reset policy. With `latest` it continues at the successor's end, so it skips more records than before, though no longer unnoticed by its library. A consumer that

@@ -128,8 +128,18 @@ final class ConsumerGroupTest {
     pollUntil(() -> !consumer.assignment().isEmpty());
     servers.cluster.createTopic(PARTITION.topic(), 4);
     var member = consumer.groupMetadata();
-    var commit = GroupRequests.createCommit(member.groupId()).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
-    commit.topics().getFirst().setName(PARTITION.topic()).partitions().getFirst().setPartitionIndex(PARTITION.partition()).setCommittedOffset(-1);
+    var commit =
+        GroupRequests.createCommit(member.groupId())
+            .setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId());
+    commit
+        .topics()
+        .getFirst()
+        .setName(PARTITION.topic())
+        .partitions()
+        .getFirst()
+        .setPartitionIndex(PARTITION.partition())
+        .setCommittedOffset(-1);
     var response = servers.connectClient().call(commit, 5, OffsetCommitResponseData.class);
     assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
 

@@ -107,7 +107,8 @@ final class RecreatedTopicTest {
   }
 
   private Errors fetchError(Topic topic, long offset) throws IOException {
-    var response = client.call(TestRequests.createFetch(topic, offset, 0), 11, FetchResponseData.class);
+    var response =
+        client.call(TestRequests.createFetch(topic, offset, 0), 11, FetchResponseData.class);
     return Errors.forCode(response.responses().getFirst().partitions().getFirst().errorCode());
   }
 

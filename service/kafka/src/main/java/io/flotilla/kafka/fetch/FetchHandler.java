@@ -1,7 +1,7 @@
 package io.flotilla.kafka.fetch;
-import io.flotilla.common.log.LogError;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
@@ -172,8 +172,10 @@ public final class FetchHandler implements ApiHandler {
               fetchTopic, position.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
-        } else if (servedPositions.tryInvalidatePosition(topic, position.partition(), position.fetchOffset())) {
-          response.addMissingPartition(fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
+        } else if (servedPositions.tryInvalidatePosition(
+            topic, position.partition(), position.fetchOffset())) {
+          response.addMissingPartition(
+              fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else {
           session.setPosition(topic, partitionId, position, usesTopicIds(request));
         }
@@ -268,9 +270,9 @@ public final class FetchHandler implements ApiHandler {
     for (LogReader.PartitionData result : results) {
       FetchSession.Partition partition = session.getPartition(result.partitionId());
       response.addResult(partition, result, view);
-if (result.error() == LogError.NONE) {
- servedPositions.recordResult(partition, result.endOffset());
-}
+      if (result.error() == LogError.NONE) {
+        servedPositions.recordResult(partition, result.endOffset());
+      }
     }
 
     state.finishPoll(response.getBatchBytes());

@@ -106,10 +106,16 @@ final class FetchSession {
     return waitPermitCount > 0;
   }
 
-  void setPosition(Topic topic, int partitionId, FetchRequestData.FetchPartition position, boolean hasTopicId) {
+  void setPosition(
+      Topic topic, int partitionId, FetchRequestData.FetchPartition position, boolean hasTopicId) {
     if (!partitionsById.containsKey(partitionId)) {
       partitionsById.put(
-          partitionId, new Partition(topic, position.partition(), position.fetchOffset(), !hasTopicId && position.currentLeaderEpoch() < 0));
+          partitionId,
+          new Partition(
+              topic,
+              position.partition(),
+              position.fetchOffset(),
+              !hasTopicId && position.currentLeaderEpoch() < 0));
     }
     changedPositions.add(
         new Position(

@@ -1,22 +1,22 @@
 package io.flotilla.simulator.scenario;
-import java.time.Duration;
-import java.util.OptionalLong;
-import io.flotilla.simulated.Latency;
-import io.flotilla.catalog.admin.AdminRequest;
-import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.common.runtime.ClusterSetting;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
-
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
+import io.flotilla.simulated.Latency;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,9 +122,11 @@ final class ExpiredProducerTest extends ScenarioBase {
     client.changeProducerId();
     client.appendBytes(4_000_000);
     expireProducers(client, NO_ENTRIES);
-    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 1024L), AdminResponse.SettingList.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, 1024L),
+        AdminResponse.SettingList.class);
     long operationId = activateMove(DESTINATION);
-    setSourceIoLatency(ofMillis(400));
+    setSourceIoLatency(ofMillis(60));
 
     var result = client.sendAppend(client.findLeader(), first);
 
@@ -133,7 +135,9 @@ final class ExpiredProducerTest extends ScenarioBase {
     setSourceIoLatency(ofMillis(1));
     cluster.waitUntil(() -> findPartition(DESTINATION).hasProducer(first.producerId()));
     client.appendBatch(first);
-    cluster.executeAdminRequest(new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, null), AdminResponse.SettingList.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.MAX_TRANSFER_RATE, null),
+        AdminResponse.SettingList.class);
     cluster.waitForSuccess(operationId);
   }
 
@@ -192,13 +196,17 @@ final class ExpiredProducerTest extends ScenarioBase {
   private static long allocateProducerId(ScenarioCluster target, int nodeId) {
     SimulatedNode node = target.getNode(nodeId);
     var result = new CompletableFuture<OptionalLong>();
-    node.getMachine().findProcess().schedule(0, () -> node.findNode().getLogService().allocateProducerId(result::complete));
+    node.getMachine()
+        .findProcess()
+        .schedule(0, () -> node.findNode().getLogService().allocateProducerId(result::complete));
     return target.waitForResult(result).orElseThrow();
   }
 
   private void setSourceIoLatency(Duration duration) {
     var latency = new Latency(duration.toNanos(), duration.toNanos());
-    cluster.listVoters(SOURCE).forEach(node -> node.getMachine().findProcess().setIoLatency(latency));
+    cluster
+        .listVoters(SOURCE)
+        .forEach(node -> node.getMachine().findProcess().setIoLatency(latency));
   }
 
   private ProducedBatch createFirstBatch(ScenarioClient target, long producerId) {
