@@ -1,13 +1,15 @@
 package io.flotilla.simulator.scenario;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
-/** Support for the scenarios that show a known issue of the README. */
+/** Support for the scenarios that show a known issue. */
 final class ExpectedFailure {
   private ExpectedFailure() {}
 
-  /** Reports an unexpected pass as a skipped test, so that it does not fail the build. */
+  /** Fails at an unexpected pass. A scenario is deterministic, so only a code change causes one. */
   static void abortIfPromiseHeld(boolean promiseHeld) {
-    assumeFalse(promiseHeld, "Unexpected pass: the README lists this scenario as a known issue");
+    assertFalse(
+        promiseHeld,
+        "Unexpected pass: assert the promise, and remove the issue from docs/known-issues.md");
   }
 }
