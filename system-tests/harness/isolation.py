@@ -58,6 +58,8 @@ class TestIsolator:
         if not self._config.option.directory:
             return Path(tempfile.mkdtemp(prefix=f"flotilla-{name}-"))
         directory = self._config.option.directory.resolve() / name.rstrip("-")
+        if directory.exists():
+            raise pytest.UsageError(f"--directory already has the logs of this test: {directory}")
         directory.mkdir(parents=True)
         return directory
 
