@@ -67,6 +67,18 @@ def check_scan_prefixes(history):
             yield None if is_prefix else violation
 
 
+def check_offset_reuse(history):
+    """Compares all acknowledgments and scans, including the acknowledgments of lost appends."""
+    appends = [append for append in history.appends if append.outcome == ACKNOWLEDGED]
+    records = [(append.partition, append.offset, append.digest) for append in appends]
+    for log in history.stored_logs:
+        records += [(log.partition, *record) for record in zip(log.offsets, log.digests)]
+    digests = {}
+    for partition, offset, digest in records:
+        is_reused = digests.setdefault((partition, offset), digest) != digest
+        yield f"two records have {partition=} {offset=}" if is_reused else None
+
+
 def check_record_origins(history):
     for log in history.stored_logs:
         for offset, digest in zip(log.offsets, log.digests):
@@ -81,6 +93,7 @@ RECOVERY_PROMISES = [
     ("read-only", "a listed partition refuses appends until resumed", check_read_only_partitions),
     ("later-appends", "new appends are stored, also without the survivor", check_later_appends),
     ("fencing", "a record that was read is never replaced", check_scan_prefixes),
+    ("no-reuse", "no offset is assigned twice", check_offset_reuse),
     ("integrity", "only records that were sent and not refused are stored", check_record_origins),
     ("error-codes", "only documented, retriable errors are returned", None),
     ("operations", "an operation takes effect once", None),

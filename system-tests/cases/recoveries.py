@@ -266,7 +266,6 @@ def test_uncommitted_append_at_lost_offset(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_uncommitted_append_after_catalog_restart(cluster):
     """No running process has heard the leader that replaced the append."""
     check_uncommitted_append(cluster, restarts_catalog=True)

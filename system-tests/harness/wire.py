@@ -105,8 +105,10 @@ class KafkaConnection:
         return None if error_code else offset
 
     def fetch_values(self, topic, partition, offset):
-        """Returns the values by offset, of which there are none after an error."""
+        """Returns the values by offset, or None after an error."""
         response = self.call_api(FETCH, 4, encode_fetch(topic, [partition], offset, 200))
+        if struct.unpack_from(">h", response, 18 + len(topic))[0]:
+            return None
         batches, values = MemoryRecords(response[44 + len(topic) :]), {}
         while batches.has_next():
             values |= {record.offset: bytes(record.value) for record in batches.next_batch()}
@@ -176,7 +178,8 @@ def read_values(cluster, partition, timeout_seconds=20, start_offset=0, topic="a
         end_offset = connection.get_end_offset(topic, partition)
         while end_offset and (offset := max(values, default=start_offset - 1) + 1) < end_offset:
             if not (fetched := connection.fetch_values(topic, partition, offset)):
-                return False
+                # The log can end with a gap.
+                return fetched is not None
             values.update(fetched)
         return end_offset is not None
 

@@ -6,6 +6,7 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
+import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
@@ -13,6 +14,7 @@ import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
 import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.ControlEndpoints;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Route;
@@ -232,6 +234,8 @@ public final class AdminClient implements TopicService {
           new AdminResponse.Failure(
               AdminResponse.FailureKind.INVALID_REQUEST,
               "A recovery can lose acknowledged appends: set accept_data_loss, or dry_run for the plan"));
+    } else if (messenger.getFormatVersion() < Recovery.MIN_FORMAT_VERSION) {
+      callback.accept(ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion()).toFailure());
     } else if (request.group() == CATALOG_GROUP_ID) {
       new CatalogRecoveryClient(cluster, messenger, createCaller(), scheduler, catalogSurvivors)
           .recoverCatalog(request, callback);

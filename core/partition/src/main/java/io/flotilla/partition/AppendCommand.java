@@ -4,8 +4,10 @@ import io.flotilla.common.log.RecordBatches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Builds the log entry that carries a burst of appends.
@@ -24,6 +26,21 @@ public final class AppendCommand {
 
   public static boolean isAppendCommand(byte[] payload) {
     return payload[0] == TYPE;
+  }
+
+  /**
+   * Passes each batch of {@code payload} to {@code consumer} as a command, with its partition ID.
+   */
+  static void splitCommand(byte[] payload, ObjIntConsumer<byte[]> consumer) {
+    ByteBuffer source = ByteBuffer.wrap(payload).position(HEADER_BYTES);
+    while (source.hasRemaining()) {
+      int position = source.position();
+      int appendBytes =
+          Integer.BYTES + RecordBatches.getSizeBytes(payload, position + Integer.BYTES);
+      byte[] command = Arrays.copyOf(payload, HEADER_BYTES + appendBytes);
+      source.get(command, HEADER_BYTES, appendBytes);
+      consumer.accept(command, source.getInt(position));
+    }
   }
 
   /** Adds the records of each batch in {@code payload} to the count of its partition's ID. */

@@ -160,6 +160,12 @@ public sealed interface GroupCommand {
   record ResumePartitions(List<Integer> partitionIds, @Since(2) boolean beginsBranch)
       implements GroupCommand {}
 
+  /** Completes the producer state of a read-only partition with rows from its batch headers. */
+  @Tag(4500)
+  @Since(4)
+  record RestoreProducers(PartitionEpoch ownership, ProducerRows producers)
+      implements GroupCommand {}
+
   /** Drops the segments that end at or below {@code startOffset}, and can close the open one. */
   record Expiry(PartitionEpoch ownership, long startOffset, boolean closeActiveSegment) {}
 

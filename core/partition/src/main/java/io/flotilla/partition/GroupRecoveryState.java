@@ -1,13 +1,18 @@
 package io.flotilla.partition;
 
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +28,10 @@ public final class GroupRecoveryState {
       int resumedEpoch,
       boolean suspended,
       Map<Integer, Long> lostBelowOffsets,
-      @Since(2) int historyVersion) {
-    static final State EMPTY = new State(0, 0, 0, false, Map.of(), 0);
+      @Since(2) int historyVersion,
+      @Since(4) Map<Integer, Long> committedEndOffsets,
+      @Since(4) List<Integer> incompleteIds) {
+    static final State EMPTY = new State(0, 0, 0, false, Map.of(), 0, Map.of(), List.of());
   }
 
   /**
@@ -57,7 +64,18 @@ public final class GroupRecoveryState {
    */
   private final Int2LongMap lostBelowOffsets;
 
+  /**
+   * During a suspension, by partition ID: the end of the records that are known to be committed, if
+   * the survivor had further ones. Those follow at a resume offset.
+   */
+  private final Map<Integer, Long> committedEndOffsets;
+
+  /** The read-only partitions whose producer state can lack stored batches. */
+  private final Set<Integer> incompleteIds;
+
   GroupRecoveryState(State state) {
+    committedEndOffsets = new TreeMap<>(state.committedEndOffsets);
+    incompleteIds = new TreeSet<>(state.incompleteIds);
     fenceEpoch = state.fenceEpoch;
     closedEpoch = state.closedEpoch;
     resumedEpoch = state.resumedEpoch;
@@ -74,7 +92,8 @@ public final class GroupRecoveryState {
     return getResumedBranchId(fenceEpoch) + groupId;
   }
 
-  private static long getResumedBranchId(int fenceEpoch) {
+  /** A partition enters this branch when it has skipped the offsets that the recovery gives up. */
+  static long getResumedBranchId(int fenceEpoch) {
     return (long) fenceEpoch << Integer.SIZE;
   }
 
@@ -98,6 +117,13 @@ public final class GroupRecoveryState {
 
   public boolean isReadOnly(int partitionId) {
     return !lostBelowOffsets.isEmpty() && lostBelowOffsets.containsKey(partitionId);
+  }
+
+  /**
+   * Returns the partitions that need a {@link GroupCommand.RestoreProducers} before they resume.
+   */
+  public Set<Integer> getIncompletePartitionIds() {
+    return Collections.unmodifiableSet(incompleteIds);
   }
 
   /** Returns null unless the partition is read-only. */
@@ -140,7 +166,30 @@ public final class GroupRecoveryState {
         resumedEpoch,
         suspended,
         new LinkedHashMap<>(lostBelowOffsets),
-        historyVersion);
+        historyVersion,
+        new TreeMap<>(committedEndOffsets),
+        List.copyOf(incompleteIds));
+  }
+
+  /** Call before the first append to {@code partition} that may never have committed. */
+  void recordCommittedEnd(OwnedPartition partition) {
+    committedEndOffsets.putIfAbsent(partition.getPartitionId(), partition.getEndOffset());
+  }
+
+  void markProducersIncomplete(int partitionId) {
+    incompleteIds.add(partitionId);
+  }
+
+  /** Call when the ownership of the partition ends. */
+  void forgetPartition(int partitionId) {
+    committedEndOffsets.remove(partitionId);
+    incompleteIds.remove(partitionId);
+  }
+
+  void restoreProducers(@Nullable OwnedPartition partition, ProducerRows producers) {
+    if (partition != null && incompleteIds.remove(partition.getPartitionId())) {
+      partition.getProducers().mergeRows(producers);
+    }
   }
 
   /** A seal in the surviving log may never have committed, so it is not delivered. */
@@ -192,7 +241,9 @@ public final class GroupRecoveryState {
         }
       }
       case RecoveryStep.Restore restore ->
-          restore.partitions().forEach(restored -> restorePartition(restored, target));
+          restore
+              .partitions()
+              .forEach(restored -> restorePartition(restored, restore.skipsOffsets(), target));
       case RecoveryStep.ReplaceHistories replace ->
           replace
               .histories()
@@ -253,14 +304,37 @@ public final class GroupRecoveryState {
     lostBelowOffsets.putAll(finish.lostBelowOffsets());
     if (suspended) {
       suspended = false;
+      committedEndOffsets.clear();
       for (int partitionId : target.partitions.keySet()) {
+        if (finish.skipsOffsets()) {
+          skipLostOffsets(target.partitions.get(partitionId), target.store);
+        }
         lostBelowOffsets.putIfAbsent(partitionId, 0L);
         target.listener.handleOwnershipChange(partitionId);
       }
     }
   }
 
+  /** A partition with remote history can have been activated without its Prepare. */
+  private void skipLostOffsets(OwnedPartition partition, SegmentStore store) {
+    long branchId = getResumedBranchId(fenceEpoch);
+    if (partition.getNextSegmentId().branchId() != branchId) {
+      partition.beginBranch(branchId);
+      partition.skipToOffset(
+          ResumeOffsets.getResumeOffset(fenceEpoch, partition.getEndOffset()), store);
+    }
+    if (!partition.getRemoteHistory().isEmpty()) {
+      incompleteIds.add(partition.getPartitionId());
+    }
+  }
+
   private void relinquishPartition(OwnedPartition partition, boolean continued, Target target) {
+    // The log has continued in another group, so these appends have no position in it.
+    Long committedEndOffset = committedEndOffsets.get(partition.getPartitionId());
+    if (committedEndOffset != null) {
+      partition.setAsideSegmentsFrom(committedEndOffset, target.store);
+    }
+    forgetPartition(partition.getPartitionId());
     // A footer after fewer batches than the lost seal's would give one segment ID two contents.
     if (continued) {
       partition.expireSegments(
@@ -274,7 +348,8 @@ public final class GroupRecoveryState {
     target.listener.handleOwnershipChange(partition.getPartitionId());
   }
 
-  private void restorePartition(RecoveryStep.RestoredPartition restored, Target target) {
+  private void restorePartition(
+      RecoveryStep.RestoredPartition restored, boolean skipsOffsets, Target target) {
     if (target.partitions.containsKey(restored.partitionId())) {
       return;
     }
@@ -290,7 +365,7 @@ public final class GroupRecoveryState {
         new Handoff(
             new PartitionEpoch(restored.partitionId(), fenceEpoch),
             /* destinationGroupId= */ 0,
-            startOffset,
+            skipsOffsets ? Math.min(startOffset, restored.maxStartOffset()) : startOffset,
             endOffset,
             restored.leaderEpoch(),
             target.clockMillis,
@@ -302,6 +377,9 @@ public final class GroupRecoveryState {
             /* ages= */ null,
             /* unvalidatedEndOffset= */ null),
         target);
+    if (skipsOffsets) {
+      skipLostOffsets(target.partitions.get(restored.partitionId()), target.store);
+    }
   }
 
   private static void activatePartition(Handoff handoff, Target target) {

@@ -216,6 +216,8 @@ public final class GroupState {
           recovery.applyStep(reconcile, createRecoveryTarget(term, listener));
       case GroupCommand.ResumePartitions resume ->
           recovery.resumePartitions(resume, createRecoveryTarget(term, listener));
+      case GroupCommand.RestoreProducers restore ->
+          recovery.restoreProducers(findPartition(restore.ownership()), restore.producers());
       case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
       case GroupCommand.AdvanceAges step -> {
         partitions.values().forEach(partition -> partition.advanceAges(step.elapsedMillis()));
@@ -330,6 +332,7 @@ public final class GroupState {
       return;
     }
     partitions.remove(move.partitionId());
+    recovery.forgetPartition(move.partitionId());
     moveTable.consumeEpoch(move);
     moveTable.sealEpochs.put(move.partitionId(), move.epoch());
     if (seal.recordsBounds()) {
@@ -393,6 +396,7 @@ public final class GroupState {
           new GroupCommand.Expiry(
               partition.getOwnership(), partition.getEndOffset(), /* closeActiveSegment= */ true));
       partitions.remove(partitionId);
+      recovery.forgetPartition(partitionId);
       listener.handleOwnershipChange(partitionId);
     }
   }

@@ -180,12 +180,44 @@ public final class OwnedPartition {
 
   /** Returns the offsets between the start and the end whose records a recovery has given up. */
   public List<OffsetRange> listGaps() {
+    return new OffsetRange(startOffset, endOffset).subtractRanges(listSegmentRanges());
+  }
+
+  /** Returns the number of records from {@code offset} on. Gaps do not count. */
+  public long countRecordsFrom(long offset) {
+    if (offset == endOffset || hasActiveRecordsBelow(offset + 1)) {
+      return endOffset - offset;
+    }
+    return listSegmentRanges().stream()
+        .mapToLong(range -> Math.max(0, range.endOffset() - Math.max(offset, range.startOffset())))
+        .sum();
+  }
+
+  private List<OffsetRange> listSegmentRanges() {
     List<OffsetRange> ranges = new ArrayList<>();
     streamClosedSegments().forEach(segment -> ranges.add(segment.getOffsetRange()));
     if (activeSegment != null) {
       ranges.add(new OffsetRange(activeSegment.getId().baseOffset(), endOffset));
     }
-    return new OffsetRange(startOffset, endOffset).subtractRanges(ranges);
+    return ranges;
+  }
+
+  /**
+   * The producer state has only the low bits of offsets, and yields the highest {@code
+   * candidateOffset} with them, which can be in a gap. Returns the highest one that has a record.
+   */
+  private long resolveProducerOffset(long candidateOffset) {
+    if (candidateOffset < 0 || hasActiveRecordsBelow(candidateOffset + 1)) {
+      return candidateOffset;
+    }
+    for (OffsetRange range : listSegmentRanges().reversed()) {
+      long offset = ProducerTable.expandOffset(candidateOffset, range.endOffset() - 1);
+      if (offset >= range.startOffset()) {
+        return offset;
+      }
+    }
+    long expiredOffset = ProducerTable.expandOffset(candidateOffset, startOffset - 1);
+    return expiredOffset >= 0 ? expiredOffset : candidateOffset;
   }
 
   /**
@@ -278,7 +310,16 @@ public final class OwnedPartition {
 
   /** Returns the part of the producer's window that is in memory. */
   public ProducerWindow getProducerWindow(long producerId) {
-    return producers.getWindow(producerId, endOffset);
+    return new ProducerWindow(
+        producers.getWindow(producerId, endOffset).batches().stream()
+            .map(
+                batch ->
+                    new ProducerWindow.Batch(
+                        batch.epoch(),
+                        batch.baseSequence(),
+                        batch.recordCount(),
+                        resolveProducerOffset(batch.baseOffset())))
+            .toList());
   }
 
   ProducerTable getProducers() {
@@ -315,6 +356,10 @@ public final class OwnedPartition {
   /** Returns the current producer state, for the Prepare of {@code move}. */
   public ProducerBase createProducerBase(PartitionEpoch move) {
     return new ProducerBase(move, endOffset, producers.getAllRows());
+  }
+
+  long getClockMillis(long groupClockMillis) {
+    return clockBaseMillis + groupClockMillis;
   }
 
   static long sumSizes(List<SegmentInfo> segments) {
@@ -385,9 +430,9 @@ public final class OwnedPartition {
     long baseOffset = producers.findBaseOffset(row, sequence, recordCount, endOffset);
     long windowStartOffset = producers.findWindowStartOffset(row, sequence, endOffset);
     if (baseOffset >= 0) {
-      listener.handleRetry(batchIndex, baseOffset, this);
+      listener.handleRetry(batchIndex, resolveProducerOffset(baseOffset), this);
     } else if (windowStartOffset >= 0) {
-      listener.handleLateRetry(batchIndex, windowStartOffset, this);
+      listener.handleLateRetry(batchIndex, resolveProducerOffset(windowStartOffset), this);
     } else {
       listener.handleAppend(batchIndex, LogError.SEQUENCE_CONFLICT, -1, this);
     }
@@ -433,6 +478,23 @@ public final class OwnedPartition {
       addClosedSegment(SegmentInfo.createPrefix(activeSegment.capture()));
     }
     branchId = newBranchId;
+  }
+
+  /** Continues the log at {@code offset}. The offsets from its end up to there become a gap. */
+  void skipToOffset(long offset, SegmentStore store) {
+    closeActiveSegment(store);
+    endOffset = offset;
+  }
+
+  /** Removes the closed segments from {@code offset} on. {@code store} keeps their files. */
+  void setAsideSegmentsFrom(long offset, SegmentStore store) {
+    store.preserveSegments(
+        closedSegments.stream()
+            .map(SegmentInfo::id)
+            .filter(id -> id.baseOffset() >= offset)
+            .toList());
+    closedSegments =
+        closedSegments.stream().filter(segment -> segment.id().baseOffset() < offset).toList();
   }
 
   /** Returns the ID of the segment that the next batch extends or begins. */

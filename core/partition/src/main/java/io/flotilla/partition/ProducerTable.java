@@ -321,7 +321,12 @@ final class ProducerTable {
   }
 
   static long getBaseOffset(long batch, long endOffset) {
-    return endOffset - ((endOffset - (batch >>> COUNT_BITS)) & OFFSET_MASK);
+    return expandOffset(batch >>> COUNT_BITS, endOffset);
+  }
+
+  /** Returns the highest value up to {@code maxOffset} that a row stores like {@code offset}. */
+  static long expandOffset(long offset, long maxOffset) {
+    return maxOffset - ((maxOffset - offset) & OFFSET_MASK);
   }
 
   short getEpoch(int row) {

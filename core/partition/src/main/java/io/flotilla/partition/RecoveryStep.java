@@ -27,9 +27,14 @@ public sealed interface RecoveryStep {
   record Relinquish(List<Integer> partitionIds, List<Integer> continuedIds)
       implements RecoveryStep {}
 
-  /** Begins read-only ownerships in the fence epoch. */
+  /**
+   * Begins read-only ownerships in the fence epoch.
+   *
+   * @param skipsOffsets whether they continue at their resume offsets; false before version 4
+   */
   @Tag(0xa4a36a6e)
-  record Restore(List<RestoredPartition> partitions) implements RecoveryStep {}
+  record Restore(List<RestoredPartition> partitions, @Since(4) boolean skipsOffsets)
+      implements RecoveryStep {}
 
   /**
    * Replaces remote histories by what has survived of them, and makes the partitions whose segments
@@ -40,15 +45,28 @@ public sealed interface RecoveryStep {
   record ReplaceHistories(Map<PartitionEpoch, List<HistoryRange>> histories)
       implements RecoveryStep {}
 
-  /** Drops held copies, makes partitions read-only and ends a suspension. */
+  /**
+   * Drops held copies, makes partitions read-only and ends a suspension.
+   *
+   * @param lostBelowOffsets empty after version 1
+   * @param skipsOffsets as in {@link Restore}, for the partitions of a suspended group
+   */
   @Tag(0x7d6e78b3)
-  record Finish(List<PartitionEpoch> orphans, Map<Integer, Long> lostBelowOffsets)
+  record Finish(
+      List<PartitionEpoch> orphans,
+      Map<Integer, Long> lostBelowOffsets,
+      @Since(4) boolean skipsOffsets)
       implements RecoveryStep {}
 
   /**
    * {@code leaderEpoch} is the highest that the partition is known to have had. It continues at
-   * {@code minEndOffset} if its history ends below that.
+   * {@code minEndOffset} if its history ends below that. {@code maxStartOffset} is its last known
+   * start offset, so that a consumer in lost history is not out of range.
    */
   record RestoredPartition(
-      int partitionId, int leaderEpoch, List<HistoryRange> history, @Since(2) long minEndOffset) {}
+      int partitionId,
+      int leaderEpoch,
+      List<HistoryRange> history,
+      @Since(2) long minEndOffset,
+      @Since(4) long maxStartOffset) {}
 }

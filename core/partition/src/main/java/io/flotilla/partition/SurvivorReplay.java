@@ -1,5 +1,6 @@
 package io.flotilla.partition;
 
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
@@ -12,14 +13,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Prepares the state of a recovered group's only replica, while that applies the rest of its log.
  * The result is published as a snapshot, so it may depend on the local store.
  *
- * <p>The lost members can have committed other entries at the same indexes. So the remaining
- * appends go to segments of their own branch, and nothing is added to an earlier segment.
+ * <p>The lost members can have continued a segment differently, so the remaining appends go to
+ * segments of their own branch. The offsets of an append that is not known to be committed can
+ * belong to other records, so it is stored at the partition's resume offset.
  */
 public final class SurvivorReplay {
   /**
@@ -31,6 +34,7 @@ public final class SurvivorReplay {
   private final GroupState state;
   private final SegmentStore store;
   private final int groupId;
+  private final int fenceEpoch;
   private final long branchId;
   private final Set<SegmentId> damagedIds;
   private final List<SegmentInfo> salvagedRuns;
@@ -39,19 +43,23 @@ public final class SurvivorReplay {
   /** By partition ID, where the lost log continues on the branch that the replay has left. */
   private final Map<Integer, SegmentId> continuationIds = new HashMap<>();
 
+  private final Set<PartitionEpoch> skippedOwnerships = new HashSet<>();
+
   private SurvivorReplay(
       GroupState state,
       SegmentStore store,
       int groupId,
-      long branchId,
+      int fenceEpoch,
       List<SegmentInfo> intactPrefixes) {
+    this.fenceEpoch = fenceEpoch;
+    branchId = getBranchId(fenceEpoch, groupId);
     this.groupId = groupId;
     this.damagedIds = new HashSet<>(store.listPendingRepairs());
     intactPrefixes.forEach(prefix -> damagedIds.add(prefix.id()));
     salvagedRuns = intactPrefixes.stream().filter(run -> run.id().branchId() == branchId).toList();
     this.state = state;
     this.store = store;
-    this.branchId = branchId;
+
     intactPrefixes.forEach(
         prefix ->
             intactPrefixesById.merge(
@@ -65,18 +73,15 @@ public final class SurvivorReplay {
     return GroupRecoveryState.getReplayBranchId(fenceEpoch, groupId);
   }
 
-  /** {@code fenceEpoch} is 0 at format version 1, which has no branches. */
   public static SurvivorReplay begin(
       GroupState state,
       SegmentStore store,
       int groupId,
       int fenceEpoch,
       List<SegmentInfo> intactPrefixes) {
-    if (fenceEpoch == 0) {
-      return new SurvivorReplay(state, store, groupId, 0, intactPrefixes);
-    }
+
     long branchId = getBranchId(fenceEpoch, groupId);
-    var replay = new SurvivorReplay(state, store, groupId, branchId, intactPrefixes);
+    var replay = new SurvivorReplay(state, store, groupId, fenceEpoch, intactPrefixes);
     // An interrupted attempt can have replayed another log.
     store.delete(
         store.listSegments().stream()
@@ -87,26 +92,43 @@ public final class SurvivorReplay {
   }
 
   /**
-   * Omits releases, because the owner can be recovered too, from before its copy of the history.
-   * The reconciliation drops redundant copies.
+   * Passes {@code command} to {@code applier}. Omits releases, because the owner can be recovered
+   * too, from before its copy of the history. The reconciliation drops redundant copies.
    */
-  public boolean includesCommand(byte[] command) {
-    return branchId == 0
-        || AppendCommand.isAppendCommand(command)
-        || !(GroupCommand.decode(command) instanceof GroupCommand.ReleaseRange);
+  public void replayCommand(byte[] command, boolean committed, Consumer<byte[]> applier) {
+    if (!AppendCommand.isAppendCommand(command)) {
+      if (!(GroupCommand.decode(command) instanceof GroupCommand.ReleaseRange)) {
+        applier.accept(command);
+        // The command can add a partition or change its branch.
+        beginBranches();
+      }
+    } else if (committed) {
+      applier.accept(command);
+    } else {
+      AppendCommand.splitCommand(
+          command,
+          (append, partitionId) -> {
+            OwnedPartition partition = state.findPartition(partitionId);
+            if (partition != null) {
+              skipLostOffsets(partition);
+            }
+            applier.accept(append);
+          });
+    }
   }
 
-  /** A command other than an append can add a partition or change its branch. */
-  public void handleAppliedCommand(byte[] command) {
-    if (!AppendCommand.isAppendCommand(command)) {
-      beginBranches();
+  /** Has no effect if the next batch is in a stored segment, which shows that it is committed. */
+  private void skipLostOffsets(OwnedPartition partition) {
+    List<SegmentInfo> continuation = findContinuation(partition);
+    if ((continuation.isEmpty() || continuation.getLast().endOffset() <= partition.getEndOffset())
+        && skippedOwnerships.add(partition.getOwnership())) {
+      state.getRecovery().recordCommittedEnd(partition);
+      partition.skipToOffset(
+          ResumeOffsets.getResumeOffset(fenceEpoch, partition.getEndOffset()), store);
     }
   }
 
   private void beginBranches() {
-    if (branchId == 0) {
-      return;
-    }
     for (OwnedPartition partition : state.getPartitions()) {
       SegmentId nextId = partition.getNextSegmentId();
       if (nextId.branchId() != branchId) {
@@ -121,10 +143,7 @@ public final class SurvivorReplay {
     state.skipProducerIds(PRODUCER_ID_MARGIN);
     // An adoption in the log may never have committed. The reconciliation drops redundant copies.
     state.getMoveTable().undeliveredReleases.clear();
-    if (branchId == 0) {
-      state.getPartitions().forEach(this::adoptCompleteHistory);
-      return;
-    }
+
     Map<PartitionEpoch, List<SegmentInfo>> heldCopies = state.getMoveTable().heldCopies;
     heldCopies.replaceAll((_, segments) -> selectStored(segments));
     heldCopies.values().removeIf(List::isEmpty);
@@ -135,6 +154,9 @@ public final class SurvivorReplay {
   private void holdStoredHistory(OwnedPartition partition) {
     partition.closeActiveSegment(store);
     adoptContinuation(partition);
+    if (skippedOwnerships.contains(partition.getOwnership())) {
+      partition.beginBranch(GroupRecoveryState.getResumedBranchId(fenceEpoch));
+    }
     // No learner could catch up with a missing segment. The reconciliation looks for it elsewhere.
     if (!partition.getClosedSegments().stream().allMatch(this::isStored)) {
       partition.revokeAdoption(groupId);
@@ -150,6 +172,14 @@ public final class SurvivorReplay {
 
   /** Only committed batches reach a segment, so those beyond the surviving log continue it. */
   private void adoptContinuation(OwnedPartition partition) {
+    List<SegmentInfo> segments = findContinuation(partition);
+    if (!segments.isEmpty() && segments.getLast().endOffset() > partition.getEndOffset()) {
+      partition.extendLog(segments);
+      state.getRecovery().markProducersIncomplete(partition.getPartitionId());
+    }
+  }
+
+  private List<SegmentInfo> findContinuation(OwnedPartition partition) {
     List<SegmentInfo> segments = new ArrayList<>();
     SegmentInfo next = intactPrefixesById.get(continuationIds.get(partition.getPartitionId()));
     while (next != null && isStored(next)) {
@@ -158,18 +188,7 @@ public final class SurvivorReplay {
           intactPrefixesById.get(
               new SegmentId(partition.getPartitionId(), next.endOffset(), next.id().branchId()));
     }
-    if (!segments.isEmpty() && segments.getLast().endOffset() > partition.getEndOffset()) {
-      partition.extendLog(segments);
-    }
-  }
-
-  /** Replaces {@link #holdStoredHistory} at format version 1, where no holder can be changed. */
-  private void adoptCompleteHistory(OwnedPartition partition) {
-    if (partition.getRemoteHistory().stream()
-        .flatMap(range -> range.segments().stream())
-        .allMatch(this::isStored)) {
-      partition.adoptHistory();
-    }
+    return segments;
   }
 
   private List<SegmentInfo> selectStored(List<SegmentInfo> segments) {

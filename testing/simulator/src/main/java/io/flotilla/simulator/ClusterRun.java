@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.node.Node;
@@ -11,7 +12,6 @@ import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulated.Simulation;
 import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.PromiseViolation;
-import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.cluster.SimulationLog;
@@ -207,10 +207,17 @@ public final class ClusterRun {
       Checkers partitionCheckers = workloads.getCheckers(partitionId);
       ReaderWorkload reader = readPartition(partitionCheckers, partitionId);
       partitionCheckers.checkFinalLog(partitionId, reader.getStartOffset(), reader.getBatches());
-      if (reader.getBatches().stream().anyMatch(StoredBatch::isGap)) {
+      if (hasGapInHistory(partitionId)) {
         log.recordEvent("Rare state - gap in a recovered partition: {}", partitionId);
       }
     }
+  }
+
+  private boolean hasGapInHistory(int partitionId) {
+    return cluster.listNodes().stream()
+        .flatMap(node -> node.listReplicas().stream())
+        .flatMap(replica -> replica.getGroup().listGaps(partitionId).stream())
+        .anyMatch(gap -> !ResumeOffsets.endsAtResumeOffset(gap));
   }
 
   /** No record timestamp or wall clock, which stays wrong after the faults, may block expiry. */

@@ -14,7 +14,9 @@ import io.flotilla.simulator.workload.StaleRouteWorkload;
 import io.flotilla.simulator.workload.TopicWorkload;
 import io.flotilla.simulator.workload.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -25,6 +27,7 @@ final class Workloads {
   private final Topic topic;
   private final Checkers checkers;
   private final List<Workload> runningWorkloads = new ArrayList<>();
+  private final Map<Integer, List<ProducerWorkload>> producersByPartition = new HashMap<>();
 
   /** For the partitions that a recovery has listed. */
   private Checkers successorCheckers;
@@ -87,7 +90,14 @@ final class Workloads {
     successorCheckers = checkers.createSuccessor(cluster);
     IntStream.of(topic.partitionIds())
         .filter(checkers::arePromisesSuspended)
-        .forEach(this::startPartitionClients);
+        .forEach(this::restartPartitionClients);
+  }
+
+  private void restartPartitionClients(int partitionId) {
+    producersByPartition
+        .getOrDefault(partitionId, List.of())
+        .forEach(producer -> startWorkload(producer.createSuccessor(successorCheckers)));
+    startReaders(successorCheckers, partitionId);
   }
 
   /** Returns the workloads that were running. */
@@ -99,16 +109,21 @@ final class Workloads {
   }
 
   private void startPartitionClients(int partitionId) {
-    Checkers partitionCheckers = getCheckers(partitionId);
     for (int count = random.nextInt(1, 3); count > 0; count--) {
-      startWorkload(
+      var producer =
           new ProducerWorkload(
               cluster,
-              partitionCheckers,
+              checkers,
               partitionId,
               random.nextInt(30) == 0 ? 5 : 40 << random.nextInt(6),
-              retainsRecords()));
+              retainsRecords());
+      producersByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(producer);
+      startWorkload(producer);
     }
+    startReaders(checkers, partitionId);
+  }
+
+  private void startReaders(Checkers partitionCheckers, int partitionId) {
     startWorkload(new ReaderWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(new StaleRouteWorkload(cluster, partitionCheckers, partitionId));
   }

@@ -17,7 +17,9 @@ final class ReadCursor {
     }
   }
 
-  /** What a new leader must show before the cursor continues, because a recovery reuses offsets. */
+  /**
+   * What a new leader must show before the cursor continues, because a restore can reuse offsets.
+   */
   private enum Check {
     NONE,
     SAME_BATCH,
@@ -88,7 +90,11 @@ final class ReadCursor {
       return;
     }
     BatchId expected = requireNonNull(lastBatch);
-    if (startOffset <= expected.lastOffset() && !expected.equals(new BatchId(firstBatch))) {
+    // A later batch shows that retention has deleted the last one, or that it is in a gap.
+    if (firstBatch.baseOffset() < nextOffset
+        && !Objects.equals(firstBatch.countOrNull(), 0)
+        && startOffset <= expected.lastOffset()
+        && !expected.equals(new BatchId(firstBatch))) {
       throw new ClientException(
           "Cannot read %s at offset %d: a recovery has lost the record at offset %d, which was already read"
               .formatted(partition, nextOffset, expected.lastOffset()));

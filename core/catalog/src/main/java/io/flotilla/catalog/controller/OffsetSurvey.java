@@ -8,6 +8,7 @@ import io.flotilla.catalog.planner.PartitionNames;
 import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.OffsetRange;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import java.util.ArrayList;
@@ -130,8 +131,21 @@ final class OffsetSurvey {
     if (seal != null && bounds.epoch() == fenceEpoch) {
       startOffset = Math.min(startOffset, seal.offsets().startOffset());
     }
+    long sealedEndOffset = seal == null ? 0 : seal.offsets().endOffset();
     return new OffsetRange(startOffset, bounds.offsets().endOffset())
-        .subtractRanges(survivingRanges.getOrDefault(bounds.partitionId(), List.of()));
+        .subtractRanges(survivingRanges.getOrDefault(bounds.partitionId(), List.of())).stream()
+            .map(gap -> selectAssignedOffsets(gap, sealedEndOffset))
+            .filter(range -> range.startOffset() < range.endOffset())
+            .toList();
+  }
+
+  /** Of the offsets that a recovery has skipped, only a seal shows which ones had records. */
+  private static OffsetRange selectAssignedOffsets(OffsetRange gap, long sealedEndOffset) {
+    if (!ResumeOffsets.endsAtResumeOffset(gap)) {
+      return gap;
+    }
+    return new OffsetRange(
+        gap.startOffset(), sealedEndOffset < gap.endOffset() ? sealedEndOffset : gap.startOffset());
   }
 
   private boolean isLatestOwnership(Recovery.LogBounds bounds) {

@@ -47,7 +47,9 @@ final class RecoveryReconciler {
     if (!context.hasNodeStates()) {
       return;
     }
-    boolean recovering = recovery.isRunning();
+    // The previous release can have begun a recovery at a version that cannot skip offsets.
+    boolean recovering =
+        recovery.isRunning() && messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION;
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       if (context.hasRecordedLeader(group)) {
         addVoter(group);

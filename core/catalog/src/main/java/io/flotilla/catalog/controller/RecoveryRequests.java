@@ -64,6 +64,10 @@ final class RecoveryRequests {
 
   void recoverGroup(AdminRequest.RecoverGroup request, Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
+    // A node of an earlier release forwards the request without this check.
+    if (messenger.getFormatVersion() < Recovery.MIN_FORMAT_VERSION) {
+      throw ReplicaSurvey.createVersionRefusal(messenger.getFormatVersion());
+    }
     SpecChecks.checkDataGroup(context.state(), request.group());
     long minTerm = context.nodes().getLastLeaderTerm(request.group());
     ReplicaSurvey.surveyNodes(
@@ -201,8 +205,11 @@ final class RecoveryRequests {
                 callback.handleResponse(
                     new AdminResponse.Failure(
                         AdminResponse.FailureKind.UNAVAILABLE,
-                        "Group %d did not answer; 'flotilla status --problems' shows why"
-                            .formatted(next.getKey())));
+                        response instanceof GroupResponse.Refused(String reason)
+                            ? "Group %d is not ready; try again. %s"
+                                .formatted(next.getKey(), reason)
+                            : "Group %d did not answer; 'flotilla status --problems' shows why"
+                                .formatted(next.getKey())));
                 return;
               }
               context

@@ -74,6 +74,13 @@ public final class ReplicaSurvey {
                 plan.planId()));
   }
 
+  public static RefusalException createVersionRefusal(int formatVersion) {
+    return new RefusalException(
+        AdminResponse.FailureKind.REFUSED,
+        "At format version %d, a recovery would assign lost offsets again. First restart the running nodes with the new release, and run 'flotilla upgrade finish', or 'flotilla upgrade finish --without-nodes ID...' if nodes are lost"
+            .formatted(formatVersion));
+  }
+
   int getGroupId() {
     return groupId;
   }

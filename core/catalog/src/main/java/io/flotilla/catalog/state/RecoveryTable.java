@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.raft.Configuration;
 import io.flotilla.schema.Since;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import java.util.TreeSet;
  */
 public final class RecoveryTable {
   /** Exceeds the moves of one partition that a lost part of the catalog's log can have begun. */
-  private static final int EPOCH_MARGIN = 10_000;
+  private static final int EPOCH_MARGIN = ResumeOffsets.EPOCHS_PER_RECOVERY;
 
   /** Also exceeds the recoveries that a lost part of the log can have begun. */
   private static final int LOST_ENTRIES_EPOCH_MARGIN = 100 * EPOCH_MARGIN;

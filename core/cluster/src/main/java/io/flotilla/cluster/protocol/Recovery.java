@@ -48,6 +48,9 @@ public final class Recovery {
   public static final Endpoint<ConfirmTerm, GroupResponse> CONFIRM_TERM =
       Endpoint.create("confirm-term", Lane.CONTROL, ConfirmTerm.class, GroupResponse.class);
 
+  /** The lowest format version at which a recovery can begin or continue. */
+  public static final int MIN_FORMAT_VERSION = 4;
+
   private static final int INDEX_BITS = 40;
   private static final int TERM_BITS = 20;
 

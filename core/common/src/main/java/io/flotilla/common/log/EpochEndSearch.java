@@ -66,7 +66,10 @@ public final class EpochEndSearch {
 
   private void continueSearch() {
     if (lowOffset >= highOffset) {
-      callback.accept(OptionalLong.of(epochEndOffset));
+      // A consumer whose position a recovery has skipped learns that it has read lost records.
+      boolean truncated =
+          ResumeOffsets.endsAtResumeOffset(new OffsetRange(lowOffset, epochEndOffset));
+      callback.accept(OptionalLong.of(truncated ? lowOffset : epochEndOffset));
       return;
     }
     long distance = Math.min(stride, Math.ceilDiv(highOffset - lowOffset, 2));

@@ -40,7 +40,17 @@ public final class SegmentReads {
     return prorateBytes(segment.id(), segment.endOffset(), segment.sizeBytes(), offset);
   }
 
-  /** {@code offset} must lie between the start offset and the end offset of {@code partition}. */
+  /** Returns the first offset from {@code offset} on that has a record, or else the end offset. */
+  public static long findRecordOffset(OwnedPartition partition, long offset) {
+    return findActiveSegment(partition, offset) != null
+        ? offset
+        : Math.max(offset, getBaseOffset(partition, findLocation(partition, offset)));
+  }
+
+  /**
+   * {@code offset} must lie between the start offset and the end offset of {@code partition}. In a
+   * gap, the result is an empty batch at {@code offset}, and its next offset is the end of the gap.
+   */
   public static void readBatches(
       NodeContext context,
       Replica replica,
@@ -50,13 +60,11 @@ public final class SegmentReads {
       Consumer<ReadResult> callback) {
     ActiveSegment active = findActiveSegment(partition, offset);
     Location location = active == null ? findLocation(partition, offset) : null;
-    int gapLength = Math.clamp(getBaseOffset(partition, location) - offset, 0, Integer.MAX_VALUE);
-    if (gapLength > 0) {
+    long recordOffset = getBaseOffset(partition, location);
+    if (recordOffset > offset) {
       callback.accept(
           new ReadResult(
-              ReadResult.Status.DATA,
-              RecordBatches.createEmptyBatch(offset, gapLength),
-              offset + gapLength));
+              ReadResult.Status.DATA, RecordBatches.createEmptyBatch(offset, 1), recordOffset));
       return;
     }
     Consumer<ReadResult> localCallback =

@@ -53,6 +53,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   private final LoadMeter loadMeter = new LoadMeter();
   private final ActivationSender activationSender;
   private final AgeDriver ages;
+  private final ProducerRestorer producerRestorer;
   private final RetentionDriver retention;
   private final IntArrayList changedPartitionIds = new IntArrayList();
   private GroupState state;
@@ -76,6 +77,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     appends = appendService.openQueue(this);
     producerLimiter = appends.getProducerLimiter();
     copier = new HistoryCopier(context, replica);
+    producerRestorer = new ProducerRestorer(context, replica, this::getState);
     ages = new AgeDriver(context, replica, this::getState);
     retention = new RetentionDriver(context, replica, this::getState, ages, catalog);
     activationSender =
@@ -285,15 +287,16 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
 
   @Override
   public void replaySurvivingEntries(
-      List<Entry> entries, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
+      List<Entry> entries, long commitIndex, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
     SurvivorReplay replay =
         SurvivorReplay.begin(
             state, context.getStore(), replica.getGroupId(), fenceEpoch, intactPrefixes);
     for (Entry entry : entries) {
-      if (entry.payload() instanceof Payload.Command command
-          && replay.includesCommand(command.data())) {
-        applyCommand(entry.index(), entry.term(), command.data());
-        replay.handleAppliedCommand(command.data());
+      if (entry.payload() instanceof Payload.Command command) {
+        replay.replayCommand(
+            command.data(),
+            entry.index() <= commitIndex,
+            part -> applyCommand(entry.index(), entry.term(), part));
       }
     }
     replay.finishReplay();
@@ -331,6 +334,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     if (drivers != null && !state.getRecovery().isSuspended()) {
       drivers.adoption.advanceAdoption();
       retention.enforceRetention();
+      producerRestorer.startScans();
     }
   }
 

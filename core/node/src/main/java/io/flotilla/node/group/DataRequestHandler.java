@@ -110,11 +110,7 @@ public final class DataRequestHandler {
       case GroupRequest.Reconcile reconcile ->
           commitRecoveryStep(group, drivers.adoption(), reconcile, responder);
       case GroupRequest.ResumePartitions resume ->
-          commitCommand(
-              group,
-              new GroupCommand.ResumePartitions(resume.partitionIds(), /* beginsBranch= */ true),
-              GroupResponse.Accepted::new,
-              responder);
+          resumePartitions(group, resume.partitionIds(), responder);
       case GroupRequest.DescribePartitions _ ->
           group
               .getReplica()
@@ -154,11 +150,38 @@ public final class DataRequestHandler {
         .toList();
   }
 
+  private static void resumePartitions(
+      DataGroup group, List<Integer> partitionIds, Consumer<GroupResponse> responder) {
+    long incompleteCount =
+        partitionIds.stream()
+            .filter(group.getState().getRecovery().getIncompletePartitionIds()::contains)
+            .count();
+    if (incompleteCount > 0) {
+      responder.accept(
+          new GroupResponse.Refused(
+              "It is reading partitions to restore their producer state: partitionCount="
+                  + incompleteCount));
+    } else {
+      commitCommand(
+          group,
+          new GroupCommand.ResumePartitions(partitionIds, /* beginsBranch= */ true),
+          GroupResponse.Accepted::new,
+          responder);
+    }
+  }
+
   private static void commitRecoveryStep(
       DataGroup group,
       AdoptionDriver adoption,
       GroupRequest.Reconcile request,
       Consumer<GroupResponse> responder) {
+    int formatVersion = group.getContext().getMessenger().getFormatVersion();
+    if (formatVersion < Recovery.MIN_FORMAT_VERSION) {
+      responder.accept(
+          new GroupResponse.Refused(
+              "A recovery needs a later version: formatVersion=" + formatVersion));
+      return;
+    }
     Supplier<GroupResponse> inventory = () -> RecoveryTranslation.createInventory(group);
     if (request.fenceEpoch() > group.getState().getRecovery().getFenceEpoch()) {
       adoption.discardReleases();

@@ -75,13 +75,14 @@ final class LoadMeter {
     long ageNanos = old.ageNanos + elapsedNanos;
     double weight = Math.min(1, elapsedNanos / Math.min((double) ageNanos, SMOOTHING_NANOS));
     double seconds = elapsedNanos / 1e9;
-    double appendRate = (partition.getEndOffset() - old.endOffset) / seconds;
+    double appendRate = partition.countRecordsFrom(old.endOffset) / seconds;
     double byteRate = Math.max(0, sizeBytes - old.sizeBytes) / seconds;
     if (partition.getStartOffset() > old.startOffset) {
       // The deletion hides the growth, so the mean size of the stored records stands in for it.
-      long recordCount =
-          old.endOffset - old.startOffset + partition.getEndOffset() - partition.getStartOffset();
-      byteRate = appendRate * (old.sizeBytes + sizeBytes) / Math.max(1, recordCount);
+      byteRate =
+          appendRate
+              * sizeBytes
+              / Math.max(1, partition.countRecordsFrom(partition.getStartOffset()));
     }
     return new Load(
         partition.getStartOffset(),

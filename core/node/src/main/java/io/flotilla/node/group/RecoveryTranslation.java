@@ -49,7 +49,8 @@ final class RecoveryTranslation {
                                   entry.getValue(),
                                   restore.latestSeals().get(entry.getKey()),
                                   routes))
-                      .toList());
+                      .toList(),
+                  /* skipsOffsets= */ true);
           case Recovery.Step.ReplaceHistories replace -> {
             Map<PartitionEpoch, List<HistoryRange>> histories = new LinkedHashMap<>();
             replace
@@ -63,7 +64,9 @@ final class RecoveryTranslation {
           }
           case Recovery.Step.Finish finish ->
               new RecoveryStep.Finish(
-                  DataRequestHandler.convertMoves(finish.orphans()), finish.lostBelowOffsets());
+                  DataRequestHandler.convertMoves(finish.orphans()),
+                  finish.lostBelowOffsets(),
+                  /* skipsOffsets= */ true);
         };
     return new GroupCommand.Reconcile(request.fenceEpoch(), step);
   }
@@ -174,7 +177,8 @@ final class RecoveryTranslation {
         partitionId,
         Math.max(route == null ? 0 : route.leaderEpoch(), seal == null ? 0 : seal.leaderEpoch()),
         convertHistory(history),
-        seal == null ? 0 : seal.endOffset());
+        seal == null ? 0 : seal.endOffset(),
+        seal == null ? 0 : seal.startOffset());
   }
 
   private static List<HistoryRange> convertHistory(List<Recovery.Copy> history) {

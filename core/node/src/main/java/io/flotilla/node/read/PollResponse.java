@@ -86,16 +86,33 @@ final class PollResponse {
   void addRecords(Cursor cursor, Replica replica, OwnedPartition partition) {
     int index = partitions.size();
     addBounds(cursor, LogError.NONE, partition);
+    // Empty batches would take a response per 2^31 offsets, and each doubles librdkafka's fetch
+    // size.
+    long offset = SegmentReads.findRecordOffset(partition, cursor.offset);
+    if (offset == partition.getEndOffset()) {
+      // Advances the consumer to the end offset. It counts as no data, so the poll waits for
+      // records.
+      byte[] emptyBatch = RecordBatches.createEmptyBatch(offset - 1, 1);
+      setResult(
+          index,
+          new PartitionData(
+              cursor.partitionId,
+              LogError.NONE,
+              partition.getStartOffset(),
+              offset,
+              emptyBatch,
+              null));
+      return;
+    }
     int limitBytes = (int) Math.max(1, Math.min(cursor.maxBytes, maxBytes - reservedBytes));
-    long estimatedBytes =
-        Math.min(limitBytes, SegmentReads.estimateBytes(partition, cursor.offset));
+    long estimatedBytes = Math.min(limitBytes, SegmentReads.estimateBytes(partition, offset));
     reservedBytes += estimatedBytes;
     pendingReadCount++;
     SegmentReads.readBatches(
         context,
         replica,
         partition,
-        cursor.offset,
+        offset,
         limitBytes,
         result -> {
           reservedBytes += result.batches().length - estimatedBytes;
@@ -152,7 +169,10 @@ final class PollResponse {
     long totalBytes = 0;
     for (int i = 0; i < partitions.size(); i++) {
       Cursor cursor = cursors.get(i);
-      int sizeBytes = partitions.get(i).batches().length;
+      byte[] batches = partitions.get(i).batches();
+      // Some consumers fetch an empty batch repeatedly, so it must not displace an oversized batch.
+      int sizeBytes =
+          batches.length > 0 && RecordBatches.getRecordCount(batches, 0) == 0 ? 0 : batches.length;
       if (totalBytes > 0
           && sizeBytes > 0
           && (sizeBytes > cursor.maxBytes || totalBytes + sizeBytes > maxBytes)) {

@@ -98,10 +98,7 @@ public final class DivergedReplicas {
     List<SegmentInfo> namedSegments = SegmentReferences.listNamedSegments(replica);
     // Unapplied entries can be acknowledged too. Those of the catalog would publish a topology.
     if (replica.getGroupId() != Topology.CATALOG_GROUP_ID) {
-      replica
-          .getGroup()
-          .replaySurvivingEntries(
-              manifest.raftState().entries(), /* fenceEpoch= */ 0, /* intactPrefixes= */ List.of());
+      replica.getGroup().applyEntries(manifest.raftState().entries());
     }
     var export = new Export(manifest, listLogFiles(replica, namedSegments, directory));
     beginExport(export);

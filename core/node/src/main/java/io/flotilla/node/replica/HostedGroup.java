@@ -80,7 +80,12 @@ public interface HostedGroup extends StateMachine {
    * intactPrefixes} are those of its incomplete or damaged segments.
    */
   default void replaySurvivingEntries(
-      List<Entry> entries, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
+      List<Entry> entries, long commitIndex, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
+    applyEntries(entries);
+  }
+
+  /** Applies the commands in {@code entries} to the state of a closed replica. */
+  default void applyEntries(List<Entry> entries) {
     for (Entry entry : entries) {
       if (entry.payload() instanceof Payload.Command command) {
         applyCommand(entry.index(), entry.term(), command.data());

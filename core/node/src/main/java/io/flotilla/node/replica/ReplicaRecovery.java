@@ -197,12 +197,13 @@ public final class ReplicaRecovery {
   }
 
   /**
-   * A delayed request must not restart a catalog that has had a leader since. Without a fence
-   * epoch, lost and later appends would share a branch.
+   * A delayed request must not restart a catalog that has had a leader since. A data group cannot
+   * skip lost offsets without a fence epoch, or at an earlier format version.
    */
   private boolean isOutdated(Recovery.RecoverReplica request) {
     if (request.groupId() != CATALOG_GROUP_ID) {
-      return request.fenceEpoch() == 0;
+      return request.fenceEpoch() == 0
+          || context.getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION;
     }
     Recovery.ReplicaPosition position = inspectReplica(CATALOG_GROUP_ID).replica();
     return position == null || !position.lastEntry().equals(request.lastEntry());
@@ -261,7 +262,13 @@ public final class ReplicaRecovery {
                   .map(SegmentInfo::id)
                   .filter(context.getTransfer()::isRepairing)
                   .toList());
-      survivor.getGroup().replaySurvivingEntries(entries, request.fenceEpoch(), intactPrefixes);
+      survivor
+          .getGroup()
+          .replaySurvivingEntries(
+              entries,
+              SupersededEntries.findCommitIndex(survivor, request.committedEntries()),
+              request.fenceEpoch(),
+              intactPrefixes);
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();

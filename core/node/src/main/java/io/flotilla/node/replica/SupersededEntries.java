@@ -24,21 +24,48 @@ public final class SupersededEntries {
         .toList();
   }
 
+  /**
+   * Returns the last index of {@code survivor} that it or {@code committedEntries} shows to be
+   * committed.
+   */
+  static long findCommitIndex(Replica survivor, List<EntryId> committedEntries) {
+    long commitIndex =
+        Math.max(survivor.getRaft().getCommitIndex(), survivor.getCommits().getRecordedIndex());
+
+    boolean reportApplies = continuesLog(survivor, committedEntries);
+    for (Entry entry : survivor.getRaft().listUnappliedEntries()) {
+
+      if (reportApplies
+          && committedEntries.stream()
+              .anyMatch(end -> end.term() == entry.term() && end.index() >= entry.index())) {
+        commitIndex = Math.max(commitIndex, entry.index());
+      }
+    }
+    return commitIndex;
+  }
+
+  /** A recovered or rolled-back majority has replaced entries that can have been acknowledged. */
+  private static boolean continuesLog(Replica survivor, List<EntryId> committedEntries) {
+    EntryId localEntry = survivor.getRaft().getCommittedEntry();
+    return !committedEntries.isEmpty()
+        && Recovery.getGeneration(committedEntries.getLast().index())
+            == Recovery.getGeneration(localEntry.index())
+        && !createHistory(committedEntries).excludesEntry(localEntry);
+  }
+
+  private static TermHistory createHistory(List<EntryId> committedEntries) {
+    return new TermHistory(
+        committedEntries.subList(0, committedEntries.size() - 1), committedEntries.getLast());
+  }
+
   /** Returns the unapplied entries of {@code survivor} that precede the first superseded one. */
   static List<Entry> listRemainingEntries(Replica survivor, List<EntryId> committedEntries) {
     List<Entry> entries = survivor.getRaft().listUnappliedEntries();
-    if (committedEntries.isEmpty()) {
+    if (!continuesLog(survivor, committedEntries)) {
       return entries;
     }
     EntryId lastEntry = committedEntries.getLast();
-    var history =
-        new TermHistory(committedEntries.subList(0, committedEntries.size() - 1), lastEntry);
-    EntryId localEntry = survivor.getRaft().getCommittedEntry();
-    // A recovered or rolled-back majority has replaced entries that can have been acknowledged.
-    if (Recovery.getGeneration(lastEntry.index()) != Recovery.getGeneration(localEntry.index())
-        || history.excludesEntry(localEntry)) {
-      return entries;
-    }
+    TermHistory history = createHistory(committedEntries);
     return entries.stream()
         .takeWhile(
             entry ->

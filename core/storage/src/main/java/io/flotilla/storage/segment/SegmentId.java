@@ -5,8 +5,8 @@ import io.flotilla.schema.Since;
 /**
  * Names one append-only byte string in the whole cluster.
  *
- * @param branchId 0 until a recovery assigns the partition's offsets again. It then distinguishes
- *     the new segments from those that the lost members have at the same offsets.
+ * @param branchId 0 until a recovery. It then distinguishes the new segments from those that the
+ *     lost members can have at the same offsets.
  */
 public record SegmentId(int partitionId, long baseOffset, @Since(2) long branchId) {
 

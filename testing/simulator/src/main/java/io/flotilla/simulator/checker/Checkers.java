@@ -14,6 +14,7 @@ public final class Checkers implements Checker {
   private final List<Checker> checkers;
   private final IntPredicate suspendsPromises;
   private final OffsetsAreDense offsets;
+  private final OffsetsAreNotReused reuse;
   private final SurvivorsStayReadable survivors;
   private final Checker answers = new AppendsAreAnswered();
   private long attemptCount;
@@ -24,6 +25,7 @@ public final class Checkers implements Checker {
         cluster,
         cluster.getRecoveries()::mayHaveLostAppends,
         new OffsetsAreDense(),
+        new OffsetsAreNotReused(),
         new SurvivorsStayReadable(retention));
     checkers.add(new ExpiryKeepsLimits(retention, cluster::getNanoTime));
 
@@ -36,7 +38,9 @@ public final class Checkers implements Checker {
       SimulatedCluster cluster,
       IntPredicate suspendsPromises,
       OffsetsAreDense offsets,
+      OffsetsAreNotReused reuse,
       SurvivorsStayReadable survivors) {
+    this.reuse = reuse;
     this.suspendsPromises = suspendsPromises;
     this.offsets = offsets;
     this.survivors = survivors;
@@ -45,6 +49,7 @@ public final class Checkers implements Checker {
             List.of(
                 new AcknowledgedAppendsSurvive(),
                 offsets,
+                reuse,
                 new ReadsSeeAcknowledgedAppends(cluster::getNanoTime),
                 new SingleOwner(),
                 answers,
@@ -54,7 +59,7 @@ public final class Checkers implements Checker {
 
   /** Returns the checkers for the new clients of the partitions that a recovery has listed. */
   public Checkers createSuccessor(SimulatedCluster cluster) {
-    return new Checkers(cluster, _ -> false, offsets.createSuccessor(), survivors);
+    return new Checkers(cluster, _ -> false, offsets.createSuccessor(), reuse, survivors);
   }
 
   public SurvivorsStayReadable getSurvivors() {
@@ -108,6 +113,6 @@ public final class Checkers implements Checker {
   }
 
   private List<Checker> listCheckers(int partitionId) {
-    return arePromisesSuspended(partitionId) ? List.of(answers) : checkers;
+    return arePromisesSuspended(partitionId) ? List.of(answers, reuse) : checkers;
   }
 }

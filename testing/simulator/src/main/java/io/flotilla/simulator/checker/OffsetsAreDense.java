@@ -1,29 +1,30 @@
 package io.flotilla.simulator.checker;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Acknowledgments and reads agree on one batch per offset and one offset per batch. Reads have no
- * gaps, contain only batches that were sent, and keep the order of each producer.
+ * Acknowledgments and reads agree on one offset per batch. Reads skip only the gaps of a recovery,
+ * contain only batches that were sent, and keep the order of each producer.
  */
 final class OffsetsAreDense implements Checker {
-  private record Location(int partitionId, long baseOffset) {}
+  private record Gap(int partitionId, OffsetRange offsets) {}
 
   private record Producer(int partitionId, long producerId) {}
 
   private final Set<Producer> producers = new HashSet<>();
   private final Map<BatchId, ProducedBatch> producedBatches = new HashMap<>();
-  private final Map<Location, BatchId> batchesByLocation = new HashMap<>();
+
   private final Map<BatchId, Long> offsetsByBatch = new HashMap<>();
 
-  /** The producers from before a recovery, whose retries can have been stored twice. */
-  private final Set<Producer> formerProducers = new HashSet<>();
+  private final Set<Gap> skippedGaps = new LinkedHashSet<>();
 
   private boolean permitsGaps;
 
@@ -32,7 +33,7 @@ final class OffsetsAreDense implements Checker {
     var successor = new OffsetsAreDense();
     successor.producedBatches.putAll(producedBatches);
     successor.producers.addAll(producers);
-    successor.formerProducers.addAll(producers);
+
     successor.permitsGaps = true;
     return successor;
   }
@@ -58,6 +59,11 @@ final class OffsetsAreDense implements Checker {
   public void handleRead(ReadResult read) {
     long nextOffset = read.offset();
     for (StoredBatch batch : read.batches()) {
+      if (permitsGaps && (batch.getBaseOffset() > nextOffset || batch.isGap())) {
+        long gapEndOffset = batch.isGap() ? batch.getEndOffset() : batch.getBaseOffset();
+        skippedGaps.add(new Gap(read.partitionId(), new OffsetRange(nextOffset, gapEndOffset)));
+        nextOffset = Math.max(nextOffset, batch.getBaseOffset());
+      }
       if (batch.getBaseOffset() != nextOffset || batch.getEndOffset() > read.endOffset()) {
         throw new PromiseViolation(
             "Read is not contiguous",
@@ -76,40 +82,49 @@ final class OffsetsAreDense implements Checker {
   @Override
   public void checkFinalLog(int partitionId, long startOffset, List<StoredBatch> batches) {
     handleRead(new ReadResult(partitionId, 0, startOffset, Long.MAX_VALUE, batches));
-    Map<Long, Long> nextSequences = new HashMap<>();
-    for (StoredBatch batch : batches) {
+    Map<Long, StoredBatch> lastBatches = new HashMap<>();
+    long nextOffset = 0;
+    // No offset is missing from here to nextOffset.
+    long denseStartOffset = 0;
+    for (StoredBatch batch : batches.stream().filter(stored -> !stored.isGap()).toList()) {
+      checkNotSkipped(batch);
+      denseStartOffset =
+          batch.getBaseOffset() == nextOffset ? denseStartOffset : batch.getBaseOffset();
+      nextOffset = batch.getEndOffset();
       BatchId id = batch.getId();
+      StoredBatch previous = lastBatches.put(id.producerId(), batch);
+      long previousEndOffset = previous == null ? 0 : previous.getEndOffset();
       long expectedSequence =
-          nextSequences.getOrDefault(id.producerId(), startOffset == 0 ? 0L : id.baseSequence());
-      if (id.baseSequence() != expectedSequence && !batch.isGap() && !isOfFormerProducer(id)) {
+          previous == null
+              ? 0
+              : previous.getId().baseSequence() + previousEndOffset - previous.getBaseOffset();
+      if (id.baseSequence() < expectedSequence
+          || (id.baseSequence() > expectedSequence && previousEndOffset >= denseStartOffset)) {
         throw new PromiseViolation(
             "Producer order is broken",
             "batch=%s expectedSequence=%d".formatted(id, expectedSequence));
       }
-      nextSequences.put(
-          id.producerId(), expectedSequence + batch.getEndOffset() - batch.getBaseOffset());
+    }
+  }
+
+  private void checkNotSkipped(StoredBatch batch) {
+    var offsets = new OffsetRange(batch.getBaseOffset(), batch.getEndOffset());
+    for (Gap gap : skippedGaps) {
+      if (gap.partitionId == batch.partitionId() && gap.offsets.overlapsRange(offsets)) {
+        throw new PromiseViolation(
+            "Read skips a stored batch", "batch=%s gap=%s".formatted(batch.getId(), gap));
+      }
     }
   }
 
   private void recordOffset(BatchId id, long baseOffset) {
-    BatchId earlierBatch = batchesByLocation.put(new Location(id.partitionId(), baseOffset), id);
-    if (earlierBatch != null && !earlierBatch.equals(id)) {
-      throw new PromiseViolation(
-          "Offset is reused",
-          "baseOffset=%d first=%s second=%s".formatted(baseOffset, earlierBatch, id));
-    }
     Long earlierOffset = offsetsByBatch.put(id, baseOffset);
     if (earlierOffset != null
         && earlierOffset != baseOffset
-        && id.producerId() != RecordBatches.NO_PRODUCER_ID
-        && !isOfFormerProducer(id)) {
+        && id.producerId() != RecordBatches.NO_PRODUCER_ID) {
       throw new PromiseViolation(
           "Batch is stored twice",
           "batch=%s firstOffset=%d secondOffset=%d".formatted(id, earlierOffset, baseOffset));
     }
-  }
-
-  private boolean isOfFormerProducer(BatchId id) {
-    return formerProducers.contains(new Producer(id.partitionId(), id.producerId()));
   }
 }

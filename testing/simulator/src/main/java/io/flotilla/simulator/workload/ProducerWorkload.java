@@ -59,6 +59,13 @@ public final class ProducerWorkload implements Workload {
   private final int maxRepeatableCount;
 
   private final Set<Integer> acknowledgedSequences = new HashSet<>();
+
+  /** The last batches under {@link #producerId}, including acknowledged ones. */
+  private final Deque<ProducedBatch> latestBatches = new ArrayDeque<>();
+
+  /** The ID that this producer had before a recovery, which can have lost its batches. */
+  private long inheritedProducerId = RecordBatches.NO_PRODUCER_ID;
+
   private long producerId = RecordBatches.NO_PRODUCER_ID;
   private int nextSequence;
 
@@ -86,10 +93,33 @@ public final class ProducerWorkload implements Workload {
     this.client = new PartitionClient(cluster, checkers, partitionId);
   }
 
+  /**
+   * Returns the same producer after a recovery of its partition. It first repeats its latest
+   * batches, as if their acknowledgments had been lost.
+   */
+  public ProducerWorkload createSuccessor(Checkers successorCheckers) {
+    var successor =
+        new ProducerWorkload(
+            cluster,
+            successorCheckers,
+            partitionId,
+            maxIntervalMillis,
+            /* retainsRecords= */ maxRepeatableCount > 1);
+    if (producerId != RecordBatches.NO_PRODUCER_ID) {
+      successor.producerId = producerId;
+      successor.inheritedProducerId = producerId;
+      // The retry of a batch in a gap has no original with the same records.
+      successor.rebuildingProducerIds.add(producerId);
+      successor.nextSequence = nextSequence;
+      successor.window.addAll(latestBatches);
+    }
+    return successor;
+  }
+
   @Override
   public void start() {
     client.reconnect(null, this::resendWindow);
-    allocateProducerId();
+    produceBatches();
   }
 
   /** One more batch follows, which shows that the partition still takes writes. */
@@ -119,6 +149,7 @@ public final class ProducerWorkload implements Workload {
 
   private void useProducerId(long newProducerId) {
     producerId = newProducerId;
+    latestBatches.clear();
     nextSequence = 0;
     repeatableBatches.clear();
     produceBatches();
@@ -182,6 +213,12 @@ public final class ProducerWorkload implements Workload {
     nextSequence += batch.recordCount();
     checkers.handleNewBatch(batch);
     window.addLast(batch);
+    int baseSequence = batch.baseSequence();
+    latestBatches.removeIf(replaced -> replaced.baseSequence() >= baseSequence);
+    latestBatches.addLast(batch);
+    if (latestBatches.size() > MAX_IN_FLIGHT_BATCHES) {
+      latestBatches.removeFirst();
+    }
     return batch;
   }
 
@@ -248,6 +285,13 @@ public final class ProducerWorkload implements Workload {
       return;
     }
     if (result.error == LogError.SEQUENCE_CONFLICT && rebuildingProducerIds.contains(producerId)) {
+      abandonProducerId();
+      return;
+    }
+    if (producerId == inheritedProducerId
+        && batch.equals(window.getFirst())
+        && result.error == LogError.SEQUENCE_GAP) {
+      cluster.getLog().incrementCounter("Producer has lost batches in a recovery");
       abandonProducerId();
       return;
     }

@@ -36,7 +36,9 @@ final class CheckersTest {
     acknowledgeBatch(checker, first, 0);
     assertThatThrownBy(() -> acknowledgeBatch(checker, first, 9))
         .hasMessageStartingWith("Batch is stored twice");
-    assertThatThrownBy(() -> acknowledgeBatch(checker, second, 0))
+    var reuseChecker = new OffsetsAreNotReused();
+    acknowledgeBatch(reuseChecker, first, 0);
+    assertThatThrownBy(() -> acknowledgeBatch(reuseChecker, second, first.recordCount() - 1))
         .hasMessageStartingWith("Offset is reused");
   }
 

@@ -36,7 +36,7 @@ final class LostOffsetsScenarioTest extends RecoveredHistoryScenarioBase {
 
     recoverGroups(SOURCE);
 
-    assertThat(findPartition(SOURCE).getEndOffset()).isEqualTo(endOffset);
+    assertThat(findPartition(SOURCE).countRecordsFrom(0)).isEqualTo(endOffset);
     client.forgetBatchesFrom(endOffset);
     resumePartitions();
   }

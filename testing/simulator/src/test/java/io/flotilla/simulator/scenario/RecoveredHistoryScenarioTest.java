@@ -81,6 +81,7 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
 
   @Test
   void restoresEndOffsetOfPartitionThatRetentionHasEmptied() {
+    long sealedOffset = client.getEndOffset();
     setRetentionMillis(1_000);
     cluster.waitUntil(() -> findPartition(SOURCE).getStartOffset() == client.getEndOffset());
     loseMajorityAfter(cluster.listVoters(DESTINATION), () -> movePartition(DESTINATION));
@@ -89,7 +90,7 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
     resumePartitions();
 
     assertThat(findPartition(DESTINATION).getEndOffset()).isEqualTo(client.getEndOffset());
-    assertThat(findPartition(DESTINATION).getStartOffset()).isEqualTo(client.getEndOffset());
+    assertThat(findPartition(DESTINATION).getStartOffset()).isEqualTo(sealedOffset);
     client = cluster.createTopic("later", 1).getFirst();
   }
 

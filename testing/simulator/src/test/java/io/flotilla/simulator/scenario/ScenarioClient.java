@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Route;
 import io.flotilla.node.Node;
+import io.flotilla.node.group.DataGroup;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.OwnedPartition;
 import io.flotilla.simulated.Simulation;
 import io.flotilla.simulated.SyntheticBatches;
 import io.flotilla.simulator.checker.ProducedBatch;
@@ -59,6 +64,7 @@ final class ScenarioClient {
 
   /** Returns the end offset after all batches created so far. */
   long getEndOffset() {
+    followRecovery();
     return endOffset;
   }
 
@@ -74,18 +80,42 @@ final class ScenarioClient {
     changeProducerId();
   }
 
-  /**
-   * Expects an empty batch instead of those from {@code gapStartOffset} to {@code gapEndOffset}.
-   */
+  /** Expects no batch from {@code gapStartOffset} to {@code gapEndOffset}. */
   void expectGap(long gapStartOffset, long gapEndOffset) {
-    byte[] bytes =
-        RecordBatches.createEmptyBatch(gapStartOffset, (int) (gapEndOffset - gapStartOffset));
-    var gap = new ProducedBatch(partitionId, RecordBatches.NO_PRODUCER_ID, -1, 0, 0, bytes);
     batches.removeIf(
         batch -> getOffset(batch) >= gapStartOffset && getOffset(batch) < gapEndOffset);
-    batches.add(gap);
-    offsets.put(gap, gapStartOffset);
-    batches.sort(Comparator.comparingLong(this::getOffset));
+  }
+
+  /**
+   * Continues at the resume offset, if a recovery has skipped all offsets from the expected end. A
+   * survivor can have missed the commit of the last batch, which must then follow the gap.
+   */
+  private void followRecovery() {
+    if (cluster.getEventCount("Recovering a group") == 0) {
+      return;
+    }
+    for (Replica replica : findLeader().listReplicas()) {
+      OwnedPartition partition =
+          replica.getGroup() instanceof DataGroup group
+              ? group.getState().findPartition(partitionId)
+              : null;
+      if (partition != null) {
+        partition.listGaps().stream()
+            .filter(ResumeOffsets::endsAtResumeOffset)
+            .forEachOrdered(gap -> skipGap(gap, gap.endOffset() < partition.getEndOffset()));
+      }
+    }
+  }
+
+  private void skipGap(OffsetRange gap, boolean precedesRecords) {
+    if (precedesRecords
+        && !batches.isEmpty()
+        && getOffset(batches.getLast()) == gap.startOffset()) {
+      offsets.put(batches.getLast(), gap.endOffset());
+      endOffset = gap.endOffset() + batches.getLast().recordCount();
+    } else if (gap.startOffset() <= endOffset) {
+      endOffset = Math.max(endOffset, gap.endOffset());
+    }
   }
 
   /** Creates the following batches under a new producer ID. */
@@ -96,6 +126,7 @@ final class ScenarioClient {
 
   /** Creates the next batch, which the scenario must get into the log exactly once. */
   ProducedBatch createBatch() {
+    followRecovery();
     ProducedBatch batch =
         ProducedBatch.create(partitionId, producerId, nextSequence, 0, simulation.getRandom());
     batches.add(batch);
@@ -240,14 +271,15 @@ final class ScenarioClient {
   /** Asserts that {@code leader} has every created batch once, in order and at its offset. */
   void assertCompleteLog(Supplier<SimulatedNode> leader) {
     List<StoredBatch> stored = new ArrayList<>();
-    while (stored.size() < batches.size()) {
-      LogReader.PartitionData data =
-          readBatches(leader.get(), stored.isEmpty() ? 0 : stored.getLast().getEndOffset());
+    for (long offset = 0; offset < getEndOffset(); offset = stored.getLast().getEndOffset()) {
+      LogReader.PartitionData data = readBatches(leader.get(), offset);
       assertThat(data.error()).isEqualTo(LogError.NONE);
       assertThat(data.endOffset()).isEqualTo(endOffset);
       assertThat(data.batches()).isNotEmpty();
       stored.addAll(StoredBatch.parseBatches(partitionId, data.batches()));
     }
+    stored.removeIf(StoredBatch::isGap);
+    assertThat(stored).hasSameSizeAs(batches);
     for (int i = 0; i < batches.size(); i++) {
       assertThat(stored.get(i).getBaseOffset()).isEqualTo(getOffset(batches.get(i)));
       assertThat(RecordBatches.getCrc(stored.get(i).bytes(), 0))

@@ -81,7 +81,7 @@ final class PartitionChecker {
     if (!stored.containsOffset(offset)) {
       return acknowledgedOffsetsOutsideLog.add(offset);
     }
-    int index = (int) (offset - stored.startOffset);
+    int index = stored.findIndex(offset);
     boolean marked = acknowledgedIndexes.get(index);
     acknowledgedIndexes.set(index);
     return !marked;
@@ -101,13 +101,13 @@ final class PartitionChecker {
                     stored.name,
                     read.startOffset(),
                     endOffset);
-    if (read.startOffset() != expectedOffset) {
+    if (read.startOffset() != stored.skipRecoveryGap(expectedOffset)) {
       findings.addViolation(
           read.startOffset() > expectedOffset ? Violation.READ_SKIPPED : Violation.READ_REPEATED,
           () -> subject.get() + " but expected offset " + expectedOffset);
     }
     if (!stored.containsOffset(read.startOffset())
-        || endOffset > stored.endOffset
+        || !stored.containsOffset(endOffset - 1)
         || computeDigest(read.startOffset(), endOffset) != read.digest()) {
       findings.addViolation(
           Violation.READ_MISMATCH, () -> subject.get() + ", which differ from the stored records");

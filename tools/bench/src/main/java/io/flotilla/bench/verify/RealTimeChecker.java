@@ -35,14 +35,14 @@ final class RealTimeChecker {
     this.stored = stored;
     this.ledgers = ledgers;
     this.findings = findings;
-    sentMicros = new long[(int) (stored.endOffset - stored.startOffset)];
+    sentMicros = new long[stored.getOffsetCount()];
     completedMicros = new long[sentMicros.length];
     latestStarts = ledgers.stream().map(_ -> new LatestStart()).toArray(LatestStart[]::new);
   }
 
   /** {@code append} must be stored at its offset. */
   void addAcknowledgment(HistoryEvent.Append append) {
-    int index = (int) (append.offset() - stored.startOffset);
+    int index = stored.findIndex(append.offset());
     acknowledgedIndexes.set(index);
     sentMicros[index] = append.sentMicros();
     completedMicros[index] = append.completedMicros();
@@ -82,9 +82,9 @@ final class RealTimeChecker {
   private int visitAppends(int firstIndex, long endOffset) {
     int index = firstIndex;
     for (;
-        index >= 0 && stored.startOffset + index < endOffset;
+        index >= 0 && stored.getOffset(index) < endOffset;
         index = acknowledgedIndexes.nextSetBit(index + 1)) {
-      long offset = stored.startOffset + index;
+      long offset = stored.getOffset(index);
       visitOperation(
           StoredPartition.getProcessIndex(stored.getAppendId(offset)),
           sentMicros[index],

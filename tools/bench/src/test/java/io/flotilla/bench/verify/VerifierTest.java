@@ -38,6 +38,10 @@ final class VerifierTest {
   private final List<byte[]> records = log.getFirst();
   private final ReadRecorder reader = new ReadRecorder(0, events::add);
   private Duration maxLatency;
+
+  /** The offsets that the log skips after its first four records. */
+  private long gapLength;
+
   private PartitionShare share = PartitionShare.ALL;
 
   /** Append n is stored at offset n of partition 0 and runs from 100n to 100n + 50 us. */
@@ -175,6 +179,23 @@ final class VerifierTest {
   }
 
   @Test
+  void verifiesBothSidesOfTheGapOfARecovery() throws IOException {
+    gapLength = 1_000_000_000_000L;
+    assertViolations();
+    records.add(createValue(PROCESS_ID, 4));
+    events.add(
+        new HistoryEvent.Append(
+            0, HistoryEvent.Outcome.ACKNOWLEDGED, 4, 900, 900, 990, getOffset(4)));
+    assertViolations();
+    events.add(createAppend(HistoryEvent.Outcome.ACKNOWLEDGED, 5, 4));
+    assertViolations(Violation.LOST_APPEND);
+  }
+
+  private long getOffset(int recordIndex) {
+    return recordIndex < 4 ? recordIndex : recordIndex + gapLength;
+  }
+
+  @Test
   void detectsAStoredRefusal() throws IOException {
     events.set(3, createAppend(HistoryEvent.Outcome.REFUSED, 3, 0));
     assertViolations(Violation.REFUSED_APPEND_STORED);
@@ -306,7 +327,9 @@ final class VerifierTest {
     @Override
     public List<Range> fetchRanges(List<TopicPartition> partitions) {
       return partitions.stream()
-          .map(partition -> new Range(partition, 0, log.get(partition.partition()).size()))
+          .map(
+              partition ->
+                  new Range(partition, 0, getOffset(log.get(partition.partition()).size())))
           .toList();
     }
 
@@ -317,7 +340,7 @@ final class VerifierTest {
         for (int offset = 0; offset < values.size(); offset++) {
           ByteBuffer value = ByteBuffer.wrap(values.get(offset));
           if (Payload.getProcessId(value) != SKIPPED_OFFSET_PROCESS_ID) {
-            visitor.visitRecord(index, offset, value);
+            visitor.visitRecord(index, getOffset(offset), value);
           }
         }
       }

@@ -66,7 +66,8 @@ public final class PartitionCommand {
       throw CommandException.createUsageError("give either partitions or --all");
     }
     if (confirmation.isRequired()) {
-      ConfirmationOptions.requestConfirmation("New records will take the offsets of lost ones.");
+      ConfirmationOptions.requestConfirmation(
+          "New records will follow a gap, and the lost records cannot be restored at their offsets.");
     }
     var status =
         admin
