@@ -15,6 +15,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Distributing routes and the topology](route-distribution.md)
 - [A new group gets its partitions in waves](slow-start.md)
 - [Reports that were wrong or revealed too much](true-status.md)
+- [Placement keeps its zone spread](zone-spread.md)
 
 ## Storage and memory
 
@@ -33,11 +34,13 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [Ages without wall clocks](ages-without-wall-clocks.md)
 - [The end of a leader epoch](leader-epoch-ends.md)
+- [A recreated topic still starts at offset 0](offsets-of-a-recreated-topic.md)
 - [A topic's name is confirmed by one of its owners](recreated-topics.md)
 - [Deleting a topic while its partitions move](topic-deletion.md)
 
 ## Producers and clients
 
+- [A batch is stored only when it is known to be new](identity-of-a-batch.md)
 - [Bounding the memory of client connections](kafka-memory-bounds.md)
 - [The Produce path](kafka-produce-path.md)
 - [The light client](light-client.md)

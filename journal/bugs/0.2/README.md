@@ -122,7 +122,7 @@ The work that led to release 0.3. "Open" in a title is the state at that release
 - [A permanent error made producers store another batch twice](renumbered-batches.md)
 - [The retry of a creation recreated a deleted topic](repeated-topic-creation.md)
 - [A retry that is older than the five retained batches](retries-behind-later-batches.md)
-- [A retry after more than 32 epochs is stored again (open)](retry-after-many-epochs.md)
+- [A retry after more than 32 epochs is stored again](retry-after-many-epochs.md)
 - [A move failed as a whole after one of its topics was deleted](retry-of-accepted-move.md)
 - [The retry of an expired producer was stored again](retry-of-expired-producer.md)
 - [Bulk producers starved those with short timeouts](starvation-beside-backfill.md)
