@@ -63,10 +63,7 @@ final class DuplicateFilter {
     if (partition == null) {
       return false;
     }
-    boolean newEpoch =
-        beginsEpoch(batch, 0)
-            && beginsEpoch(batch, partition.getProducerWindow(producerId).getEpoch());
-    if (!newEpoch && !partition.needsProducerSearch(producerId)) {
+    if (!needsCheck(partition, batch)) {
       return false;
     }
     if (service.getQueue(group).mayApplyFormerEpoch(partitionId, batch)) {
@@ -76,6 +73,20 @@ final class DuplicateFilter {
       new Check(group, partition, batch, callback).loadWindow();
     }
     return true;
+  }
+
+  private boolean needsCheck(OwnedPartition partition, byte[] batch) {
+    long producerId = RecordBatches.getProducerId(batch, 0);
+    if (partition.needsProducerSearch(producerId)) {
+      return true;
+    }
+    if (RecordBatches.getBaseSequence(batch, 0) != 0) {
+      return false;
+    }
+    ProducerWindow window = partition.getProducerWindow(producerId);
+    // Before format version 4, a proposed retry is stored if an expiry precedes it in the log.
+    return beginsEpoch(batch, Math.max(0, window.getEpoch()))
+        || (context.getMessenger().getFormatVersion() < 4 && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
   }
 
   private static boolean beginsEpoch(byte[] batch, int formerEpoch) {

@@ -59,28 +59,20 @@ final class ExpiredProducerTest extends ScenarioBase {
   @Test
   void retryThatIsProposedBehindTheExpiryIsRefused() {
     ProducedBatch first = appendBatches(client, 1).getFirst();
-    SimulatedNode leader = client.findLeader();
-    var result = new CompletableFuture<LogError>();
 
-    leader
-        .getMachine()
-        .findProcess()
-        .schedule(
-            0,
-            () -> {
-              ScenarioCluster.findReplica(leader, SOURCE)
-                  .propose(encodeExpiry(client, NO_ENTRIES), _ -> {});
-              leader
-                  .findNode()
-                  .getLogService()
-                  .append(
-                      client.getPartitionId(),
-                      first.bytes(),
-                      (error, _, _, _) -> result.complete(error));
-            });
-
-    assertThat(cluster.waitForResult(result)).isEqualTo(LogError.UNAVAILABLE);
+    assertThat(cluster.waitForResult(sendBehindExpiry(client, first, NO_ENTRIES))).isEqualTo(LogError.UNAVAILABLE);
     client.appendBatch(first);
+  }
+
+  @Test
+  void retryBehindTheExpiryIsStoredOnceBeforeTheUpgradeIsFinished() {
+    var upgrading = new ScenarioCluster(1, 3);
+    upgrading.initializeNodes(3, 1);
+    ScenarioClient other = upgrading.createTopic("other", 1).getFirst();
+    ProducedBatch first = appendBatches(other, 1).getFirst();
+
+    assertThat(upgrading.waitForResult(sendBehindExpiry(other, first, null))).isEqualTo(LogError.NONE);
+    assertThat(other.getOffsets(other.findLeader()).endOffset()).isEqualTo(first.recordCount());
   }
 
   @ParameterizedTest
@@ -226,7 +218,18 @@ final class ExpiredProducerTest extends ScenarioBase {
     return target.tryAppend(target.findLeader(), batch).error();
   }
 
-  private static byte[] encodeExpiry(ScenarioClient target, int maxExpiredCount) {
+  private static CompletableFuture<LogError> sendBehindExpiry(ScenarioClient target, ProducedBatch batch, Integer maxExpiredCount) {
+    SimulatedNode leader = target.findLeader();
+    var result = new CompletableFuture<LogError>();
+    Runnable task = () -> {
+      ScenarioCluster.findReplica(leader, SOURCE).propose(encodeExpiry(target, maxExpiredCount), _ -> {});
+      leader.findNode().getLogService().append(target.getPartitionId(), batch.bytes(), (error, _, _, _) -> result.complete(error));
+    };
+    leader.getMachine().findProcess().schedule(0, task);
+    return result;
+  }
+
+  private static byte[] encodeExpiry(ScenarioClient target, Integer maxExpiredCount) {
     return new GroupCommand.ExpireProducers(
             0, -1, new int[] {target.getPartitionId()}, maxExpiredCount)
         .encode();
