@@ -185,8 +185,9 @@ public final class ProducerWorkload implements Workload {
     if (producerId != RecordBatches.NO_PRODUCER_ID
         && !repeatableBatches.isEmpty()
         && !rebuildingProducerIds.contains(producerId)) {
-      ProducedBatch batch =
-          cluster.pickElement(repeatableBatches).withEpoch(cluster.getRandom().nextInt(1, 100), 0);
+      ProducedBatch original = cluster.pickElement(repeatableBatches);
+      byte[] bytes = original.withEpoch(cluster.getRandom().nextInt(1, 100), 0).bytes();
+      var batch = new ProducedBatch(partitionId, producerId, 0, original.recordCount(), cluster.getNanoTime(), bytes);
       checkers.handleNewBatch(batch);
       sendBatch(batch);
     }
