@@ -54,7 +54,8 @@ batch at most once, and only when a check asks. Its effect on a surge was not me
   at once. A failed read or a new leader starts a search again. That needs more expired producers than a partition has entries.
 - A producer whose batches all have equal records and timestamps is refused after its first error, until it sends another batch or restarts.
 - Before `upgrade finish` there are no entries. Every producer that can have expired is searched for, and a batch that follows its last stored one fails in
-  librdkafka unless the connection shows a first attempt. The producer continues. The single bound of that format stays in force until retention passes it.
+  librdkafka unless the connection shows a first attempt. The producer continues. The retry of a first batch is verified without a proposal, which an expiry could overtake.
+  The single bound of that format stays in force until retention passes it.
 
 ## What remains
 

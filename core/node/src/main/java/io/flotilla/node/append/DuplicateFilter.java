@@ -86,7 +86,8 @@ final class DuplicateFilter {
     ProducerWindow window = partition.getProducerWindow(producerId);
     // Before format version 4, a proposed retry is stored if an expiry precedes it in the log.
     return beginsEpoch(batch, Math.max(0, window.getEpoch()))
-        || (context.getMessenger().getFormatVersion() < 4 && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
+        || (context.getMessenger().getFormatVersion() < 4
+            && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
   }
 
   private static boolean beginsEpoch(byte[] batch, int formerEpoch) {

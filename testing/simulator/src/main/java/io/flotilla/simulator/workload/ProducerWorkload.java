@@ -187,7 +187,9 @@ public final class ProducerWorkload implements Workload {
         && !rebuildingProducerIds.contains(producerId)) {
       ProducedBatch original = cluster.pickElement(repeatableBatches);
       byte[] bytes = original.withEpoch(cluster.getRandom().nextInt(1, 100), 0).bytes();
-      var batch = new ProducedBatch(partitionId, producerId, 0, original.recordCount(), cluster.getNanoTime(), bytes);
+      var batch =
+          new ProducedBatch(
+              partitionId, producerId, 0, original.recordCount(), cluster.getNanoTime(), bytes);
       checkers.handleNewBatch(batch);
       sendBatch(batch);
     }

@@ -60,7 +60,8 @@ final class ExpiredProducerTest extends ScenarioBase {
   void retryThatIsProposedBehindTheExpiryIsRefused() {
     ProducedBatch first = appendBatches(client, 1).getFirst();
 
-    assertThat(cluster.waitForResult(sendBehindExpiry(client, first, NO_ENTRIES))).isEqualTo(LogError.UNAVAILABLE);
+    assertThat(cluster.waitForResult(sendBehindExpiry(client, first, NO_ENTRIES)))
+        .isEqualTo(LogError.UNAVAILABLE);
     client.appendBatch(first);
   }
 
@@ -71,7 +72,8 @@ final class ExpiredProducerTest extends ScenarioBase {
     ScenarioClient other = upgrading.createTopic("other", 1).getFirst();
     ProducedBatch first = appendBatches(other, 1).getFirst();
 
-    assertThat(upgrading.waitForResult(sendBehindExpiry(other, first, null))).isEqualTo(LogError.NONE);
+    assertThat(upgrading.waitForResult(sendBehindExpiry(other, first, null)))
+        .isEqualTo(LogError.NONE);
     assertThat(other.getOffsets(other.findLeader()).endOffset()).isEqualTo(first.recordCount());
   }
 
@@ -218,13 +220,23 @@ final class ExpiredProducerTest extends ScenarioBase {
     return target.tryAppend(target.findLeader(), batch).error();
   }
 
-  private static CompletableFuture<LogError> sendBehindExpiry(ScenarioClient target, ProducedBatch batch, Integer maxExpiredCount) {
+  private static CompletableFuture<LogError> sendBehindExpiry(
+      ScenarioClient target, ProducedBatch batch, Integer maxExpiredCount) {
     SimulatedNode leader = target.findLeader();
     var result = new CompletableFuture<LogError>();
-    Runnable task = () -> {
-      ScenarioCluster.findReplica(leader, SOURCE).propose(encodeExpiry(target, maxExpiredCount), _ -> {});
-      leader.findNode().getLogService().append(target.getPartitionId(), batch.bytes(), (error, _, _, _) -> result.complete(error));
-    };
+    int groupId = leader.findNode().getClusterView().findRoute(target.getPartitionId()).groupId();
+    Runnable task =
+        () -> {
+          ScenarioCluster.findReplica(leader, groupId)
+              .propose(encodeExpiry(target, maxExpiredCount), _ -> {});
+          leader
+              .findNode()
+              .getLogService()
+              .append(
+                  target.getPartitionId(),
+                  batch.bytes(),
+                  (error, _, _, _) -> result.complete(error));
+        };
     leader.getMachine().findProcess().schedule(0, task);
     return result;
   }
