@@ -259,7 +259,6 @@ def test_kafkajs_send_in_restart(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_kafkajs_send_in_kill(cluster):
     cluster.initialize(3, 3)
     check_kafkajs_sends(cluster, lambda: restart_leaders(cluster, signal.SIGKILL), 0)

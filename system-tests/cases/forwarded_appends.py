@@ -6,7 +6,7 @@ import time
 from harness import network
 from harness.drivers import start_kafkajs
 from harness.librdkafka import read_partitions
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 PARTITION_COUNT = 8
@@ -104,7 +104,6 @@ def test_queued_kafkajs_sends_in_restart(cluster):
     check_kafkajs_sends(cluster, modes, lambda _: restart_leaders(cluster))
 
 
-@mark_expected_failure
 def test_idempotent_kafkajs_after_restart(cluster):
     """Producers await each call while leaders get SIGTERM. The control sends to one partition."""
 
@@ -143,13 +142,11 @@ def test_kafkajs_send_in_long_cut(cluster):
     check_sends_to_cut_off_leaders(cluster, 15, ["explicit", "keyless", "awaited", "single"])
 
 
-@mark_expected_failure
 def test_kafkajs_record_per_node_in_long_cut(cluster):
     """Each call has one record for each of the three nodes."""
     check_sends_to_cut_off_leaders(cluster, 15, ["triple"])
 
 
-@mark_expected_failure
 def test_kafkajs_leaves_cut_off_node(cluster):
     """The cut does not end. The control sends one record per call."""
 

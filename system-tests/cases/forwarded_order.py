@@ -8,7 +8,7 @@ import time
 from harness import wire
 from harness.drivers import start_kafkajs, start_python
 from harness.packet_delay import delay_packets
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event, wait_until
 
 
@@ -63,11 +63,9 @@ def check_kafkajs_duplicates(cluster, command):
     check_equal(f"duplicate_count={len(values) - len(set(values))}", "duplicate_count=0")
 
 
-@mark_expected_failure
 def test_kafkajs_duplicates_in_maintenance(cluster):
     check_kafkajs_duplicates(cluster, "node maintenance start {} --wait")
 
 
-@mark_expected_failure
 def test_kafkajs_duplicates_in_retirement(cluster):
     check_kafkajs_duplicates(cluster, "node replace {} --with 4 --yes --wait")

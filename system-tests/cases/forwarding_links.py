@@ -3,11 +3,10 @@
 import time
 
 from harness.drivers import start_kafkajs
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import log_event, wait_until
 
 
-@mark_expected_failure
 def test_kafkajs_across_failed_link(cluster):
     """After a move, the link between the former and the new leader fails, except in a control."""
     cluster.initialize(6, 2)

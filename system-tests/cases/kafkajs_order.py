@@ -6,7 +6,7 @@ import time
 
 from harness import wire
 from harness.drivers import start_kafkajs
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event, wait_until
 
 SETTINGS_BY_NAME = {
@@ -58,13 +58,11 @@ def check_order_across_moves(cluster, names, common_settings, move_count, interv
 
 
 @mark_slow
-@mark_expected_failure
 def test_concurrent_calls_at_refresh(cluster):
     names = ["default", "one_in_flight"]
     check_order_across_moves(cluster, names, {"metadataMaxAge": 2000}, 12, 2.5)
 
 
 @mark_slow
-@mark_expected_failure
 def test_idempotent_calls_at_refresh(cluster):
     check_order_across_moves(cluster, ["idempotent"], {"metadataMaxAge": 2000}, 6, 2.5)

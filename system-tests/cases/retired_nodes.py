@@ -4,7 +4,7 @@ import time
 
 from harness import network
 from harness.drivers import start_kafkajs, start_python
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise, mark_slow
 from harness.support import poll_until, start_thread, wait_until
 
 
@@ -54,6 +54,5 @@ def test_kafkajs(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_idempotent_kafkajs(cluster):
     check_kafkajs(cluster, "idempotent-awaited-single")

@@ -68,7 +68,12 @@ public final class Cluster {
     this.addresses = addresses;
     this.groupClient = new GroupClient(context.messenger(), context.scheduler(), context.tuning());
     this.formatUpgrade = new FormatUpgrade(context, identity);
+
     this.fullStopBarrier = new FullStopBarrier(context, identity, topologies, addresses);
+
+    routes.setFormatVersion(context.messenger().getFormatVersion());
+    context.messenger().addFormatVersionListener(routes::setFormatVersion);
+
     this.routeDistribution = new RouteDistribution(context, routes, topologies);
     applyTopology(topologies.getTopology());
     topologies.addListener(this::applyTopology);

@@ -10,6 +10,7 @@ import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.schema.FormatVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -48,6 +49,7 @@ final class ImmutableClusterView implements ClusterView {
 
   static final ImmutableClusterView EMPTY =
       new ImmutableClusterView(
+          FormatVersion.FIRST,
           createLayout(NO_CLUSTER, Topologies.EMPTY, IntSet.of()),
           TopicIndex.create(Topologies.EMPTY),
           RouteArray.EMPTY,
@@ -56,6 +58,7 @@ final class ImmutableClusterView implements ClusterView {
           new byte[0],
           () -> false);
 
+  private final int formatVersion;
   private final Layout layout;
   private final TopicIndex topics;
   private final RouteArray routes;
@@ -65,6 +68,7 @@ final class ImmutableClusterView implements ClusterView {
   private final BooleanSupplier recencyCheck;
 
   private ImmutableClusterView(
+      int formatVersion,
       Layout layout,
       TopicIndex topics,
       RouteArray routes,
@@ -72,6 +76,7 @@ final class ImmutableClusterView implements ClusterView {
       Connectivity connectivity,
       byte[] secret,
       BooleanSupplier recencyCheck) {
+    this.formatVersion = formatVersion;
     this.layout = layout;
     this.topics = topics;
     this.routes = routes;
@@ -83,31 +88,60 @@ final class ImmutableClusterView implements ClusterView {
 
   ImmutableClusterView withRoutes(RouteArray newRoutes) {
     return new ImmutableClusterView(
-        layout, topics, newRoutes, healthByGroup, connectivity, secret, recencyCheck);
+        formatVersion,
+        layout,
+        topics,
+        newRoutes,
+        healthByGroup,
+        connectivity,
+        secret,
+        recencyCheck);
   }
 
   ImmutableClusterView withHealth(Map<Integer, GroupHealth> newHealthByGroup) {
     return new ImmutableClusterView(
-        layout, topics, routes, newHealthByGroup, connectivity, secret, recencyCheck);
+        formatVersion,
+        layout,
+        topics,
+        routes,
+        newHealthByGroup,
+        connectivity,
+        secret,
+        recencyCheck);
   }
 
   ImmutableClusterView withConnectivity(Connectivity newConnectivity) {
     return new ImmutableClusterView(
-        layout, topics, routes, healthByGroup, newConnectivity, secret, recencyCheck);
+        formatVersion,
+        layout,
+        topics,
+        routes,
+        healthByGroup,
+        newConnectivity,
+        secret,
+        recencyCheck);
   }
 
   ImmutableClusterView withSecret(byte[] newSecret) {
     return new ImmutableClusterView(
-        layout, topics, routes, healthByGroup, connectivity, newSecret, recencyCheck);
+        formatVersion,
+        layout,
+        topics,
+        routes,
+        healthByGroup,
+        connectivity,
+        newSecret,
+        recencyCheck);
   }
 
   ImmutableClusterView withRecencyCheck(BooleanSupplier newCheck) {
     return new ImmutableClusterView(
-        layout, topics, routes, healthByGroup, connectivity, secret, newCheck);
+        formatVersion, layout, topics, routes, healthByGroup, connectivity, secret, newCheck);
   }
 
   ImmutableClusterView withTopology(long clusterId, Topology topology, IntSet hiddenNodeIds) {
     return new ImmutableClusterView(
+        formatVersion,
         createLayout(clusterId, topology, hiddenNodeIds),
         topology.topicsVersion() == topics.version ? topics : TopicIndex.create(topology),
         routes,
@@ -115,6 +149,16 @@ final class ImmutableClusterView implements ClusterView {
         connectivity,
         secret,
         recencyCheck);
+  }
+
+  ImmutableClusterView withFormatVersion(int newVersion) {
+    return new ImmutableClusterView(
+        newVersion, layout, topics, routes, healthByGroup, connectivity, secret, recencyCheck);
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   @Override

@@ -118,6 +118,10 @@ public final class RouteTable {
     view = view.withSecret(secret);
   }
 
+  void setFormatVersion(int formatVersion) {
+    view = view.withFormatVersion(formatVersion);
+  }
+
   void setRecencyCheck(BooleanSupplier recencyCheck) {
     view = view.withRecencyCheck(recencyCheck);
   }

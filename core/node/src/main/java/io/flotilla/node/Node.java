@@ -23,7 +23,8 @@ import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
-import io.flotilla.node.forward.AppendForwarder;
+import io.flotilla.node.forward.Forwarder;
+import io.flotilla.node.forward.ForwardingContext;
 import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.group.DataRequestHandler;
 import io.flotilla.node.monitoring.NodeObserver;
@@ -78,14 +79,24 @@ public final class Node {
     appends = AppendService.create(context, router, host::findReplica);
     membership = new MembershipHandler(context, host);
     observer = new NodeObserver(context, cluster, host, storage.getWal());
+    ReadService reads = ReadService.create(context, router);
+    var forwarding =
+        new ForwardingContext(
+            context.getScheduler(),
+            context.getMessenger(),
+            context.getRuntime().getRandom(),
+            context.getTuning(),
+            router,
+            appends,
+            reads);
     logService =
         new NodeLogService(
             context,
             host,
             appends,
-            ReadService.create(context, router),
+            reads,
             new ProducerIdAllocator(context),
-            new AppendForwarder(context, router, appends, cluster.getProcessId()));
+            new Forwarder(forwarding, cluster.getProcessId()));
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());

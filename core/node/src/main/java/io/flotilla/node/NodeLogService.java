@@ -2,10 +2,13 @@ package io.flotilla.node;
 
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RecordParser;
+import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.forward.AppendForwarder;
+import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.Replica;
@@ -22,7 +25,7 @@ record NodeLogService(
     AppendService appends,
     ReadService reads,
     ProducerIdAllocator producerIds,
-    AppendForwarder forwarder)
+    Forwarder forwarder)
     implements LogService {
   @Override
   public void append(int partitionId, byte[] batch, AppendCallback callback) {
@@ -30,8 +33,13 @@ record NodeLogService(
   }
 
   @Override
-  public Appender createForwardingAppender() {
-    return forwarder.createAppender();
+  public PartitionService createForwardingService(RedirectPolicy policy) {
+    return forwarder.createService(policy);
+  }
+
+  @Override
+  public void serveForwardedRequests(RecordParser parser) {
+    forwarder.serveRequests(parser);
   }
 
   @Override

@@ -5,6 +5,8 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.ForwardingStatus;
+import io.flotilla.kafka.batch.BackgroundRecordParser;
 import io.flotilla.kafka.dispatch.ApiHandlers;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
@@ -40,16 +42,19 @@ public final class KafkaServer implements AutoCloseable {
   private final ExecutorService validationExecutor;
   private final ConnectionAcceptor acceptor;
   private final Channel listener;
+  private final ForwardingStatus forwardingStatus;
 
   private KafkaServer(
       EventLoopGroup eventLoops,
       ExecutorService validationExecutor,
       ConnectionAcceptor acceptor,
-      Channel listener) {
+      Channel listener,
+      ForwardingStatus forwardingStatus) {
     this.eventLoops = eventLoops;
     this.validationExecutor = validationExecutor;
     this.acceptor = acceptor;
     this.listener = listener;
+    this.forwardingStatus = forwardingStatus;
   }
 
   /**
@@ -84,9 +89,20 @@ public final class KafkaServer implements AutoCloseable {
             new DefaultThreadFactory("kafka-validation", /* daemon= */ true));
     var backend =
         new Backend(
-            nodeThread, logService, topicService, consumerGroups, clusterViews, localNodeId);
+            nodeThread,
+            logService,
+            topicService,
+            consumerGroups,
+            clusterViews,
+            localNodeId,
+            new ForwardingStatus());
+    var recordParser =
+        new BackgroundRecordParser(
+            validationExecutor, nodeThread, options.apiLimits().maxDecompressedBatchBytes());
+    nodeThread.execute(() -> logService.serveForwardedRequests(recordParser));
     var handlers =
-        new ApiHandlers(backend, options.apiLimits(), eventLoops.next(), validationExecutor);
+        new ApiHandlers(
+            backend, options.apiLimits(), eventLoops.next(), validationExecutor, recordParser);
     var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     for (EventExecutor eventLoop : eventLoops) {
@@ -101,7 +117,13 @@ public final class KafkaServer implements AutoCloseable {
     }
     ChannelFuture binding =
         createBootstrap(eventLoops, acceptor).bind(listenAddress).awaitUninterruptibly();
-    var server = new KafkaServer(eventLoops, validationExecutor, acceptor, binding.channel());
+    var server =
+        new KafkaServer(
+            eventLoops,
+            validationExecutor,
+            acceptor,
+            binding.channel(),
+            backend.forwardingStatus());
     if (!binding.isSuccess()) {
       server.close();
       throw new IOException(
@@ -139,6 +161,7 @@ public final class KafkaServer implements AutoCloseable {
   public void close() {
     if (listener.isActive()) {
       listener.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      forwardingStatus.recordStop();
       acceptor.drainConnections();
     }
     eventLoops

@@ -13,6 +13,7 @@ import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Role;
 import io.flotilla.common.security.User;
 import io.flotilla.kafka.protocol.Api;
+import io.flotilla.schema.FormatVersion;
 import io.flotilla.security.CertificateAuthority;
 import io.flotilla.security.CertificateKind;
 import io.flotilla.security.NodeTls;
@@ -229,10 +230,12 @@ class AuthorizationTest {
     }
   }
 
-  /** After a disconnection, the retry of kafkajs can skip the records of its open requests. */
+  /** The retry of a call that kafkajs has split can skip records after a disconnection. */
   @ParameterizedTest
-  @CsvSource({"PRODUCE, 7", "METADATA, 6"})
-  void nodeWithExpiredPolicyAnswersProducerOfKafkajs(Api api, int version) throws IOException {
+  @CsvSource({"PRODUCE, 7, 3", "PRODUCE, 7, 4", "METADATA, 6, 3", "METADATA, 6, 4"})
+  void nodeWithExpiredPolicyAnswersOnlySplitCallsOfKafkajs(Api api, int version, int formatVersion)
+      throws IOException {
+    servers.cluster.setFormatVersion(formatVersion);
     setGrants(AuthorizationCases.listRequiredGrants(api));
     try (RawClient client = connectClient(/* withCertificate= */ true)) {
       servers.cluster.setConnectivity(
@@ -240,14 +243,14 @@ class AuthorizationTest {
 
       client.sendRequest(AuthorizationCases.createBody(api), version);
 
-      if (api == Api.PRODUCE) {
+      if (api == Api.PRODUCE && formatVersion == 3) {
         assertThat(client.receiveAppendResult().errorCode())
             .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
       } else {
-        assertThat(client.receiveResponse(ApiMessage.class).toString())
-            .doesNotMatch(DENIAL_PATTERN);
+        assertThat(client.readUntilClosed()).isZero();
       }
     } finally {
+      servers.cluster.setFormatVersion(FormatVersion.LATEST);
       servers.cluster.setConnectivity(Connectivity.COMPLETE);
     }
   }

@@ -99,6 +99,8 @@ class ControlApiTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
   void metadataListsEveryPartitionInEveryVersion(int version) throws IOException {
+    // Without a software name, version 6 has a single leader.
+    client.call(new ApiVersionsRequestData(), 3, ApiVersionsResponseData.class);
     client.call(createMetadata("auth"), version, MetadataResponseData.class);
     cluster.moveLeader(topic.partitionIds()[1], 2);
     cluster.runOnNodeThread(

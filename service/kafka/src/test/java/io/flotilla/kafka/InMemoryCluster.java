@@ -6,6 +6,8 @@ import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
@@ -13,6 +15,7 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.schema.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +23,14 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 
 /**
  * The back end of the tests: partitions in memory, shared by all nodes and confined to one node
@@ -37,6 +42,7 @@ final class InMemoryCluster implements TopicService {
 
   /** An immutable view; {@code routes} is indexed by partition ID. */
   record View(
+      int formatVersion,
       List<Broker> brokers,
       Map<String, Topic> topics,
       List<Route> routes,
@@ -48,6 +54,11 @@ final class InMemoryCluster implements TopicService {
     @Override
     public int getReplicationFactor() {
       return replicationFactor;
+    }
+
+    @Override
+    public int getFormatVersion() {
+      return formatVersion;
     }
 
     @Override
@@ -103,16 +114,15 @@ final class InMemoryCluster implements TopicService {
 
   final List<Runnable> heldAppends = new ArrayList<>();
   final AtomicInteger refreshCount = new AtomicInteger();
-  final AtomicInteger forwardableAppendCount = new AtomicInteger();
+
+  /** Of the connections whose requests are forwarded. */
+  final List<RedirectPolicy> redirectPolicies = new CopyOnWriteArrayList<>();
+
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
   volatile boolean ownersAvailable = true;
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
-  volatile boolean forwardingEnabled = true;
-
-  /** Reports each forwardable append as stored with an unknown outcome. */
-  volatile boolean refreshRequested;
 
   volatile boolean holdAppends;
   volatile boolean holdTimestampLookups;
@@ -125,10 +135,19 @@ final class InMemoryCluster implements TopicService {
   private final List<Broker> brokers = new ArrayList<>();
   private final Map<String, Topic> topics = new TreeMap<>();
   private volatile View view =
-      new View(List.of(), Map.of(), List.of(), AccessPolicy.EMPTY, 0, true, Connectivity.COMPLETE);
+      new View(
+          FormatVersion.LATEST,
+          List.of(),
+          Map.of(),
+          List.of(),
+          AccessPolicy.EMPTY,
+          0,
+          true,
+          Connectivity.COMPLETE);
   private int replicationFactor = 3;
   private AccessPolicy policy = AccessPolicy.EMPTY;
   private long nextProducerId;
+  private int formatVersion = FormatVersion.LATEST;
   private Connectivity connectivity = Connectivity.COMPLETE;
 
   ClusterView getView() {
@@ -194,6 +213,7 @@ final class InMemoryCluster implements TopicService {
     List<Route> routes = partitions.stream().map(partition -> partition.route).toList();
     view =
         new View(
+            formatVersion,
             List.copyOf(brokers),
             new TreeMap<>(topics),
             routes,
@@ -215,6 +235,7 @@ final class InMemoryCluster implements TopicService {
         () ->
             view =
                 new View(
+                    formatVersion,
                     view.brokers,
                     view.topics,
                     view.routes,
@@ -228,6 +249,22 @@ final class InMemoryCluster implements TopicService {
     runOnNodeThread(
         () -> {
           connectivity = newConnectivity;
+          publishView();
+        });
+  }
+
+  void setFormatVersion(int version) {
+    runOnNodeThread(
+        () -> {
+          formatVersion = version;
+          publishView();
+        });
+  }
+
+  void retireNode(int nodeId) {
+    runOnNodeThread(
+        () -> {
+          brokers.removeIf(broker -> broker.nodeId() == nodeId);
           publishView();
         });
   }
@@ -394,24 +431,9 @@ final class InMemoryCluster implements TopicService {
       }
 
       @Override
-      public Appender createForwardingAppender() {
-        Appender appender = this::append;
-        return new Appender() {
-          @Override
-          public void append(int partitionId, byte[] batch, AppendCallback callback) {
-            forwardableAppendCount.incrementAndGet();
-            if (refreshRequested) {
-              callback.completeAppend(LogError.OUTCOME_UNKNOWN, 0, 0, null);
-            } else {
-              appender.append(partitionId, batch, callback);
-            }
-          }
-
-          @Override
-          public boolean canForward() {
-            return forwardingEnabled;
-          }
-        };
+      public PartitionService createForwardingService(RedirectPolicy redirectPolicy) {
+        redirectPolicies.add(redirectPolicy);
+        return this;
       }
 
       @Override

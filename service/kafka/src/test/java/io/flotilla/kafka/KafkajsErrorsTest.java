@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.common.log.LogError;
 import java.io.IOException;
 import java.util.List;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,7 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** kafkajs gets no retriable error on which its call could succeed without some records. */
+/**
+ * Until an upgrade is finished, kafkajs gets no retriable error on which its call could succeed
+ * without some records.
+ */
 @Timeout(60)
 class KafkajsErrorsTest {
   private static final int PRODUCE_VERSION = 7;
@@ -29,6 +33,7 @@ class KafkajsErrorsTest {
   @BeforeEach
   void connectClient() throws IOException {
     cluster.createTopic("auth", 2);
+    cluster.setFormatVersion(3);
     client = servers.connectClient();
   }
 
@@ -46,16 +51,16 @@ class KafkajsErrorsTest {
   /** kafka-python, Sarama and the Java client send the epoch -1. */
   @ParameterizedTest
   @CsvSource({
-    "2, 0, true, UNKNOWN_SERVER_ERROR",
-    "1, 0, true, NOT_ENOUGH_REPLICAS",
-    "2, -1, true, NOT_ENOUGH_REPLICAS",
-    "2, 0, false, NOT_ENOUGH_REPLICAS"
+    "2, 0, 3, UNKNOWN_SERVER_ERROR",
+    "1, 0, 3, NOT_ENOUGH_REPLICAS",
+    "2, -1, 3, NOT_ENOUGH_REPLICAS",
+    "2, 0, 4, NOT_ENOUGH_REPLICAS"
   })
-  void failureIsPermanentOnlyForSeveralRecordsOfKafkajsWithForwarding(
-      int recordCount, int producerEpoch, boolean forwardingEnabled, Errors expectedError)
+  void failureIsPermanentOnlyForSeveralRecordsOfKafkajsWithRealLeaders(
+      int recordCount, int producerEpoch, int formatVersion, Errors expectedError)
       throws IOException {
     cluster.appendError = LogError.UNAVAILABLE;
-    cluster.forwardingEnabled = forwardingEnabled;
+    cluster.setFormatVersion(formatVersion);
 
     assertThat(callProduce(createRequest(recordCount, producerEpoch)))
         .containsExactly(expectedError);
@@ -72,14 +77,15 @@ class KafkajsErrorsTest {
   }
 
   @Test
-  void requestForRefreshIsRetriableOnlyIfAllBatchesAreStored() throws IOException {
-    cluster.refreshRequested = true;
-    ProduceRequestData request = createRequest(2, 0);
-    assertThat(callProduce(request)).containsExactly(Errors.REQUEST_TIMED_OUT);
+  void failureStaysPermanentUntilTheClientHasItsSingleLeader() throws IOException {
+    assertThat(callProduce(createRequest(2, 0))).containsExactly(Errors.NONE);
+    cluster.setFormatVersion(4);
+    cluster.appendError = LogError.UNAVAILABLE;
+    assertThat(callProduce(createRequest(2, 0))).containsExactly(Errors.UNKNOWN_SERVER_ERROR);
 
-    TestRequests.addBatch(request, "auth", 1, new byte[5]);
-    assertThat(callProduce(request))
-        .containsExactly(Errors.UNKNOWN_SERVER_ERROR, Errors.INVALID_RECORD);
+    client.call(TestRequests.createMetadata("auth"), 6, MetadataResponseData.class);
+
+    assertThat(callProduce(createRequest(2, 0))).containsExactly(Errors.NOT_ENOUGH_REPLICAS);
   }
 
   @Test

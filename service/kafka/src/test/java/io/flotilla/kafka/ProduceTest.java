@@ -149,11 +149,12 @@ class ProduceTest {
         produceVersion);
 
     assertThat(client.receiveAppendResult().baseOffset()).isZero();
-    assertThat(cluster.forwardableAppendCount).hasValue(expectedCount);
+    assertThat(cluster.redirectPolicies).hasSize(expectedCount);
   }
 
   @Test
   void stoppingNodeStoresWhatKafkajsSendsBeforeItSeesTheDisconnection() throws IOException {
+    cluster.setFormatVersion(3);
     RawClient client = servers.connectClient();
     client.call(
         createProduce("auth", 0, TestBatches.createBatchWithEpoch(1, 0)),

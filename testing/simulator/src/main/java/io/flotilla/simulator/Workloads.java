@@ -6,6 +6,7 @@ import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.SurvivorsStayReadable;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.workload.ConsumerGroupWorkload;
+import io.flotilla.simulator.workload.ForwardedProducerWorkload;
 import io.flotilla.simulator.workload.OperatorWorkload;
 import io.flotilla.simulator.workload.ProducerExpiryWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
@@ -126,6 +127,19 @@ final class Workloads {
   private void startReaders(Checkers partitionCheckers, int partitionId) {
     startWorkload(new ReaderWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(new StaleRouteWorkload(cluster, partitionCheckers, partitionId));
+    startWorkload(
+        switch (random.nextInt(4)) {
+          case 0 ->
+              new ProducerWorkload(
+                      cluster,
+                      partitionCheckers,
+                      partitionId,
+                      40 << random.nextInt(4),
+                      retainsRecords())
+                  .withForwarding();
+          case 1 -> new ReaderWorkload(cluster, partitionCheckers, partitionId).withForwarding();
+          default -> new ForwardedProducerWorkload(cluster, partitionCheckers, partitionId);
+        });
   }
 
   void startWorkload(Workload workload) {

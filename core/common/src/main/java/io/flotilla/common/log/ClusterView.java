@@ -1,6 +1,7 @@
 package io.flotilla.common.log;
 
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.schema.FormatVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -43,6 +44,11 @@ public interface ClusterView {
   /** Returns {@link GroupHealth#HEALTHY} unless a defect of {@code groupId} is known. */
   default GroupHealth getGroupHealth(int groupId) {
     return GroupHealth.HEALTHY;
+  }
+
+  /** Returns the format version that every node of the cluster reads. */
+  default int getFormatVersion() {
+    return FormatVersion.LATEST;
   }
 
   default Connectivity getConnectivity() {

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The data interface of a node. Methods are called on the node thread and callbacks run on it,
  * exactly once, possibly before the method returns. Every request completes in bounded time.
  */
-public interface LogService {
+public interface LogService extends PartitionService {
+  /** The format version from which every node serves forwarded reads and pipelined appends. */
+  int FORWARDING_FORMAT_VERSION = 4;
+
   /** As an expected leader epoch: skips the check. */
   int ANY_LEADER_EPOCH = -1;
 
@@ -44,16 +47,6 @@ public interface LogService {
     }
   }
 
-  /** Takes appends as {@link LogService#append} does. */
-  interface Appender {
-    void append(int partitionId, byte[] batch, AppendCallback callback);
-
-    /** Returns whether a change of the leader normally causes no error. */
-    default boolean canForward() {
-      return false;
-    }
-  }
-
   /** Parses records, which are opaque to a node. Callable from any thread. */
   interface TimestampParser {
     /** Returns the highest timestamp of the records of {@code batch}, whatever its header says. */
@@ -72,36 +65,17 @@ public interface LogService {
   record DiskUsage(long totalBytes, long freeBytes, Map<Integer, Long> partitionBytes) {}
 
   /**
-   * Appends one validated record batch. Appends to a partition take offsets in the order of the
-   * calls. The service owns {@code batch} afterwards.
+   * Returns a service for one client connection, which passes requests to the leaders of their
+   * partitions unless {@code policy} redirects them. It keeps the order of the appends to a
+   * partition, stores each at most once, and needs no closing. The caller checks the client's
+   * permissions. Below {@link #FORWARDING_FORMAT_VERSION}, reads are always redirected.
    */
-  void append(int partitionId, byte[] batch, AppendCallback callback);
-
-  /**
-   * Returns an appender for one client, which passes an append to the partition's leader instead of
-   * redirecting the client. It needs no closing. It can report a stored batch as {@link
-   * LogError#OUTCOME_UNKNOWN}, with its base offset, to make the client refresh its metadata.
-   */
-  default Appender createForwardingAppender() {
-    return this::append;
+  default PartitionService createForwardingService(RedirectPolicy policy) {
+    return this;
   }
 
-  /** Returns bounds that include every append acknowledged before this call. */
-  void getOffsets(int partitionId, int expectedLeaderEpoch, Consumer<Offsets> callback);
-
-  /**
-   * Finds the first batch with a record whose timestamp is at least {@code timestamp}. The search
-   * includes every append acknowledged before this call, and history that another group still
-   * holds.
-   *
-   * @param timestamp at least 0, or {@link #MAX_TIMESTAMP}
-   */
-  void findBatch(
-      int partitionId,
-      int expectedLeaderEpoch,
-      long timestamp,
-      TimestampParser parser,
-      Consumer<FoundBatch> callback);
+  /** The requests that other nodes forward are refused until this has been called. */
+  default void serveForwardedRequests(RecordParser parser) {}
 
   /**
    * Like {@link #getOffsets}, but the end offset is that of the first record with an epoch above
@@ -111,8 +85,6 @@ public interface LogService {
       int partitionId, int expectedLeaderEpoch, int leaderEpoch, Consumer<Offsets> callback);
 
   DiskUsage getDiskUsage();
-
-  LogReader openReader();
 
   /** Returns a producer ID that the cluster never issued before, or none if unavailable. */
   void allocateProducerId(Consumer<OptionalLong> callback);

@@ -13,9 +13,7 @@ import io.flotilla.node.replica.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -140,33 +138,15 @@ public final class AppendService {
     boolean holding = group == null && router.shouldHold(partitionId);
     long nowNanos = context.getNanoTime();
     while (!queue.isEmpty() && !(holding && queue.getFirst().deadlineNanos() - nowNanos > 0)) {
-      if (queue.getFirst().isForwarded()) {
-        removeForwardedAppends(queue).forEach(append -> releaseAppend(group, partitionId, append));
-      } else {
-        releaseAppend(group, partitionId, queue.removeFirst());
-      }
+      releaseAppend(group, partitionId, queue.removeFirst());
     }
     if (queue.isEmpty()) {
       heldAppends.remove(partitionId, queue);
     }
   }
 
-  /**
-   * They all get the same outcome, so that none overtakes another. Those that a group has refused
-   * arrived before the others.
-   */
-  private static List<PendingAppend> removeForwardedAppends(ArrayDeque<PendingAppend> queue) {
-    List<PendingAppend> appends =
-        queue.stream()
-            .filter(PendingAppend::isForwarded)
-            .sorted(Comparator.comparing(append -> !append.refused()))
-            .toList();
-    queue.removeIf(PendingAppend::isForwarded);
-    return appends;
-  }
-
   private void releaseAppend(@Nullable ServingGroup group, int partitionId, PendingAppend append) {
-    if (group != null && (!append.refused() || append.isForwarded())) {
+    if (group != null && !append.refused()) {
       enqueueAppend(group, partitionId, append.batch(), append.callback());
     } else {
       Route route =

@@ -50,10 +50,6 @@ public final class PartitionRouter {
     return servingGroups.get(partitionId);
   }
 
-  public boolean servesAnyPartition() {
-    return !servingGroups.isEmpty();
-  }
-
   /** Returns the route if it names another node. */
   public @Nullable Route findRemoteRoute(int partitionId) {
     Route route = context.getRoutes().findRoute(partitionId);

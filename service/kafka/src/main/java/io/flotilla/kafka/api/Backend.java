@@ -17,7 +17,8 @@ public record Backend(
     TopicService topicService,
     @Nullable ConsumerGroupService consumerGroups,
     Supplier<ClusterView> clusterViews,
-    int localNodeId) {
+    int localNodeId,
+    ForwardingStatus forwardingStatus) {
 
   /** Called on an event loop, where the exception closes the connection. */
   public ConsumerGroupService requireConsumerGroups() {

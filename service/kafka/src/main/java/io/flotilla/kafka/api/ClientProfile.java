@@ -1,43 +1,128 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.kafka.protocol.Api;
 import java.util.regex.Pattern;
 
-/** What the requests of a connection have revealed about its client library. */
+/**
+ * What the requests of a connection reveal about its client library, and the behavior that follows
+ * from it. No other class identifies clients. Confined to the event loop.
+ *
+ * <p>Applications change the client ID, so it is not used. kafkajs and kafka-python send no
+ * software name, and are known by their request versions.
+ */
 public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
+  private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+  private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
+  private static final int KAFKAJS_METADATA_VERSION = 6;
 
-  private boolean softwareNamed;
-  private boolean javaClient;
-  private boolean librdkafka;
-
-  /** Takes the name in ApiVersions 3 or later, which is empty if the version is not served. */
-  public void recordSoftwareName(String softwareName) {
-    softwareNamed = true;
-    javaClient = softwareName.equals(JAVA_CLIENT_NAME);
-    librdkafka = LIBRDKAFKA_NAME.matcher(softwareName).find();
+  private enum Software {
+    /** No ApiVersions request, or that of kafkajs, which sends it on its first connection only. */
+    POSSIBLY_KAFKAJS,
+    OTHER_UNNAMED,
+    JAVA,
+    LIBRDKAFKA,
+    /** Includes the bindings of librdkafka that replace its name. */
+    OTHER_NAMED
   }
 
-  public boolean isSoftwareNamed() {
-    return softwareNamed;
+  private Software software = Software.POSSIBLY_KAFKAJS;
+
+  /** {@code softwareName} is empty if {@code version} has none or is not served. */
+  public void recordApiVersionsRequest(short version, String softwareName) {
+    if (softwareName.equals(JAVA_CLIENT_NAME)) {
+      software = Software.JAVA;
+    } else if (LIBRDKAFKA_NAME.matcher(softwareName).find()) {
+      software = Software.LIBRDKAFKA;
+    } else if (version >= FIRST_VERSION_WITH_SOFTWARE_NAME) {
+      software = Software.OTHER_NAMED;
+    } else if (version != KAFKAJS_API_VERSIONS_VERSION && !isSoftwareNamed()) {
+      software = Software.OTHER_UNNAMED;
+    }
   }
 
-  public boolean isJavaClient() {
-    return javaClient;
+  private boolean isSoftwareNamed() {
+    return software != Software.POSSIBLY_KAFKAJS && software != Software.OTHER_UNNAMED;
   }
 
-  public boolean isLibrdkafka() {
-    return librdkafka;
-  }
-
-  /** Returns whether {@code request} is a Produce or Metadata request that kafkajs can send. */
-  public boolean canBeKafkajsProducer(Request request) {
+  /**
+   * Returns whether {@code request} can be from a client that is shown one node as the leader of
+   * all partitions. kafkajs splits a call by leader, and its retry skips each node that has
+   * answered, so only a call with one request is safe.
+   *
+   * <p>The versions are those of all clients that send Metadata 6: Kafka 2.0's, up to those of
+   * kafkajs.
+   */
+  public boolean needsSingleLeader(Request request) {
     short version = request.version();
-    return !softwareNamed
+    return software == Software.POSSIBLY_KAFKAJS
         && switch (request.api()) {
+          case METADATA -> version == KAFKAJS_METADATA_VERSION;
           case PRODUCE -> version >= 5 && version <= 7;
-          case METADATA -> version == 6;
+          case FETCH -> version >= 7 && version <= 11;
+          case LIST_OFFSETS -> version >= 2 && version <= 3;
           default -> false;
         };
+  }
+
+  /**
+   * Refines {@link #needsSingleLeader(Request)} by the first, possibly malformed, {@code batch} of
+   * a Produce request. Without a producer ID, kafkajs sends the producer epoch 0, and the other
+   * clients of version 7 send -1.
+   */
+  public boolean needsSingleLeader(Request request, byte[] batch) {
+    return needsSingleLeader(request)
+        && !(request.version() == 7 && hasEpochWithoutProducerId(batch, -1));
+  }
+
+  /** Returns whether the possibly malformed {@code batch} is from kafkajs without idempotence. */
+  public static boolean isPlainKafkajsBatch(byte[] batch) {
+    return hasEpochWithoutProducerId(batch, 0);
+  }
+
+  private static boolean hasEpochWithoutProducerId(byte[] batch, int producerEpoch) {
+    return batch.length >= RecordBatches.HEADER_BYTES
+        && RecordBatches.getProducerId(batch, 0) == RecordBatches.NO_PRODUCER_ID
+        && RecordBatches.getProducerEpoch(batch, 0) == producerEpoch;
+  }
+
+  /** librdkafka infers from an acknowledgment that the producer's earlier batches are stored. */
+  public boolean canInferAcknowledgments() {
+    return software == Software.LIBRDKAFKA || software == Software.OTHER_NAMED;
+  }
+
+  /** OUT_OF_ORDER_SEQUENCE_NUMBER stops a librdkafka producer for all its topics. */
+  public boolean stopsAtSequenceGap() {
+    return software == Software.LIBRDKAFKA;
+  }
+
+  /** The Java client removes the duplicates from the group lists of several nodes. */
+  public boolean mergesGroupListings() {
+    return software == Software.JAVA;
+  }
+
+  /** Returns whether a producer can send this Metadata request, and would route by the response. */
+  public boolean canRouteByMetadata(short version, boolean listing, boolean topicCreationAllowed) {
+    if (listing) {
+      // Sarama routes by a listing. Java and librdkafka producers name their topics.
+      return !isSoftwareNamed() && !dropsTopicsWithErrors(version, topicCreationAllowed);
+    }
+    // Admin tools disallow topic creation. So do kafkajs, which has no flexible version, and our
+    // own client, which sends no ApiVersions.
+    return !Api.METADATA.isFlexible(version) || topicCreationAllowed || !isSoftwareNamed();
+  }
+
+  /**
+   * kafka-python omits a topic that has an error in Metadata, and raises none. Sarama shares
+   * version 7 with it, but disallows topic creation in a listing.
+   */
+  public static boolean dropsTopicsWithErrors(short metadataVersion, boolean topicCreationAllowed) {
+    return switch (metadataVersion) {
+      case 0, 1, 8 -> true;
+      case 7 -> topicCreationAllowed;
+      default -> false;
+    };
   }
 }

@@ -12,6 +12,7 @@ public final class ClientSession {
 
   public final Connection connection;
   public final ClientProfile profile = new ClientProfile();
+  public final ConnectionPolicy policy;
   public final RequestMemory memory;
   final int maxElementCount;
 
@@ -22,7 +23,8 @@ public final class ClientSession {
 
   private int failedDiscoveryCount;
 
-  public ClientSession(Connection connection, ApiLimits limits) {
+  public ClientSession(Connection connection, Backend backend, ApiLimits limits) {
+    policy = new ConnectionPolicy(connection, backend);
     this.connection = connection;
     memory = new RequestMemory(connection);
     maxElementCount = limits.getMaxElementCount();

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.api;
 
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.kafka.network.Connection;
@@ -13,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -42,6 +44,13 @@ public record Request(
   /** As {@link #isTopicAllowed}, for a consumer group and GROUP_AUTHORIZATION_FAILED. */
   public boolean isGroupAllowed(Permission permission, String groupId) {
     return client.authorizer.isAllowed(permission, ResourceType.CONSUMER_GROUP, groupId);
+  }
+
+  /** Called on the event loop. The result gives the service for this read, on the node thread. */
+  public Supplier<PartitionService> selectReadService() {
+    boolean forwarded = client.profile.needsSingleLeader(this);
+    ConnectionPolicy policy = client.policy;
+    return () -> policy.selectService(forwarded);
   }
 
   /** Returns a reader that is positioned at the body. */

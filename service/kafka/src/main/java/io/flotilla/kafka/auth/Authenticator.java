@@ -106,7 +106,7 @@ public final class Authenticator {
       connection.closeWithReason("This node has not received the users from the catalog yet");
     } else if (backend.getView().getConnectivity().accessPolicyExpired()
         // A disconnection can make kafkajs lose records, and this node can store none.
-        && !client.profile.canBeKafkajsProducer(request)) {
+        && !(request.api() == Api.PRODUCE && client.policy.hasSplitCalls())) {
       connection.closeWithReason("This node reaches no other node, so its users have expired");
     } else if (exchange == null && request.api() == Api.SASL_HANDSHAKE) {
       startExchange(request);

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.dispatch;
 
+import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.admin.AlterConfigsHandler;
 import io.flotilla.kafka.admin.CreatePartitionsHandler;
 import io.flotilla.kafka.admin.CreateTopicsHandler;
@@ -49,6 +50,7 @@ public final class ApiHandlers {
   private final ApiLimits limits;
   private final TopicResolver topicResolver;
   private final Executor validationExecutor;
+  private final RecordParser recordParser;
   private final Semaphore sessionPartitionPermits;
   private final Semaphore waitingPartitionPermits;
 
@@ -56,11 +58,13 @@ public final class ApiHandlers {
       Backend backend,
       ApiLimits limits,
       ScheduledExecutorService timer,
-      Executor validationExecutor) {
+      Executor validationExecutor,
+      RecordParser recordParser) {
     this.backend = backend;
     this.limits = limits;
     this.topicResolver = new TopicResolver(backend, timer);
     this.validationExecutor = validationExecutor;
+    this.recordParser = recordParser;
     this.waitingPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());
     this.sessionPartitionPermits = new Semaphore(limits.maxSessionPartitionCount());
   }
@@ -77,7 +81,7 @@ public final class ApiHandlers {
     var validator = new ProduceValidator(validationExecutor, limits);
     var resultGate = new FetchResultGate();
     return connection -> {
-      var client = new ClientSession(connection, limits);
+      var client = new ClientSession(connection, backend, limits);
       var fetchHandler =
           new FetchHandler(
               backend,
@@ -89,7 +93,8 @@ public final class ApiHandlers {
       return new RequestDispatcher(
           client,
           handlers,
-          new ProduceHandler(backend, topicResolver, validator, limits),
+          new ProduceHandler(
+              backend, topicResolver, validator, recordParser, client.profile, limits),
           fetchHandler,
           Authenticator.attachIfSecure(client, backend, policyMonitor, fetchHandler::closeSession),
           limits.maxControlRequestBytes());
@@ -104,7 +109,7 @@ public final class ApiHandlers {
       case LIST_OFFSETS ->
           new ListOffsetsHandler(
               new OffsetLookup(backend, topicResolver),
-              new TimestampLookup(backend, validationExecutor));
+              new TimestampLookup(backend, validationExecutor, recordParser));
       case OFFSET_FOR_LEADER_EPOCH ->
           new OffsetForLeaderEpochHandler(new OffsetLookup(backend, topicResolver));
       case METADATA -> new MetadataHandler(backend, topicResolver);

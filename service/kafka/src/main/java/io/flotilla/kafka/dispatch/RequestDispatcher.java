@@ -79,7 +79,8 @@ final class RequestDispatcher implements RequestProcessor {
       client.connection.suspendProcessing();
     }
     var request = new Request(client, api, version, correlationId, frame);
-    if (authenticator == null || authenticator.admitRequest(request)) {
+    if (client.policy.admitRequest(request)
+        && (authenticator == null || authenticator.admitRequest(request))) {
       getHandler(api).handleRequest(request);
     }
   }

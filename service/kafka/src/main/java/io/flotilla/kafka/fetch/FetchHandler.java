@@ -92,7 +92,7 @@ public final class FetchHandler implements ApiHandler {
     var session =
         new FetchSession(
             request.getConnection(),
-            backend.logService(),
+            request.selectReadService(),
             sessionPartitionPermits,
             waitingPartitionPermits);
     state.replaceSession(session);

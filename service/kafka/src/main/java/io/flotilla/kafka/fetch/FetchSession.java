@@ -4,6 +4,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.Connection;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ final class FetchSession {
   private record Position(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch) {}
 
   private final Connection connection;
-  private final LogService logService;
+  private final Supplier<PartitionService> serviceSelector;
   private final Semaphore partitionPermits;
   private final Semaphore waitPermits;
   private final Int2ObjectMap<Partition> partitionsById = new Int2ObjectOpenHashMap<>();
@@ -60,12 +62,12 @@ final class FetchSession {
 
   FetchSession(
       Connection connection,
-      LogService logService,
+      Supplier<PartitionService> serviceSelector,
       Semaphore partitionPermits,
       Semaphore waitPermits) {
     this.waitPermits = waitPermits;
     this.connection = connection;
-    this.logService = logService;
+    this.serviceSelector = serviceSelector;
     this.partitionPermits = partitionPermits;
   }
 
@@ -180,8 +182,9 @@ final class FetchSession {
       int maxBytes,
       long maxWaitNanos,
       Consumer<List<LogReader.PartitionData>> callback) {
+    PartitionService service = serviceSelector.get();
     if (reader == null) {
-      reader = logService.openReader();
+      reader = service.openReader();
     }
     for (int i = 0; i < removedPartitionIds.size(); i++) {
       reader.removePartition(removedPartitionIds.getInt(i));

@@ -2,6 +2,7 @@ package io.flotilla.kafka.fetch;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ErrorMapping;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Reads the bounds of the partitions in a ListOffsets or OffsetForLeaderEpoch request. */
@@ -35,12 +37,15 @@ public final class OffsetLookup {
     }
 
     void readOffsets(
-        LogService logService, int partitionId, Consumer<LogService.Offsets> callback) {
+        LogService logService,
+        PartitionService service,
+        int partitionId,
+        Consumer<LogService.Offsets> callback) {
       int expectedEpoch = Math.max(LogService.ANY_LEADER_EPOCH, currentLeaderEpoch);
       if (lastLeaderEpoch.isPresent()) {
         logService.findEpochEnd(partitionId, expectedEpoch, lastLeaderEpoch.getAsInt(), callback);
       } else {
-        logService.getOffsets(partitionId, expectedEpoch, callback);
+        service.getOffsets(partitionId, expectedEpoch, callback);
       }
     }
 
@@ -72,8 +77,9 @@ public final class OffsetLookup {
                 .allMatch(query -> query.findPartitionId(lookup) != TopicLookup.NO_PARTITION),
         lookup -> {
           List<ResolvedQuery> resolved = resolveQueries(request, queries, lookup);
+          Supplier<PartitionService> service = request.selectReadService();
           request.<List<LogService.Offsets>>callNode(
-              callback -> readOffsets(resolved, callback),
+              callback -> readOffsets(service.get(), resolved, callback),
               results -> {
                 for (int i = 0; i < resolved.size(); i++) {
                   LogService.Offsets offsets = results.get(i);
@@ -105,7 +111,9 @@ public final class OffsetLookup {
 
   /** Called on the node thread. */
   private void readOffsets(
-      List<ResolvedQuery> queries, Consumer<List<LogService.Offsets>> callback) {
+      PartitionService service,
+      List<ResolvedQuery> queries,
+      Consumer<List<LogService.Offsets>> callback) {
     if (queries.isEmpty()) {
       callback.accept(List.of());
       return;
@@ -119,6 +127,7 @@ public final class OffsetLookup {
           .query()
           .readOffsets(
               backend.logService(),
+              service,
               resolved.partitionId(),
               offsets -> {
                 results[index] = offsets;

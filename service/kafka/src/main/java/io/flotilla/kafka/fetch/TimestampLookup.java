@@ -2,10 +2,9 @@ package io.flotilla.kafka.fetch;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
-import io.flotilla.kafka.batch.BatchValidator;
-import io.flotilla.kafka.batch.InvalidBatchException;
 import io.flotilla.kafka.batch.TimestampSearch;
 import io.flotilla.kafka.network.SharedBudget;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,6 @@ public final class TimestampLookup {
 
   /** A scan holds the batches that it has read, and a copy of one of them. */
   private static final int QUERY_BYTES = 2 << 20;
-
-  private static final ThreadLocal<BatchValidator> VALIDATORS =
-      ThreadLocal.withInitial(BatchValidator::new);
 
   /** Receives the outcome. {@code match} is null if no record matches, or after an error. */
   interface ResultConsumer {
@@ -45,8 +42,11 @@ public final class TimestampLookup {
 
   private final Backend backend;
   private final Executor searchExecutor;
+  private final LogService.TimestampParser parser;
 
-  public TimestampLookup(Backend backend, Executor searchExecutor) {
+  public TimestampLookup(
+      Backend backend, Executor searchExecutor, LogService.TimestampParser parser) {
+    this.parser = parser;
     this.backend = backend;
     this.searchExecutor = searchExecutor;
   }
@@ -114,15 +114,16 @@ public final class TimestampLookup {
 
   private void runQuery(Request request, Query query, Consumer<LogError> onAnswer) {
     int leaderEpoch = Math.max(LogService.ANY_LEADER_EPOCH, query.currentLeaderEpoch());
+    Supplier<PartitionService> service = request.selectReadService();
     request.<Outcome>callNode(
         callback ->
-            backend
-                .logService()
+            service
+                .get()
                 .findBatch(
                     query.partitionId(),
                     leaderEpoch,
                     query.timestamp(),
-                    TimestampLookup::computeMaxTimestamp,
+                    parser,
                     found -> startSearch(found, query.timestamp(), callback)),
         outcome -> {
           // A failed search throws in join(), which closes the connection and is logged.
@@ -141,7 +142,7 @@ public final class TimestampLookup {
     var _ = search.whenCompleteAsync((_, _) -> callback.accept(outcome), backend.nodeThread());
   }
 
-  private static Optional<TimestampSearch.Match> searchBatch(byte[] batch, long timestamp) {
+  private Optional<TimestampSearch.Match> searchBatch(byte[] batch, long timestamp) {
     if (batch.length == 0) {
       return Optional.empty();
     }
@@ -149,17 +150,11 @@ public final class TimestampLookup {
       return Optional.of(
           TimestampSearch.findRecord(
               batch,
-              timestamp == LogService.MAX_TIMESTAMP ? computeMaxTimestamp(batch) : timestamp));
+              timestamp == LogService.MAX_TIMESTAMP
+                  ? parser.computeMaxTimestamp(batch)
+                  : timestamp));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static long computeMaxTimestamp(byte[] batch) throws IOException {
-    try {
-      return VALIDATORS.get().computeMaxTimestamp(batch);
-    } catch (InvalidBatchException e) {
-      throw new IOException(e);
     }
   }
 }

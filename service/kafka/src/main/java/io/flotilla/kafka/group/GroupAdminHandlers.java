@@ -50,7 +50,7 @@ public record GroupAdminHandlers(GroupDispatcher dispatcher) {
   private void sendListing(Request request, Set<String> states, Set<String> types) {
     ConsumerGroupService service = dispatcher.backend().requireConsumerGroups();
     // librdkafka and kafkajs concatenate the responses of the nodes.
-    boolean duplicatesAllowed = request.client().profile.isJavaClient();
+    boolean duplicatesAllowed = request.client().profile.mergesGroupListings();
     request.<GroupResult<List<GroupSummary>>>callNode(
         callback -> service.listGroups(duplicatesAllowed, callback),
         result -> {

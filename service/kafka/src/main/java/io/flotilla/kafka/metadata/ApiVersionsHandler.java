@@ -10,16 +10,13 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ApiVersions. */
 public final class ApiVersionsHandler implements ApiHandler {
-  private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
 
   @Override
   public void handleRequest(Request request) {
     boolean served = Api.API_VERSIONS.isServed(request.version());
     String softwareName =
         served ? request.parseBody(ApiVersionsRequestData::new).clientSoftwareName() : "";
-    if (request.version() >= FIRST_VERSION_WITH_SOFTWARE_NAME) {
-      request.client().profile.recordSoftwareName(softwareName);
-    }
+    request.client().profile.recordApiVersionsRequest(request.version(), softwareName);
     var response = new ApiVersionsResponseData();
     for (Api api : Api.values()) {
       response

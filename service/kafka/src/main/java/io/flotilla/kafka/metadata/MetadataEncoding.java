@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -38,17 +39,22 @@ final class MetadataEncoding {
   private final ClusterView view;
   private final short version;
   private final boolean flexible;
+  private final OptionalInt singleLeaderId;
   private final byte[] prefix;
   private final Map<String, byte[]> topicsByName = new HashMap<>();
 
   /** The replica fields of a partition, by group ID and leader. */
   private final Long2ObjectMap<byte[]> replicaFields = new Long2ObjectOpenHashMap<>();
 
-  MetadataEncoding(ClusterView view, short version, int localNodeId) {
+  /** {@code singleLeaderId}, if present, is named as the leader of every partition. */
+  MetadataEncoding(ClusterView view, short version, int localNodeId, OptionalInt singleLeaderId) {
+    this.singleLeaderId = singleLeaderId;
     this.view = view;
     this.version = version;
     this.flexible = Api.METADATA.isFlexible(version);
-    this.prefix = encodePrefix(listOnlineBrokers(), Brokers.getControllerId(view, localNodeId));
+    this.prefix =
+        encodePrefix(
+            listOnlineBrokers(), Brokers.getControllerId(view, singleLeaderId.orElse(localNodeId)));
   }
 
   static long estimateBytes(Topic topic) {
@@ -162,9 +168,10 @@ final class MetadataEncoding {
    */
   private void writePartition(ByteBuf output, int index, @Nullable Route route) {
     int leaderNodeId = Brokers.getLeaderId(view, route);
+    int namedLeaderId = singleLeaderId.orElse(leaderNodeId);
     output.writeShort(
-        (leaderNodeId == Brokers.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code());
-    output.writeInt(index).writeInt(leaderNodeId);
+        (namedLeaderId == Brokers.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code());
+    output.writeInt(index).writeInt(namedLeaderId);
     if (version >= 7) {
       output.writeInt(route == null ? NO_LEADER_EPOCH : route.leaderEpoch());
     }

@@ -7,17 +7,20 @@ import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.AuthorizedOperations;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
+import io.flotilla.kafka.protocol.Api;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -34,12 +37,12 @@ import org.jspecify.annotations.Nullable;
  * answer from the catalog or from the owner of a topic.
  */
 public final class MetadataHandler implements ApiHandler {
-  /** Of the clients that use earlier versions, kafkajs also produces without topic creation. */
-  private static final int FIRST_FLEXIBLE_VERSION = 9;
+
+  private record Variant(short version, OptionalInt singleLeaderId) {}
 
   private final Backend backend;
   private final TopicResolver topicResolver;
-  private final Map<Short, MetadataEncoding> encodingsByVersion = new HashMap<>();
+  private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
   public MetadataHandler(Backend backend, TopicResolver topicResolver) {
@@ -81,16 +84,12 @@ public final class MetadataHandler implements ApiHandler {
 
   /** Returns whether the client gets an error instead of a partition count that can be outdated. */
   private static boolean canRefuseTopics(Request request, MetadataRequestData body) {
-    if (isListing(request, body)) {
-      // Sarama routes by a listing. Java and librdkafka producers name their topics.
-      return !request.client().profile.isSoftwareNamed()
-          && !canBeKafkaPython(request.version(), body);
-    }
-    // Admin tools still get the stored topics, which show an outage. Our own client also
-    // disallows topic creation, but sends no ApiVersions.
-    return request.version() < FIRST_FLEXIBLE_VERSION
-        || body.allowAutoTopicCreation()
-        || !request.client().profile.isSoftwareNamed();
+    // Admin tools still get the stored topics, which show an outage.
+    return request
+        .client()
+        .profile
+        .canRouteByMetadata(
+            request.version(), isListing(request, body), body.allowAutoTopicCreation());
   }
 
   /** With {@code cutOff}, the view does not count as recent. */
@@ -107,7 +106,7 @@ public final class MetadataHandler implements ApiHandler {
                   lookup,
                   lookup.view().getTopics().values().stream()
                       .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
-                  current -> sendAllTopics(request, body, current, cutOff)));
+                  (current, encoding) -> sendAllTopics(request, body, current, encoding, cutOff)));
     } else {
       boolean recent = topics.isEmpty() || (!cutOff && backend.getView().isRecent());
       topicResolver.resolveTopics(
@@ -121,27 +120,53 @@ public final class MetadataHandler implements ApiHandler {
                   request,
                   lookup,
                   topics.stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
-                  current -> sendRequestedTopics(request, body, current, recent)));
+                  (current, encoding) ->
+                      sendRequestedTopics(request, body, current, encoding, recent)));
     }
   }
 
   /** Waits before the topics are encoded, and holds no view meanwhile. */
   private void reserveResponse(
-      Request request, TopicLookup lookup, Stream<Topic> topics, Consumer<TopicLookup> step) {
+      Request request,
+      TopicLookup lookup,
+      Stream<Topic> topics,
+      BiConsumer<TopicLookup, MetadataEncoding> step) {
     boolean confirmed = lookup.confirmed();
+    List<Topic> includedTopics = topics.toList();
+    OptionalInt singleLeaderId =
+        request
+            .client()
+            .policy
+            .selectSingleLeader(request, lookup.view(), includedTopics.stream().distinct());
     request
         .client()
         .memory
         .reserveResponse(
-            topics.mapToLong(MetadataEncoding::estimateBytes).sum(),
-            () -> step.accept(new TopicLookup(backend.getView(), confirmed)));
+            includedTopics.stream().mapToLong(MetadataEncoding::estimateBytes).sum(),
+            () -> {
+              ClusterView view = backend.getView();
+              step.accept(
+                  new TopicLookup(view, confirmed),
+                  getEncoding(view, request.version(), singleLeaderId));
+              if (isOtherNode(singleLeaderId)) {
+                request.getConnection().closeAfterResponses();
+              }
+            });
+  }
+
+  private boolean isOtherNode(OptionalInt nodeId) {
+    return nodeId.isPresent() && nodeId.getAsInt() != backend.localNodeId();
   }
 
   private void sendAllTopics(
-      Request request, MetadataRequestData body, TopicLookup lookup, boolean cutOff) {
+      Request request,
+      MetadataRequestData body,
+      TopicLookup lookup,
+      MetadataEncoding encoding,
+      boolean cutOff) {
     boolean recent = !cutOff && lookup.view().isRecent();
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
-    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+
     encoding.sendResponse(
         request,
         lookup.view().getTopics().values().stream()
@@ -157,33 +182,24 @@ public final class MetadataHandler implements ApiHandler {
     checkIsolation(request, lookup.view());
   }
 
-  /**
-   * kafka-python omits a listed topic that has an error, and raises none. Sarama shares version 7
-   * with it, but disallows topic creation in a listing.
-   */
-  private static boolean canBeKafkaPython(short version, MetadataRequestData body) {
-    return switch (version) {
-      case 0, 1, 8 -> true;
-      case 7 -> body.allowAutoTopicCreation();
-      default -> false;
-    };
-  }
-
   private static void checkIsolation(Request request, ClusterView view) {
-    // A disconnection can make kafkajs lose the records of a call.
-    if (view.getConnectivity().isolated()
-        && !request.client().profile.canBeKafkajsProducer(request)) {
+
+    if (view.getConnectivity().isolated()) {
       request.client().recordFailedDiscovery();
     }
   }
 
   private void sendRequestedTopics(
-      Request request, MetadataRequestData body, TopicLookup lookup, boolean recent) {
-    boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
+      Request request,
+      MetadataRequestData body,
+      TopicLookup lookup,
+      MetadataEncoding encoding,
+      boolean recent) {
+    boolean flexible = Api.METADATA.isFlexible(request.version());
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
-    MetadataEncoding encoding = getEncoding(lookup.view(), request.version());
+
     List<byte[]> encodedTopics = new ArrayList<>(requestedTopics.size());
     // Without deduplication, a short request could ask for gigabytes.
     Set<String> includedNames = HashSet.newHashSet(requestedTopics.size());
@@ -205,7 +221,8 @@ public final class MetadataHandler implements ApiHandler {
         encodedTopics.add(encodeTopic(request, body, encoding, topic));
       }
     }
-    if (refused && canBeKafkaPython(request.version(), body)) {
+    if (refused
+        && ClientProfile.dropsTopicsWithErrors(request.version(), body.allowAutoTopicCreation())) {
       // kafka-python would drop the topic until its next periodic refresh. Without brokers, it
       // keeps its cache and repeats the request.
       encoding.sendResponseWithoutBrokers(request, encodedTopics);
@@ -268,12 +285,17 @@ public final class MetadataHandler implements ApiHandler {
   }
 
   @SuppressWarnings("ReferenceEquality") // Views are immutable, and comparing them is expensive.
-  private MetadataEncoding getEncoding(ClusterView view, short version) {
+  private MetadataEncoding getEncoding(
+      ClusterView view, short version, OptionalInt singleLeaderId) {
+    if (isOtherNode(singleLeaderId)) {
+      return new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId);
+    }
     if (view != encodedView) {
       encodedView = view;
-      encodingsByVersion.clear();
+      encodingsByVariant.clear();
     }
-    return encodingsByVersion.computeIfAbsent(
-        version, _ -> new MetadataEncoding(view, version, backend.localNodeId()));
+    return encodingsByVariant.computeIfAbsent(
+        new Variant(version, singleLeaderId),
+        _ -> new MetadataEncoding(view, version, backend.localNodeId(), singleLeaderId));
   }
 }

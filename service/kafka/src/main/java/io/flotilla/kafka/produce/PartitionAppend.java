@@ -2,12 +2,14 @@ package io.flotilla.kafka.produce;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ErrorMapping;
 import io.flotilla.kafka.api.TopicLookup;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +28,12 @@ final class PartitionAppend implements LogService.AppendCallback {
   short producerEpoch;
   int baseSequence;
 
-  /** Set if {@link #refuse} has refused a batch that follows others of its producer. */
-  RefusalTracker.@Nullable BatchId refusedBatchId;
+  /** False for a batch that was refused before it reached the log service. */
+  boolean submitted;
 
   Errors error = Errors.NONE;
   @Nullable String errorMessage;
   LogError outcome = LogError.NONE;
-
-  /** Whether a batch without a producer ID is stored, even if the client gets an error. */
-  boolean stored;
 
   /** Replaces the code of {@link #error} unless it is 0. */
   short clientSpecificErrorCode;
@@ -58,21 +57,32 @@ final class PartitionAppend implements LogService.AppendCallback {
     return error != Errors.NONE;
   }
 
+  boolean hasRetriableError() {
+    return error.exception() instanceof RetriableException;
+  }
+
   void refuse(Errors error, @Nullable String errorMessage) {
     this.error = error;
     this.errorMessage = errorMessage;
-    refusedBatchId = RefusalTracker.BatchId.findSuccessorId(batch);
+    releaseBatch();
+  }
+
+  /** Keeps the producer fields of the batch, which can be malformed. */
+  private void releaseBatch() {
+    if (batch.length >= RecordBatches.HEADER_BYTES) {
+      producerId = RecordBatches.getProducerId(batch, 0);
+      producerEpoch = RecordBatches.getProducerEpoch(batch, 0);
+      baseSequence = RecordBatches.getBaseSequence(batch, 0);
+    }
     batch = NO_BATCH;
   }
 
-  /** Hands the validated batch to {@code appender}, which owns it afterwards. */
-  void submitTo(LogService.Appender appender) {
+  /** Hands the validated batch to {@code service}, which owns it afterwards. */
+  void submitTo(PartitionService service) {
     byte[] submittedBatch = batch;
-    batch = NO_BATCH;
-    producerId = RecordBatches.getProducerId(submittedBatch, 0);
-    producerEpoch = RecordBatches.getProducerEpoch(submittedBatch, 0);
-    baseSequence = RecordBatches.getBaseSequence(submittedBatch, 0);
-    appender.append(partitionId, submittedBatch, this);
+    releaseBatch();
+    submitted = true;
+    service.append(partitionId, submittedBatch, this);
   }
 
   @Override
@@ -85,7 +95,7 @@ final class PartitionAppend implements LogService.AppendCallback {
               .formatted(producerId, producerEpoch);
     }
     this.outcome = outcome;
-    stored = baseOffset >= 0;
+
     this.baseOffset = outcome == LogError.NONE ? baseOffset : -1;
     this.startOffset = startOffset;
     this.route = route;
@@ -101,11 +111,11 @@ final class PartitionAppend implements LogService.AppendCallback {
 
   @Override
   public void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
-    operation.compareRecords(batch, storedBatch, callback);
+    operation.recordParser.compareRecords(batch, storedBatch, callback);
   }
 
   @Override
   public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
-    operation.detectOverlap(batch, storedBatch, callback);
+    operation.recordParser.detectOverlap(batch, storedBatch, callback);
   }
 }

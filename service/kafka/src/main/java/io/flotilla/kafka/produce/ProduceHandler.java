@@ -2,11 +2,14 @@ package io.flotilla.kafka.produce;
 
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.RecordParser;
+import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
@@ -14,6 +17,7 @@ import io.flotilla.kafka.api.Transactions;
 import io.flotilla.kafka.network.Connection;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produce, for one connection. Appends reach the log service in the order in which a connection
@@ -27,22 +31,35 @@ public final class ProduceHandler implements ApiHandler {
   private final Backend backend;
   private final TopicResolver topicResolver;
   private final ProduceValidator validator;
-  private final ProduceState state;
+  private final RecordParser recordParser;
+  private final ProduceErrors errors;
 
   public ProduceHandler(
-      Backend backend, TopicResolver topicResolver, ProduceValidator validator, ApiLimits limits) {
+      Backend backend,
+      TopicResolver topicResolver,
+      ProduceValidator validator,
+      RecordParser recordParser,
+      ClientProfile profile,
+      ApiLimits limits) {
     this.backend = backend;
     this.topicResolver = topicResolver;
     this.validator = validator;
-    state = new ProduceState(limits);
+    this.recordParser = recordParser;
+    errors =
+        new ProduceErrors(profile, limits.sequenceGapTimeout().toNanos(), this::findLocalRoute);
+  }
+
+  private @Nullable Route findLocalRoute(int partitionId) {
+    Route route = backend.getView().findRoute(partitionId);
+    return route != null && route.leaderNodeId() == backend.localNodeId() ? route : null;
   }
 
   @Override
   public void handleRequest(Request request) {
     int frameBytes = request.frame().readableBytes();
-    var operation = new ProduceOperation(request, backend, validator, state);
+    var operation = new ProduceOperation(request, backend, recordParser, errors);
     ProduceCodec.parseRequest(request.openBody(), operation);
-    operation.detectKafkajs(request);
+    operation.selectForwarding(request);
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
         operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);

@@ -5,10 +5,7 @@ import io.flotilla.kafka.batch.BatchValidator;
 import io.flotilla.kafka.batch.Codecs;
 import io.flotilla.kafka.batch.InvalidBatchException;
 import io.flotilla.kafka.network.Connection;
-import java.util.Arrays;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -27,10 +24,6 @@ public final class ProduceValidator {
   private static final ThreadLocal<BatchValidator> BACKGROUND_VALIDATORS =
       ThreadLocal.withInitial(BatchValidator::new);
 
-  private interface Comparison {
-    boolean compareBatches(BatchValidator validator) throws InvalidBatchException;
-  }
-
   private final BatchValidator inlineValidator = new BatchValidator();
   private final Executor validationExecutor;
   private final int maxDecompressedBatchBytes;
@@ -48,40 +41,6 @@ public final class ProduceValidator {
     } else {
       connection.suspendProcessing();
       validationExecutor.execute(() -> validateInBackground(operation, validatedCount));
-    }
-  }
-
-  /** Tells {@code callback}, on any thread, whether two valid batches have the same records. */
-  void compareRecords(byte[] first, byte[] second, Consumer<Boolean> callback) {
-    submitComparison(
-        validator ->
-            Arrays.equals(
-                validator.digestRecords(first, maxDecompressedBatchBytes),
-                validator.digestRecords(second, maxDecompressedBatchBytes)),
-        callback);
-  }
-
-  /** Passes {@code callback}, on any thread, {@link BatchValidator#hasOverlap}. */
-  void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback) {
-    submitComparison(
-        validator -> validator.hasOverlap(storedBatch, batch, maxDecompressedBatchBytes), callback);
-  }
-
-  private void submitComparison(Comparison comparison, Consumer<Boolean> callback) {
-    try {
-      validationExecutor.execute(() -> callback.accept(runComparison(comparison)));
-    } catch (RejectedExecutionException _) {
-      // The server has closed its connections, so no client gets this result.
-      callback.accept(false);
-    }
-  }
-
-  private static boolean runComparison(Comparison comparison) {
-    try {
-      return comparison.compareBatches(BACKGROUND_VALIDATORS.get());
-    } catch (InvalidBatchException _) {
-      // A batch that was stored under a higher size limit differs from every batch within this one.
-      return false;
     }
   }
 

@@ -17,6 +17,7 @@ public final class Checkers implements Checker {
   private final OffsetsAreNotReused reuse;
   private final SurvivorsStayReadable survivors;
   private final Checker answers = new AppendsAreAnswered();
+  private final ForwardingKeepsOrder forwarding = new ForwardingKeepsOrder();
   private long attemptCount;
 
   /** With {@code faultFree}, the pause of a partition during a move is limited too. */
@@ -52,6 +53,7 @@ public final class Checkers implements Checker {
                 reuse,
                 new ReadsSeeAcknowledgedAppends(cluster::getNanoTime),
                 new SingleOwner(),
+                forwarding,
                 answers,
                 CommitNeedsMajorities.install(cluster),
                 survivors));
@@ -60,6 +62,10 @@ public final class Checkers implements Checker {
   /** Returns the checkers for the new clients of the partitions that a recovery has listed. */
   public Checkers createSuccessor(SimulatedCluster cluster) {
     return new Checkers(cluster, _ -> false, offsets.createSuccessor(), reuse, survivors);
+  }
+
+  public ForwardingKeepsOrder getForwarding() {
+    return forwarding;
   }
 
   public SurvivorsStayReadable getSurvivors() {

@@ -98,8 +98,10 @@ final class OffsetsAreDense implements Checker {
           previous == null
               ? 0
               : previous.getId().baseSequence() + previousEndOffset - previous.getBaseOffset();
-      if (id.baseSequence() < expectedSequence
-          || (id.baseSequence() > expectedSequence && previousEndOffset >= denseStartOffset)) {
+      if (id.producerId() != RecordBatches.NO_PRODUCER_ID
+          && (id.baseSequence() < expectedSequence
+              || (id.baseSequence() > expectedSequence && previousEndOffset >= denseStartOffset))) {
+
         throw new PromiseViolation(
             "Producer order is broken",
             "batch=%s expectedSequence=%d".formatted(id, expectedSequence));

@@ -2,6 +2,8 @@ package io.flotilla.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.node.Node;
 import io.flotilla.simulated.SimulatedProcess;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +24,7 @@ public final class ClientConnection {
   private long lastRequestArrivalNanos;
   private long lastResponseArrivalNanos;
   private boolean broken;
+  private @Nullable PartitionService forwardingService;
 
   public ClientConnection(SimulatedCluster cluster, SimulatedNode target) {
     this.cluster = cluster;
@@ -31,6 +34,16 @@ public final class ClientConnection {
 
   public SimulatedNode getTarget() {
     return target;
+  }
+
+  /**
+   * Returns the service that forwards the requests of this connection. Called on the node thread.
+   */
+  public PartitionService getForwardingService(Node node, RedirectPolicy policy) {
+    if (forwardingService == null) {
+      forwardingService = node.getLogService().createForwardingService(policy);
+    }
+    return forwardingService;
   }
 
   /** Returns whether the client has seen a reset: the process is dead or a message was lost. */

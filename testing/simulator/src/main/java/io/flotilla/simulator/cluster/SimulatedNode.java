@@ -214,7 +214,14 @@ public final class SimulatedNode {
             cluster.getTuning());
     process.setExceptionHandler(this::handleException);
     process.setSendListener(frame -> cluster.handleSend(this, frame));
-    node = process.runBlocking(() -> new NodeStarter(options, process).startNode());
+
+    node =
+        process.runBlocking(
+            () -> {
+              Node started = new NodeStarter(options, process).startNode();
+              started.getLogService().serveForwardedRequests(new OpaqueRecordParser());
+              return started;
+            });
   }
 
   /**

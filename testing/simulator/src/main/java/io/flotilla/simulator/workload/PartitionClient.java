@@ -1,7 +1,9 @@
 package io.flotilla.simulator.workload;
 
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.Route;
+import io.flotilla.node.Node;
 import io.flotilla.simulator.checker.Checker;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's route and connection for one partition. It changes the route only after an error, so
- * after every election and move it first reaches the previous leader.
+ * after every election and move it first reaches the previous leader. A forwarded client uses any
+ * node instead.
  */
 final class PartitionClient {
   private static final long METADATA_TIMEOUT_MILLIS = 500;
@@ -18,6 +21,7 @@ final class PartitionClient {
   private final SimulatedCluster cluster;
   private final Checker checker;
   private final int partitionId;
+  private boolean forwarded;
   private @Nullable Route route;
   private @Nullable ClientConnection connection;
 
@@ -31,9 +35,21 @@ final class PartitionClient {
     if (connection == null) {
       connection =
           new ClientConnection(
-              cluster, route == null ? cluster.pickNode() : cluster.getNode(route.leaderNodeId()));
+              cluster,
+              route == null || forwarded
+                  ? cluster.pickNode()
+                  : cluster.getNode(route.leaderNodeId()));
     }
     return connection;
+  }
+
+  void enableForwarding() {
+    forwarded = true;
+  }
+
+  /** Returns the service for a request that {@code node} has received on {@code source}. */
+  PartitionService getService(Node node, ClientConnection source) {
+    return forwarded ? source.getForwardingService(node, _ -> false) : node.getLogService();
   }
 
   int getLeaderEpoch() {

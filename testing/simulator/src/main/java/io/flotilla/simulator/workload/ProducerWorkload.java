@@ -1,9 +1,9 @@
 package io.flotilla.simulator.workload;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
-import io.flotilla.node.Node;
 import io.flotilla.simulator.checker.AppendAttempt;
 import io.flotilla.simulator.checker.Checkers;
 import io.flotilla.simulator.checker.ProducedBatch;
@@ -114,6 +114,12 @@ public final class ProducerWorkload implements Workload {
       successor.window.addAll(latestBatches);
     }
     return successor;
+  }
+
+  /** Makes this client send to any node, which forwards its requests. */
+  public ProducerWorkload withForwarding() {
+    client.enableForwarding();
+    return this;
   }
 
   @Override
@@ -263,24 +269,28 @@ public final class ProducerWorkload implements Workload {
     int number = connectionNumber;
     connection.<AppendResult>call(
         REQUEST_TIMEOUT_MILLIS,
-        (node, responder) -> appendBatch(node, connection.getTarget(), batch, responder),
+        (node, responder) ->
+            appendBatch(
+                client.getService(node, connection), connection.getTarget(), batch, responder),
         result -> handleResult(batch, number, result),
         () -> handleFailure(number, new AppendResult(LogError.OUTCOME_UNKNOWN, -1, null)));
   }
 
   private void appendBatch(
-      Node node, SimulatedNode target, ProducedBatch batch, Consumer<AppendResult> responder) {
+      PartitionService service,
+      SimulatedNode target,
+      ProducedBatch batch,
+      Consumer<AppendResult> responder) {
     AppendAttempt attempt = checkers.createAttempt(batch, target, cluster.getNanoTime());
     checkers.handleAttemptStart(attempt);
-    node.getLogService()
-        .append(
-            partitionId,
-            batch.bytes().clone(),
-            (error, baseOffset, startOffset, route) -> {
-              cluster.getLog().incrementCounter("Append result " + error);
-              checkers.handleAttemptEnd(attempt, error, baseOffset);
-              responder.accept(new AppendResult(error, startOffset, route));
-            });
+    service.append(
+        partitionId,
+        batch.bytes().clone(),
+        (error, baseOffset, startOffset, route) -> {
+          cluster.getLog().incrementCounter("Append result " + error);
+          checkers.handleAttemptEnd(attempt, error, baseOffset);
+          responder.accept(new AppendResult(error, startOffset, route));
+        });
   }
 
   private void handleResult(ProducedBatch batch, int number, AppendResult result) {

@@ -8,6 +8,7 @@ import io.flotilla.simulator.checker.Checker;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.checker.ReadResult;
 import io.flotilla.simulator.checker.StoredBatch;
+import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,12 @@ public final class ReaderWorkload implements Workload {
     this.checker = checker;
     this.partitionId = partitionId;
     this.client = new PartitionClient(cluster, checker, partitionId);
+  }
+
+  /** Makes this client send to any node, which forwards its requests. */
+  public ReaderWorkload withForwarding() {
+    client.enableForwarding();
+    return this;
   }
 
   @Override
@@ -98,23 +105,22 @@ public final class ReaderWorkload implements Workload {
     long startNanos = cluster.getNanoTime();
     boolean finalRequest = stopping;
     int leaderEpoch = drawLeaderEpoch();
-    client
-        .getConnection()
-        .<LogService.Offsets>call(
-            REQUEST_TIMEOUT_MILLIS,
-            (node, responder) ->
-                node.getLogService().getOffsets(partitionId, leaderEpoch, responder),
-            offsets -> {
-              if (acceptResponse(offsets.error(), offsets.route())) {
-                checker.handleStartOffset(partitionId, offsets.startOffset());
-                checker.handleRead(
-                    new ReadResult(
-                        partitionId, startNanos, getOffset(), offsets.endOffset(), List.of()));
-                finished = finalRequest && offsets.endOffset() == getOffset();
-                scheduleNextRequest();
-              }
-            },
-            () -> reconnect(null));
+    ClientConnection connection = client.getConnection();
+    connection.<LogService.Offsets>call(
+        REQUEST_TIMEOUT_MILLIS,
+        (node, responder) ->
+            client.getService(node, connection).getOffsets(partitionId, leaderEpoch, responder),
+        offsets -> {
+          if (acceptResponse(offsets.error(), offsets.route())) {
+            checker.handleStartOffset(partitionId, offsets.startOffset());
+            checker.handleRead(
+                new ReadResult(
+                    partitionId, startNanos, getOffset(), offsets.endOffset(), List.of()));
+            finished = finalRequest && offsets.endOffset() == getOffset();
+            scheduleNextRequest();
+          }
+        },
+        () -> reconnect(null));
   }
 
   private void pollBatches() {
@@ -124,19 +130,18 @@ public final class ReaderWorkload implements Workload {
     long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(cluster.getRandom().nextInt(200));
     int leaderEpoch = drawLeaderEpoch();
     Session current = session;
-    client
-        .getConnection()
-        .<List<LogReader.PartitionData>>call(
-            REQUEST_TIMEOUT_MILLIS,
-            (node, responder) -> {
-              if (current.reader == null) {
-                current.reader = node.getLogService().openReader();
-              }
-              current.reader.setPosition(partitionId, offset, maxBytes, leaderEpoch);
-              current.reader.poll(1, maxBytes, maxWaitNanos, responder);
-            },
-            response -> handlePollResponse(startNanos, response),
-            () -> reconnect(null));
+    ClientConnection connection = client.getConnection();
+    connection.<List<LogReader.PartitionData>>call(
+        REQUEST_TIMEOUT_MILLIS,
+        (node, responder) -> {
+          if (current.reader == null) {
+            current.reader = client.getService(node, connection).openReader();
+          }
+          current.reader.setPosition(partitionId, offset, maxBytes, leaderEpoch);
+          current.reader.poll(1, maxBytes, maxWaitNanos, responder);
+        },
+        response -> handlePollResponse(startNanos, response),
+        () -> reconnect(null));
   }
 
   private void handlePollResponse(long startNanos, List<LogReader.PartitionData> response) {

@@ -5,10 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
-import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,17 +18,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that keeps sending to the first leader of its partition. */
 final class ForwardingScenarioTest extends ScenarioBase {
   private final Map<ProducedBatch, CompletableFuture<AppendResult>> results = new LinkedHashMap<>();
   private SimulatedNode node;
-  private LogService.Appender appender;
+  private boolean redirecting;
+  private PartitionService service;
 
   @BeforeEach
-  void createAppender() {
+  void createService() {
     node = cluster.waitForLeader(SOURCE);
-    appender = node.findNode().getLogService().createForwardingAppender();
+    service = node.findNode().getLogService().createForwardingService(_ -> redirecting);
   }
 
   @Test
@@ -54,14 +58,14 @@ final class ForwardingScenarioTest extends ScenarioBase {
   }
 
   @Test
-  void nodeThatLeadsNothingReportsOneStoredBatchAsUnknown() {
+  void nodeThatLeadsNothingAcknowledgesEveryStoredBatch() {
     ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
     cluster.transferLeadership(SOURCE, cluster.listVoters(SOURCE).getLast());
     long recordCount = 0;
 
-    for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NONE)) {
+    for (LogError expected : List.of(LogError.NONE, LogError.NONE)) {
       ProducedBatch batch = other.createFillerBatch();
-      assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)))
+      assertThat(cluster.waitForResult(other.sendAppend(node, service::append, batch)))
           .isEqualTo(new AppendResult(expected, recordCount, null));
       recordCount += batch.recordCount();
     }
@@ -91,24 +95,34 @@ final class ForwardingScenarioTest extends ScenarioBase {
 
   @Test
   void appendsBeyondTheBudgetOfTheLeaderAreRepeatedInOrder() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
     movePartition(DESTINATION);
     SimulatedNode leader = client.findLeader();
     List<PeerFrames.Frame> requests =
         frames.recordFrames(
-            frame -> frame.hasEndpoint("forward-append") && frame.isAddressedTo(leader));
+            frame -> frame.hasEndpoint("forward-appends") && frame.isAddressedTo(leader));
 
     // The leader's budget is used up and released while later appends are on their way.
     for (int burst = 0; burst < 40; burst++) {
       for (long bytes = 0; bytes < cluster.getTuning().logTailBytes() / 4; ) {
         ProducedBatch batch = client.createBatch();
-        results.put(batch, client.sendAppend(node, appender, batch));
+        results.put(batch, client.sendAppend(node, service::append, batch));
         bytes += batch.bytes().length + 256;
+        // The window of one link can be smaller than the budget.
+        for (SimulatedNode sender :
+            burst == 0 ? cluster.listVoters(SOURCE) : List.<SimulatedNode>of()) {
+          var _ =
+              other.sendAppend(
+                  sender,
+                  sender.findNode().getLogService().createForwardingService(_ -> false)::append,
+                  other.createFillerBatch());
+        }
       }
       cluster.runFor(Duration.ofNanos(100_000));
     }
 
     assertAppendsSucceed();
-    assertThat(requests.size()).isGreaterThan(results.size());
+    assertThat(results.keySet()).anyMatch(batch -> countFramesWith(requests, batch) > 1);
   }
 
   @Test
@@ -117,7 +131,7 @@ final class ForwardingScenarioTest extends ScenarioBase {
     ProducedBatch batch = other.createFillerBatch();
     List<PeerFrames.Frame> sent =
         frames.recordFrames(frame -> frame.isAddressedTo(other.findLeader()));
-    assertThat(cluster.waitForResult(other.sendAppend(node, appender, batch)).baseOffset())
+    assertThat(cluster.waitForResult(other.sendAppend(node, service::append, batch)).baseOffset())
         .isZero();
 
     frames.replayFrames(List.copyOf(sent));
@@ -127,22 +141,117 @@ final class ForwardingScenarioTest extends ScenarioBase {
   }
 
   @Test
-  void clientIsRedirectedAfterLeaderWasUnreachable() {
-    movePartition(DESTINATION);
+  void outcomeIsUnknownOnlyForBatchThatWasSentToUnreachableLeader() {
+    openSessionWithDestination();
     cluster.isolateNode(node);
     ProducedBatch batch = client.createBatch();
 
     for (LogError expected : List.of(LogError.OUTCOME_UNKNOWN, LogError.NOT_LEADER)) {
-      assertThat(cluster.waitForResult(client.sendAppend(node, appender, batch)).error())
+      assertThat(cluster.waitForResult(client.sendAppend(node, service::append, batch)).error())
           .isEqualTo(expected);
     }
     client.appendBatch(batch);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"forward-appends", "forward-results"})
+  void lostFrameLeavesNoOutcomeUnknown(String endpoint) {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), DESTINATION).getFirst();
+    cluster.waitForResult(other.sendAppend(node, service::append, other.createFillerBatch()));
+    List<PeerFrames.Frame> dropped = frames.dropFrames(frame -> frame.hasEndpoint(endpoint));
+    ProducedBatch first = other.createFillerBatch();
+    ProducedBatch second = other.createFillerBatch();
+    long endOffset = other.getOffsets(other.findLeader()).endOffset();
+
+    CompletableFuture<AppendResult> firstResult = other.sendAppend(node, service::append, first);
+    cluster.runFor(ofMillis(50));
+    frames.stopDropping();
+    CompletableFuture<AppendResult> secondResult = other.sendAppend(node, service::append, second);
+
+    assertThat(cluster.waitForResult(firstResult).baseOffset()).isEqualTo(endOffset);
+    assertThat(cluster.waitForResult(secondResult).baseOffset())
+        .isEqualTo(endOffset + first.recordCount());
+    frames.replayFrames(dropped);
+    cluster.runFor(ofSeconds(1));
+    assertThat(other.getOffsets(other.findLeader()).endOffset())
+        .isEqualTo(endOffset + first.recordCount() + second.recordCount());
+  }
+
+  @Test
+  void appendsOfOneBurstShareFrame() {
+    openSessionWithDestination();
+    List<PeerFrames.Frame> requests =
+        frames.recordFrames(frame -> frame.hasEndpoint("forward-appends"));
+
+    ScenarioClient.sendRequest(
+        node,
+        logService -> {
+          for (int index = 0; index < 5; index++) {
+            ProducedBatch batch = client.createBatch();
+            results.put(batch, new CompletableFuture<>());
+            logService
+                .createForwardingService(_ -> false)
+                .append(
+                    client.getPartitionId(),
+                    batch.bytes().clone(),
+                    (error, baseOffset, _, route) ->
+                        results.get(batch).complete(new AppendResult(error, baseOffset, route)));
+          }
+        });
+    cluster.runFor(ofMillis(50));
+
+    assertAppendsSucceed();
+    assertThat(requests.size()).isBetween(1, 3);
+  }
+
+  @Test
+  void idempotentAppendsSucceedAcrossSilenceOfLeader() {
+    openSessionWithDestination();
+    cluster.isolateNode(client.findLeader());
+
+    appendUntil(() -> results.size() == 5);
+
+    assertAppendsSucceed();
+    cluster.getNetwork().heal();
+  }
+
+  @Test
+  void redirectFollowsTheOutcomesOfForwardedAppends() {
+    openSessionWithDestination();
+    frames.dropFrames(frame -> frame.hasEndpoint("forward-appends"));
+    appendUntil(() -> results.size() == 3);
+    cluster.runFor(ofMillis(10));
+    redirecting = true;
+    ProducedBatch batch = client.createBatch();
+
+    CompletableFuture<AppendResult> redirect = client.sendAppend(node, service::append, batch);
+    cluster.runFor(ofMillis(50));
+
+    assertThat(redirect).isNotDone();
+    frames.stopDropping();
+    assertThat(cluster.waitForResult(redirect).route().groupId()).isEqualTo(DESTINATION);
+    assertThat(results.values()).allMatch(CompletableFuture::isDone);
+    assertAppendsSucceed();
+    client.appendBatch(batch);
+  }
+
+  private void openSessionWithDestination() {
+    movePartition(DESTINATION);
+    appendUntil(() -> !results.isEmpty());
+    assertAppendsSucceed();
+  }
+
+  private static long countFramesWith(List<PeerFrames.Frame> requests, ProducedBatch batch) {
+    String content = new String(batch.bytes(), StandardCharsets.ISO_8859_1);
+    return requests.stream()
+        .filter(frame -> new String(frame.bytes(), StandardCharsets.ISO_8859_1).contains(content))
+        .count();
+  }
+
   private void appendUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       ProducedBatch batch = client.createBatch();
-      results.put(batch, client.sendAppend(node, appender, batch));
+      results.put(batch, client.sendAppend(node, service::append, batch));
       cluster.runFor(ofMillis(1));
     }
   }

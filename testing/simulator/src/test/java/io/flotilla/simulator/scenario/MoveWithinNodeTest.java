@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
-import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
@@ -26,7 +26,7 @@ final class MoveWithinNodeTest {
     ScenarioClient client = cluster.getClient(0);
     SimulatedNode leader = cluster.getNode(1);
     SimulatedNode node = cluster.getNode(clientNodeId);
-    LogService.Appender appender = node.findNode().getLogService().createForwardingAppender();
+    PartitionService service = node.findNode().getLogService().createForwardingService(_ -> false);
     Map<ProducedBatch, CompletableFuture<AppendResult>> results = new LinkedHashMap<>();
 
     for (int groupId : List.of(2, 1, 2, 1)) {
@@ -37,7 +37,7 @@ final class MoveWithinNodeTest {
       while (ScenarioCluster.getState(leader, groupId).findPartition(client.getPartitionId())
           == null) {
         ProducedBatch batch = client.createBatch();
-        results.put(batch, client.sendAppend(node, appender, batch));
+        results.put(batch, client.sendAppend(node, service::append, batch));
         cluster.runFor(Duration.ofNanos(500_000));
       }
       cluster.waitForSuccess(operationId);

@@ -168,9 +168,13 @@ final class ScenarioClient {
         : sendAppend(node, running.getLogService()::append, batch);
   }
 
+  interface Appender {
+    void append(int partitionId, byte[] batch, LogService.AppendCallback callback);
+  }
+
   /** Makes one attempt through {@code appender}, which belongs to {@code node}. */
   CompletableFuture<AppendResult> sendAppend(
-      SimulatedNode node, LogService.Appender appender, ProducedBatch batch) {
+      SimulatedNode node, Appender appender, ProducedBatch batch) {
     CompletableFuture<AppendResult> result = new CompletableFuture<>();
     sendRequest(
         node,
@@ -287,7 +291,7 @@ final class ScenarioClient {
     }
   }
 
-  private static void sendRequest(SimulatedNode node, Consumer<LogService> request) {
+  static void sendRequest(SimulatedNode node, Consumer<LogService> request) {
     Node running = node.findNode();
     if (running != null) {
       node.getMachine().findProcess().execute(() -> request.accept(running.getLogService()));

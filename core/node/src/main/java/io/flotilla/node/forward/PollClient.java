@@ -1,0 +1,44 @@
+package io.flotilla.node.forward;
+
+import io.flotilla.common.log.LogReader;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Polls the partitions that one node leads, which can be the local node. */
+final class PollClient {
+  private final ForwardingContext context;
+
+  PollClient(ForwardingContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns an action that ends the wait at the leader. {@code callback} never runs before this
+   * method returns, and gets no partition if the node has not served the poll.
+   */
+  Runnable startPoll(
+      int nodeId,
+      List<ReadProtocol.Position> positions,
+      int minBytes,
+      int maxBytes,
+      long maxWaitNanos,
+      Consumer<List<LogReader.PartitionData>> callback) {
+    var pollId = new ReadProtocol.PollId(context.random().nextLong());
+    var request = new ReadProtocol.PollRequest(pollId, positions, minBytes, maxBytes, maxWaitNanos);
+    if (nodeId == context.getNodeId()) {
+      return request.startPoll(
+              context.reads(),
+              partitions -> context.scheduler().execute(() -> callback.accept(partitions)))
+          ::close;
+    }
+    context
+        .messenger()
+        .call(
+            nodeId,
+            ReadProtocol.POLL,
+            request,
+            maxWaitNanos + ForwardingContext.TIMEOUT_NANOS,
+            response -> callback.accept(response == null ? List.of() : response.partitions()));
+    return () -> context.messenger().send(nodeId, ReadProtocol.CANCEL_POLL, pollId);
+  }
+}

@@ -1,0 +1,80 @@
+package io.flotilla.node.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RecordParser;
+import io.flotilla.common.log.Route;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The memory and the record parser for the requests that other nodes have forwarded. */
+final class ServerResources {
+  /** The heap of an open append apart from its batch. */
+  private static final int APPEND_OVERHEAD_BYTES = 256;
+
+  private final ForwardingContext context;
+  private @Nullable RecordParser parser;
+  private long appendBytes;
+
+  ServerResources(ForwardingContext context) {
+    this.context = context;
+  }
+
+  void setParser(RecordParser parser) {
+    this.parser = parser;
+  }
+
+  @Nullable RecordParser findParser() {
+    return parser;
+  }
+
+  /** The budget has the size of the log tail's, which follows the heap. */
+  boolean canAdmitAppend() {
+    return parser != null && appendBytes < context.tuning().logTailBytes();
+  }
+
+  /** Starts an attempt, which is refused unless it can be admitted. */
+  AppendAttempt submitAppend(
+      int partitionId,
+      byte[] batch,
+      @Nullable AppendAttempt predecessor,
+      long timeoutNanos,
+      LogService.AppendCallback callback) {
+    var attempt =
+        new AppendAttempt(partitionId, batch, predecessor) {
+          @Override
+          void handleOutcome(
+              LogError error, long baseOffset, long startOffset, @Nullable Route route) {
+            appendBytes -= sizeBytes + APPEND_OVERHEAD_BYTES;
+            callback.completeAppend(error, baseOffset, startOffset, route);
+          }
+
+          @Override
+          public void compareRecords(
+              byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
+            requireNonNull(parser).compareRecords(retry, storedBatch, resultHandler);
+          }
+
+          @Override
+          public void detectOverlap(
+              byte[] retry, byte[] storedBatch, Consumer<Boolean> resultHandler) {
+            requireNonNull(parser).detectOverlap(retry, storedBatch, resultHandler);
+          }
+
+          @Override
+          public long getTimeoutNanos() {
+            return timeoutNanos;
+          }
+        };
+    boolean admitted = canAdmitAppend();
+    appendBytes += attempt.sizeBytes + APPEND_OVERHEAD_BYTES;
+    if (admitted) {
+      attempt.submitLocally(context);
+    } else {
+      attempt.failAttempt(LogError.NOT_LEADER);
+    }
+    return attempt;
+  }
+}

@@ -1,0 +1,138 @@
+package io.flotilla.kafka.api;
+
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RedirectPolicy;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.protocol.Api;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the requests of one connection are forwarded or redirected.
+ *
+ * <p>A client with a single leader stays until this node stops, retires or cannot reach a leader.
+ * Its requests then fail, and the next Metadata response names another node and ends the
+ * connection. So the client has one open connection, and its periodic refresh does not change the
+ * leader.
+ */
+public final class ConnectionPolicy implements RedirectPolicy {
+  private final Connection connection;
+  private final Backend backend;
+
+  /** Confined to the node thread. */
+  private @Nullable PartitionService forwardingService;
+
+  /** Confined to the node thread. Set once per request, so that all its partitions agree. */
+  private boolean redirecting;
+
+  /** See {@link #hasSplitCalls}. */
+  private volatile boolean splitCalls;
+
+  ConnectionPolicy(Connection connection, Backend backend) {
+    this.connection = connection;
+    this.backend = backend;
+  }
+
+  /** Returns whether {@code request} goes to its handler. Otherwise the connection closes. */
+  public boolean admitRequest(Request request) {
+    if (request.api() == Api.METADATA || !request.client().profile.needsSingleLeader(request)) {
+      return true;
+    }
+    ClusterView view = backend.getView();
+    if (isUpgradePending(view)) {
+      splitCalls |= request.api() == Api.PRODUCE;
+    } else if (view.getConnectivity().isolated() && !splitCalls) {
+      // This node refuses Metadata. kafkajs forgets a node that closes during a request.
+      connection.closeAfterResponses();
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the client can be a kafkajs producer that still knows the real leaders, which
+   * it is shown until an upgrade is finished. A retriable error or a disconnection can then lose
+   * records.
+   */
+  public boolean hasSplitCalls() {
+    return splitCalls;
+  }
+
+  /** Called on the node thread, at the start of each request. */
+  public PartitionService selectService(boolean forwarded) {
+    if (!forwarded) {
+      return backend.logService();
+    }
+    redirecting = !splitCalls && isLeaving(backend.getView());
+    if (forwardingService == null) {
+      forwardingService = backend.logService().createForwardingService(this);
+    }
+    return forwardingService;
+  }
+
+  @Override
+  public boolean shouldRedirect(int partitionId) {
+    return redirecting;
+  }
+
+  @Override
+  public void recordUnreachableLeader(int nodeId) {
+    backend.forwardingStatus().recordUnreachableLeader(nodeId);
+  }
+
+  /**
+   * Returns the node that the response to a Metadata {@code request} names as the leader of all
+   * partitions, if any.
+   */
+  public OptionalInt selectSingleLeader(Request request, ClusterView view, Stream<Topic> topics) {
+    if (!request.client().profile.needsSingleLeader(request) || isUpgradePending(view)) {
+      return OptionalInt.empty();
+    }
+    splitCalls = false;
+    ForwardingStatus status = backend.forwardingStatus();
+    List<Integer> leaderIds =
+        topics
+            .flatMap(topic -> Arrays.stream(topic.partitionIds()).boxed())
+            .flatMap(partitionId -> Stream.ofNullable(view.findRoute(partitionId)))
+            .map(Route::leaderNodeId)
+            .distinct()
+            .toList();
+    if (!isLeaving(view)
+        && !view.getConnectivity().isolated()
+        && leaderIds.stream().noneMatch(status::isUnreachable)) {
+      return OptionalInt.of(backend.localNodeId());
+    }
+    Predicate<Integer> usable =
+        nodeId ->
+            nodeId != backend.localNodeId()
+                && !status.isUnreachable(nodeId)
+                && !view.getConnectivity().offlineNodeIds().contains(nodeId);
+    List<Integer> nodeIds = leaderIds.stream().filter(usable).toList();
+    if (nodeIds.isEmpty()) {
+      nodeIds = view.getBrokers().stream().map(ClusterView.Broker::nodeId).filter(usable).toList();
+    }
+    if (nodeIds.isEmpty()) {
+      return OptionalInt.of(backend.localNodeId());
+    }
+    return OptionalInt.of(nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size())));
+  }
+
+  /** A retired node is no broker. */
+  private boolean isLeaving(ClusterView view) {
+    return backend.forwardingStatus().isStopping()
+        || Brokers.findBroker(view, backend.localNodeId()) == null;
+  }
+
+  private static boolean isUpgradePending(ClusterView view) {
+    return view.getFormatVersion() < LogService.FORWARDING_FORMAT_VERSION;
+  }
+}

@@ -1,0 +1,236 @@
+package io.flotilla.kafka.produce;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Route;
+import io.flotilla.kafka.api.ClientProfile;
+import io.flotilla.kafka.api.TopicLookup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adapts the error codes of one connection to what its client does with them. It takes the appends
+ * in the order of their responses, and is confined to the event loop.
+ */
+final class ProduceErrors {
+  /**
+   * Further partitions count as having no history. Acknowledgments take at most half of the
+   * entries.
+   */
+  private static final int MAX_HISTORY_COUNT = 2048;
+
+  /** A request that arrives later was sent after the client had the error. */
+  private static final long MAX_TRANSIT_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * librdkafka's own code for a delivery timeout. No other code fails just one batch and reports
+   * its records as possibly persisted.
+   */
+  private static final short MESSAGE_TIMED_OUT = -192;
+
+  private static final int NO_SEQUENCE = -1;
+
+  /** Has the name, because a client keeps its sequences when a topic is recreated. */
+  private record Key(String topicName, int partitionIndex, long producerId) {}
+
+  /** The latest responses to one producer epoch for one partition. */
+  private static final class History {
+    final short producerEpoch;
+
+    /** The route at the latest response, if that was an acknowledgment of the local leader. */
+    @Nullable Route acknowledgedRoute;
+
+    /** The first sequence of the latest batch, if that has had a retriable error. */
+    int failedSequence = NO_SEQUENCE;
+
+    long failureNanos;
+
+    /** The first sequence of the batch whose permanent refusal is deferred. */
+    int deferredSequence = NO_SEQUENCE;
+
+    /** The partition in which every outcome since {@link #gapStartNanos} was a sequence gap. */
+    int gapPartitionId = TopicLookup.NO_PARTITION;
+
+    long gapStartNanos;
+
+    History(short producerEpoch) {
+      this.producerEpoch = producerEpoch;
+    }
+
+    boolean hasFailure() {
+      return failedSequence != NO_SEQUENCE
+          || deferredSequence != NO_SEQUENCE
+          || gapPartitionId != TopicLookup.NO_PARTITION;
+    }
+  }
+
+  /** Returns the route of a partition if the local node leads it. */
+  interface LocalRoutes {
+    @Nullable Route findRoute(int partitionId);
+  }
+
+  private final ClientProfile profile;
+  private final long gapTimeoutNanos;
+  private final LocalRoutes localRoutes;
+  private final Map<Key, History> histories = new HashMap<>();
+
+  /** Whether kafkajs without idempotence has sent several records in one request. */
+  private boolean multipleRecordsSeen;
+
+  ProduceErrors(ClientProfile profile, long gapTimeoutNanos, LocalRoutes localRoutes) {
+    this.profile = profile;
+    this.gapTimeoutNanos = gapTimeoutNanos;
+    this.localRoutes = localRoutes;
+  }
+
+  /** With {@code deferringRefusals}, a permanent refusal is reported only at the batch's retry. */
+  void adaptError(
+      PartitionAppend append, boolean deferringRefusals, long arrivalNanos, long nowNanos) {
+    if (append.producerId <= RecordBatches.NO_PRODUCER_ID
+        || (histories.isEmpty() && !append.hasError() && !profile.stopsAtSequenceGap())) {
+      return;
+    }
+    var key = new Key(append.topicName, append.partitionIndex, append.producerId);
+    History history = histories.remove(key);
+    if (history == null || history.producerEpoch != append.producerEpoch) {
+      history = new History(append.producerEpoch);
+    }
+    if (append.submitted) {
+      adaptSequenceError(append, history, nowNanos);
+      if (profile.canInferAcknowledgments()) {
+        withholdAcknowledgment(append, history, arrivalNanos, nowNanos);
+      }
+    } else if (deferringRefusals) {
+      deferRefusal(append, history);
+    }
+    if (profile.stopsAtSequenceGap()) {
+      replaceFatalError(append, history);
+    }
+    if (history.hasFailure()
+        ? histories.size() < MAX_HISTORY_COUNT
+        : history.acknowledgedRoute != null && histories.size() < MAX_HISTORY_COUNT / 2) {
+      histories.put(key, history);
+    }
+  }
+
+  /**
+   * A gap usually follows a refused batch that the client is about to resend. On
+   * OUT_OF_ORDER_SEQUENCE_NUMBER, clients instead start a new producer epoch and can store an
+   * earlier batch twice. So a gap gets that code only after the timeout, or after a conflict, which
+   * no retry resolves.
+   */
+  private void adaptSequenceError(PartitionAppend append, History history, long nowNanos) {
+    switch (append.outcome) {
+      case SEQUENCE_CONFLICT -> {
+        history.gapPartitionId = append.partitionId;
+        history.gapStartNanos = nowNanos - gapTimeoutNanos;
+        append.errorMessage =
+            "Another batch of producerId=%d has used these sequences".formatted(append.producerId);
+      }
+      case SEQUENCE_GAP -> {
+        if (history.gapPartitionId != append.partitionId) {
+          history.gapPartitionId = append.partitionId;
+          history.gapStartNanos = nowNanos;
+        } else if (nowNanos - history.gapStartNanos >= gapTimeoutNanos) {
+          append.error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+        }
+        append.errorMessage =
+            "An earlier batch of producerId=%d is missing".formatted(append.producerId);
+      }
+      default -> history.gapPartitionId = TopicLookup.NO_PARTITION;
+    }
+  }
+
+  /**
+   * Fails the batches that were pipelined behind one with a retriable error. The client would
+   * report the failed batch as stored, without an offset. Instead it retries all of them, and each
+   * gets its offset.
+   */
+  private static void withholdAcknowledgment(
+      PartitionAppend append, History history, long arrivalNanos, long nowNanos) {
+    if (!append.hasError()
+        && history.failedSequence != NO_SEQUENCE
+        && RecordBatches.subtractSequences(append.baseSequence, history.failedSequence) > 0
+        && arrivalNanos - history.failureNanos < MAX_TRANSIT_NANOS) {
+      append.error = Errors.REQUEST_TIMED_OUT;
+      append.errorMessage =
+          "An earlier batch of producerId=%d needs a retry".formatted(append.producerId);
+      append.baseOffset = -1;
+    }
+    history.failedSequence = append.hasRetriableError() ? append.baseSequence : NO_SEQUENCE;
+    history.failureNanos = nowNanos;
+  }
+
+  /**
+   * After a permanent error, the Java producer raises its epoch and renumbers the partition's
+   * unacknowledged batches, which can be stored already. It repeats a batch only when all earlier
+   * ones are acknowledged, so the error is safe then.
+   */
+  private void deferRefusal(PartitionAppend append, History history) {
+    if (append.baseSequence <= 0 || append.hasRetriableError()) {
+      return;
+    }
+    if (history.deferredSequence == append.baseSequence) {
+      history.deferredSequence = NO_SEQUENCE;
+    } else if (histories.size() < MAX_HISTORY_COUNT && TopicLookup.isValidName(append.topicName)) {
+      history.deferredSequence = append.baseSequence;
+      append.errorMessage =
+          "A retry will fail with %s: %s".formatted(append.error, append.errorMessage);
+      append.error = Errors.NOT_ENOUGH_REPLICAS;
+    }
+  }
+
+  /**
+   * Handles a gap that no retry closes, such as that in a recreated topic. UNKNOWN_PRODUCER_ID
+   * makes librdkafka send the batch again in a new epoch, but stops it if that batch has failed
+   * before, even with a redirect from another node. That is excluded while the route of the latest
+   * acknowledgment holds. A deleted partition keeps its route.
+   */
+  private void replaceFatalError(PartitionAppend append, History history) {
+    Route route = history.acknowledgedRoute;
+    history.acknowledgedRoute =
+        append.hasError() ? null : localRoutes.findRoute(append.partitionId);
+    boolean firstAttempt =
+        append.hasError()
+            && route != null
+            && route.equals(localRoutes.findRoute(route.partitionId()));
+    boolean gap = append.outcome == LogError.SEQUENCE_GAP;
+    if (append.outcome == LogError.POSSIBLE_DUPLICATE
+        || (append.outcome == LogError.UNKNOWN_PRODUCER && !firstAttempt)) {
+      append.clientSpecificErrorCode = MESSAGE_TIMED_OUT;
+    } else if (gap && firstAttempt) {
+      append.error = Errors.UNKNOWN_PRODUCER_ID;
+    } else if (gap && append.error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+      // The client fails this batch, and continues in a new epoch.
+      append.error = Errors.UNKNOWN_SERVER_ERROR;
+    }
+  }
+
+  /** Takes the appends of a forwarded request before their validation. */
+  void recordRequest(List<PartitionAppend> appends) {
+    byte[] batch = appends.getFirst().batch;
+    multipleRecordsSeen |=
+        ClientProfile.isPlainKafkajsBatch(batch)
+            && (appends.size() > 1 || RecordBatches.getRecordCount(batch, 0) > 1);
+  }
+
+  /**
+   * Fails a call that kafkajs can have split between nodes, because its retry could succeed without
+   * the failed records. A call with one record is safe.
+   */
+  void failSplitCall(List<PartitionAppend> appends) {
+    for (PartitionAppend append : appends) {
+      // No node would take an append for an unknown partition, so the client must refresh.
+      if (multipleRecordsSeen
+          && append.hasRetriableError()
+          && append.error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+        append.error = Errors.UNKNOWN_SERVER_ERROR;
+      }
+    }
+  }
+}
