@@ -1,5 +1,7 @@
 package io.flotilla.catalog;
 
+import io.flotilla.cluster.protocol.TopologySummary;
+
 import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.catalog.controller.Controller;
 import io.flotilla.catalog.controller.ControllerEnvironment;
@@ -58,7 +60,7 @@ public final class CatalogHost {
         new CatalogHost(
             cluster,
             new ControllerEnvironment(
-                scheduler, messenger, cluster.getGroupClient(), tuning, cluster.getProcessId()));
+                scheduler, messenger, cluster.getGroupClient(), tuning));
     host.registerEndpoints(messenger);
     return host;
   }
@@ -96,6 +98,9 @@ public final class CatalogHost {
             responder.accept(
                 new GroupResponse.Encoded(
                     ControlEndpoints.TOPOLOGY_CODEC.encode(cluster.getTopology()))));
+    messenger.serve(
+        TopologySelector.SUMMARY,
+        (_, _, responder) -> responder.accept(TopologySummary.create(cluster.getTopology())));
     messenger.addDeadPeerListener(
         nodeId -> {
           Controller controller = findController();
@@ -183,7 +188,7 @@ public final class CatalogHost {
     leader.confirmRead(
         confirmed -> {
           Controller controller = leader.findController();
-          if (!confirmed || controller == null) {
+          if (!confirmed || controller == null || controller.hasEvidenceOfLoss()) {
             responder.accept(createRedirect());
           } else {
             action.accept(leader, controller);

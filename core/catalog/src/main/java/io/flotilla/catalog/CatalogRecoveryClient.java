@@ -1,5 +1,8 @@
 package io.flotilla.catalog;
 
+import org.jspecify.annotations.Nullable;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -56,7 +59,7 @@ final class CatalogRecoveryClient {
         LEADER_TIMEOUT_NANOS,
         version -> {
           if (version == null) {
-            surveyReplicas(request, callback);
+            TopologySelector.selectTopology(messenger, cluster.getTopology(), topology -> surveyReplicas(request, topology, callback));
           } else {
             callback.accept(
                 new AdminResponse.Failure(
@@ -66,16 +69,20 @@ final class CatalogRecoveryClient {
         });
   }
 
-  private void surveyReplicas(AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback) {
+  private void surveyReplicas(AdminRequest.RecoverGroup request, @Nullable Topology topology, Consumer<AdminResponse> callback) {
+    if (topology == null) {
+      callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, "The node with the latest topology has not sent it; try again"));
+      return;
+    }
     ReplicaSurvey.surveyNodes(
         messenger,
-        cluster.getTopology().nodes(),
+        topology.nodes(),
         CATALOG_GROUP_ID,
         survey ->
             caller.runIfSenderWaits(
                 () -> {
                   try {
-                    restartSurvivor(survey, request, callback);
+                    restartSurvivor(survey, topology, request, callback);
                   } catch (RefusalException e) {
                     callback.accept(e.toFailure());
                   }
@@ -83,10 +90,27 @@ final class CatalogRecoveryClient {
                 callback));
   }
 
+  /** Only the survivor knows what its state contributes to the users and limits. */
+  private void previewRecovery(AdminResponse.RecoveryPlan plan, ControlEndpoints.PreviewRecovery request, Consumer<AdminResponse> callback) {
+    messenger.call(plan.node(), ControlEndpoints.PREVIEW_RECOVERY, request, RECOVER_TIMEOUT_NANOS,
+        response -> callback.accept(
+                response instanceof GroupResponse.Encoded(byte[] bytes)
+                    ? plan.withAdopted(describeTopology(ControlEndpoints.TOPOLOGY_CODEC.decode(bytes)))
+                    : new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE,
+                        "Node %d has not described its replica of the catalog; try again, or restart it with this release".formatted(plan.node()))));
+  }
+
+  private static AdminResponse.AdoptedState describeTopology(Topology topology) {
+    return new AdminResponse.AdoptedState(
+        AdminResponse.UserList.create(topology.accessPolicy()).users(),
+        topology.topics().stream()
+            .map(topic -> new AdminResponse.TopicLimits(topic.name(), topic.retention().maxAgeMillis(), topic.retention().maxBytes()))
+            .toList());
+  }
+
   private void restartSurvivor(
-      ReplicaSurvey survey, AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback)
+      ReplicaSurvey survey, Topology topology, AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback)
       throws RefusalException {
-    Topology topology = cluster.getTopology();
     Recovery.ReplicaPosition survivor = survey.findSurvivor(/* minTerm= */ 0);
     survivors.recordSurvey(
         survey, topology.version(), /* recordedIds= */ List.of(), scheduler.getNanoTime());
@@ -111,16 +135,7 @@ final class CatalogRecoveryClient {
             survey.computePlanId(
                 survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()),
             /* lostOffsets= */ null,
-            /* exportDirectories= */ null);
-    if (request.dryRun()) {
-      callback.accept(plan);
-      return;
-    }
-    if ((request.planId() != null && !request.planId().equals(plan.planId()))
-        || (request.generation() != null && !request.generation().equals(plan.generation()))) {
-      throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
-    }
-    survivors.checkAllAnswered(CATALOG_GROUP_ID, scheduler.getNanoTime());
+            /* exportDirectories= */ null, /* adopted= */ null);
     var configuration =
         new Configuration(
             index,
@@ -131,6 +146,15 @@ final class CatalogRecoveryClient {
         CatalogCommand.CODEC.encode(
             new CatalogCommand.RecoverCatalog(
                 configuration, topology, /* keepsTopics= */ !survivor.active()));
+    if (request.dryRun()) {
+      previewRecovery(plan, new ControlEndpoints.PreviewRecovery(index, command), callback);
+      return;
+    }
+    if ((request.planId() != null && !request.planId().equals(plan.planId()))
+        || (request.generation() != null && !request.generation().equals(plan.generation()))) {
+      throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
+    }
+    survivors.checkAllAnswered(CATALOG_GROUP_ID, scheduler.getNanoTime());
     messenger.call(
         old.nodeId(),
         Recovery.RECOVER,

@@ -59,11 +59,6 @@ final class FakeCatalogReplica implements ReplicatedLog {
   }
 
   @Override
-  public boolean isFirstTermAfterUnverifiedStart() {
-    return false;
-  }
-
-  @Override
   public long getTerm() {
     return group.term;
   }

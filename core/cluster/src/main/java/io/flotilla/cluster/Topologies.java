@@ -70,8 +70,17 @@ public final class Topologies {
 
   static Topology replaceContents(
       Topology topology, AccessPolicy accessPolicy, List<Topic> topics) {
+    return copyTopology(topology, topology.version(), accessPolicy, topics);
+  }
+
+  public static Topology replaceVersion(Topology topology, long version) {
+    return copyTopology(topology, version, topology.accessPolicy(), topology.topics());
+  }
+
+  private static Topology copyTopology(
+      Topology topology, long version, AccessPolicy accessPolicy, List<Topic> topics) {
     return new Topology(
-        topology.version(),
+        version,
         topology.nodes(),
         topology.retiredNodeIds(),
         topology.groups(),

@@ -4,7 +4,6 @@ import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
-import io.flotilla.cluster.protocol.VersionVectors;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
@@ -155,8 +154,8 @@ final class TopologyStore {
    */
   void offerVersion(int nodeId, long version) {
     long nowNanos = context.scheduler().getNanoTime();
-    // A refusal expires, because the catalog reuses the versions of a lost topology that it has not
-    // merged.
+    // A refusal expires, because the catalog reuses the versions of a topology whose loss it has
+    // not detected.
     boolean refused =
         version <= refusedVersion
             && nowNanos - lastFetchNanos < context.tuning().bulkTimeoutNanos();
@@ -228,7 +227,7 @@ final class TopologyStore {
 
   /**
    * A later version with fewer issued IDs, or without a change of topics or users, comes from a
-   * catalog that has lost entries. The present topology stays until that catalog has merged it.
+   * catalog that has lost entries. The present topology stays until that catalog is recovered.
    */
   private boolean refuseIfIdsAreLost(Topology newTopology) {
     boolean refused =
@@ -236,8 +235,6 @@ final class TopologyStore {
             && Recovery.getGeneration(newTopology.version())
                 == Recovery.getGeneration(topology.version())
             && (newTopology.topicsVersion() < topology.topicsVersion()
-                || !VersionVectors.includesChanges(
-                    newTopology.versionVector(), topology.versionVector())
                 || newTopology.nextGroupId() < topology.nextGroupId()
                 || newTopology.nextPartitionId() < topology.nextPartitionId());
     if (refused) {

@@ -1,5 +1,7 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.security.AccessPolicy;
+
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Role;
@@ -283,14 +285,25 @@ public sealed interface AdminResponse {
       @Since(2) @Nullable Long generation,
       @Since(2) @Nullable UUID planId,
       @Since(3) @Nullable List<LostOffsets> lostOffsets,
-      @Since(3) @Nullable Map<Integer, String> exportDirectories)
+      @Since(3) @Nullable Map<Integer, String> exportDirectories,
+      @Since(4) @Nullable AdoptedState adopted)
       implements AdminResponse {
     public RecoveryPlan withLosses(
         @Nullable List<LostOffsets> offsets, Map<Integer, String> directories) {
       return new RecoveryPlan(
-          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets, directories);
+          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets, directories, adopted);
+    }
+
+    public RecoveryPlan withAdopted(AdoptedState state) {
+      return new RecoveryPlan(group, node, hasReplica, lostNodes, partitions, generation, planId, lostOffsets, exportDirectories, state);
     }
   }
+
+  /** What the catalog will have after its recovery. Only a dry run shows it. */
+  record AdoptedState(List<UserSummary> users, List<TopicLimits> topics) {}
+
+  /** The retention limits of a topic; -1 means unlimited. */
+  record TopicLimits(String name, long retentionMs, long retentionBytes) {}
 
   /** Offsets that were assigned, and whose records no running node has. The end is exclusive. */
   record LostOffsets(String partition, long startOffset, long endOffset) {}
@@ -325,7 +338,13 @@ public sealed interface AdminResponse {
 
   /** Users, ordered by name. */
   @Tag(0xf3f49729)
-  record UserList(List<UserSummary> users) implements AdminResponse {}
+  record UserList(List<UserSummary> users) implements AdminResponse {
+    public static UserList create(AccessPolicy policy) {
+      return new UserList(policy.usersByName().values().stream()
+            .map(user -> new UserSummary(user.name(), user.role(), !user.verifiers().isEmpty(), user.grants()))
+            .toList());
+    }
+  }
 
   /** One user, without its password verifiers. */
   record UserSummary(String name, Role role, boolean hasPassword, List<Grant> grants) {}

@@ -12,16 +12,6 @@ import java.util.List;
 final class AccessRequests {
   private AccessRequests() {}
 
-  static AdminResponse listUsers(AccessPolicy policy) {
-    return new AdminResponse.UserList(
-        policy.usersByName().values().stream()
-            .map(
-                user ->
-                    new AdminResponse.UserSummary(
-                        user.name(), user.role(), !user.verifiers().isEmpty(), user.grants()))
-            .toList());
-  }
-
   static void changeAccess(
       ControllerContext context, AccessChange change, Messenger.Callback<AdminResponse> callback) {
     String error = AccessRules.findProposalError(context.state().getAccessPolicy(), change);
@@ -32,8 +22,7 @@ final class AccessRequests {
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.ChangeAccess(
-                change, /* raisesTopicsVersion= */ true, context.steps().getLeadershipId()),
+            new CatalogCommand.ChangeAccess(change),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

@@ -71,7 +71,6 @@ public final class Controller {
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
-            context.lostEntries()::reconcile,
             context.stalls()::reconcile,
             context.outages()::reconcile,
             membership::reconcile,
@@ -96,6 +95,11 @@ public final class Controller {
 
   public RequestFences getFences() {
     return fences;
+  }
+
+  /** Returns whether the state can lack committed entries. It must then answer no request. */
+  public boolean hasEvidenceOfLoss() {
+    return context.lostEntries().hasEvidenceOfLoss();
   }
 
   public void stop() {
@@ -130,7 +134,10 @@ public final class Controller {
     if (!context.steps().isStopped()) {
       passRequested = false;
       schedulePass(context.tuning().reconcileIntervalNanos());
-      reconcilers.forEach(Runnable::run);
+      context.lostEntries().reconcile();
+      if (!hasEvidenceOfLoss()) {
+        reconcilers.forEach(Runnable::run);
+      }
       lastPassNanos = context.scheduler().getNanoTime();
     }
   }
@@ -237,7 +244,7 @@ public final class Controller {
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, requestContext.steps(), callback);
         case AdminRequest.ListUsers _ ->
-            callback.handleResponse(AccessRequests.listUsers(context.state().getAccessPolicy()));
+            callback.handleResponse(AdminResponse.UserList.create(context.state().getAccessPolicy()));
         case AdminRequest.ChangeAccess access ->
             AccessRequests.changeAccess(requestContext, access.change(), callback);
         case AdminRequest.ListOperations _ ->
@@ -275,10 +282,7 @@ public final class Controller {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }
     steps.commitCommand(
-        new CatalogCommand.ChangeTopics(
-            List.of(new TopicChange(name, topic.topicId(), limits)),
-            /* recordsDeletions= */ false,
-            steps.getLeadershipId()),
+        new CatalogCommand.ChangeTopics(List.of(new TopicChange(name, topic.topicId(), limits))),
         applied -> {
           if (applied) {
             handleAdminRequest(new AdminRequest.DescribeTopic(name), _ -> false, callback);

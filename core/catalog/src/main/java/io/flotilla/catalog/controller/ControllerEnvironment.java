@@ -9,5 +9,4 @@ public record ControllerEnvironment(
     Scheduler scheduler,
     Messenger messenger,
     GroupClient groupClient,
-    CatalogTuning tuning,
-    long processId) {}
+    CatalogTuning tuning) {}

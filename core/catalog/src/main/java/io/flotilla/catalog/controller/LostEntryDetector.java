@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.raft.Member;
+
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.planner.NameFormatter;
@@ -32,9 +34,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the effects of committed entries that a majority of the catalog has lost, and commits
- * {@link CatalogCommand.MergeTopology}. The evidence is a topology version, an ID or an ownership
- * epoch that the state has not issued. See journal/decisions/diverged-replicas.md.
+ * Finds the effects of committed entries that a majority of the catalog has lost unnoticed, as in a
+ * resumed memory snapshot. The evidence is a topology version, an ID or an ownership epoch that the
+ * state has not issued. It then closes the catalog's replicas, so that nothing changes and no
+ * retention limit applies until an operator recovers the catalog. The evidence outlasts a restart.
  */
 final class LostEntryDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostEntryDetector.class);
@@ -47,21 +50,15 @@ final class LostEntryDetector {
   /** By node ID, the latest reports that are ahead of the state. */
   private final SortedMap<Integer, NodeReport> withheldReports = new TreeMap<>();
 
-  /** By node ID. A node that does not answer must not keep the others from being asked. */
-  private final Int2IntOpenHashMap fetchCounts = new Int2IntOpenHashMap();
-
   private final IntSet comparedGroupIds = new IntOpenHashSet();
   private TopologySummary summary;
-  private boolean epochsUnverified;
+  private boolean lossConfirmed;
 
   LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, StepExecutor steps) {
     this.state = state;
     this.log = log;
     this.nodes = nodes;
     this.steps = steps;
-    epochsUnverified =
-        steps.getMessenger().getFormatVersion() >= 2
-            && (state.getRecovery().areEpochsUnverified() || log.isFirstTermAfterUnverifiedStart());
     summary = TopologySummary.create(state.createTopology());
   }
 
@@ -72,76 +69,24 @@ final class LostEntryDetector {
   boolean withholdReport(NodeReport report) {
     return withheldReports.compute(
             report.node().nodeId(), (_, _) -> isAhead(report) ? report : null)
-        != null;
+        != null || lossConfirmed;
   }
 
-  /**
-   * Returns why no partition ID or group ID may be issued yet, or null. A lost ID that has records
-   * is known to a majority of a data group.
-   */
-  @Nullable String findIdBlocker() {
-    if (steps.getMessenger().getFormatVersion() < 2) {
-      return null;
-    }
-    if (!withheldReports.isEmpty()) {
-      return "Waiting for the topology of node %d, which is ahead of the catalog"
-          .formatted(withheldReports.firstKey());
-    }
-    for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
-      if (group.isCreated()
-          && !group.configuration().hasQuorum(voter -> nodes.hasReported(voter.nodeId()))) {
-        return "Waiting for a majority of %s to report to the catalog's new leader; start its nodes or recover it"
-            .formatted(NameFormatter.formatGroup(group.groupId()));
-      }
-    }
-    return hasPendingComparison()
-        ? "Waiting for the groups to list their partitions; try again"
-        : null;
-  }
-
-  /**
-   * Returns why no move may begin yet, or null. A restored catalog would issue the epoch of a lost
-   * move again, which only the destination of that move may know.
-   */
-  @Nullable String findMoveBlocker() {
-    if (epochsUnverified) {
-      for (CatalogGroup group : state.getNodeGroupTable().listDataGroups()) {
-        if (group.isCreated() && !comparedGroupIds.contains(group.groupId())) {
-          return "Waiting for %s to list its partitions, because the catalog can have been restored; start its nodes or recover it"
-              .formatted(NameFormatter.formatGroup(group.groupId()));
-        }
-      }
-    }
-    return null;
-  }
-
-  /** Returns whether a group with a leader has yet to list its partitions in this term. */
-  boolean hasPendingComparison() {
-    return state.getNodeGroupTable().listDataGroups().stream()
-        .anyMatch(group -> needsComparison(group.groupId()));
-  }
-
-  private boolean needsComparison(int groupId) {
-    return steps.getMessenger().getFormatVersion() >= 2
-        && !comparedGroupIds.contains(groupId)
-        && nodes.findLeader(groupId) != null
-        && !state.getRecovery().isRunning();
+  boolean hasEvidenceOfLoss() {
+    return lossConfirmed || !withheldReports.isEmpty();
   }
 
   void reconcile() {
-    epochsUnverified = findMoveBlocker() != null;
-    if (epochsUnverified != state.getRecovery().areEpochsUnverified()
-        && steps.getMessenger().getFormatVersion() >= 3) {
-      steps.propose(new CatalogCommand.SetEpochsUnverified(epochsUnverified));
-    }
     withheldReports.values().removeIf(report -> !isAhead(report));
-    if (withheldReports.isEmpty()) {
-      state
-          .getNodeGroupTable()
-          .listDataGroups()
-          .forEach(group -> comparePartitions(group.groupId()));
-    } else if (state.getNodeGroupTable().listNodes().stream().allMatch(this::hasReportedOrIsDown)) {
-      steps.runStep("merge-topology", this::fetchTopology);
+    if (lossConfirmed) {
+      closeReplicas();
+    } else if (withheldReports.isEmpty()) {
+      state.getNodeGroupTable().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
+    } else {
+      NodeReport report = withheldReports.firstEntry().getValue();
+      steps.runStep(
+          "confirm-loss",
+          onComplete -> confirmLoss("node " + report.node().nodeId(), () -> isAhead(report), onComplete));
     }
   }
 
@@ -165,9 +110,7 @@ final class LostEntryDetector {
         .anyMatch(
             status ->
                 !partitions.hasIssued(status.partitionId(), status.epoch())
-                    || (steps.getMessenger().getFormatVersion() >= 3
-                        && partitions.isIssuedToOtherGroup(
-                            status.partitionId(), status.epoch(), groupId)));
+                    || partitions.isIssuedToOtherGroup(status.partitionId(), status.epoch(), groupId));
   }
 
   /** Versions and replica IDs begin at the first index of the catalog's generation. */
@@ -175,17 +118,9 @@ final class LostEntryDetector {
     return Recovery.getGeneration(number) == Recovery.getGeneration(state.getAppliedIndex());
   }
 
-  private boolean hasReportedOrIsDown(CatalogNode node) {
-    return hasReported(node.getNodeId()) || nodes.isDown(node.getNodeId());
-  }
-
-  private boolean hasReported(int nodeId) {
-    return withheldReports.containsKey(nodeId) || nodes.hasReported(nodeId);
-  }
-
   /** Finds lost moves also if the catalog has since exceeded the version of the lost topology. */
   private void comparePartitions(int groupId) {
-    if (!needsComparison(groupId)) {
+    if (comparedGroupIds.contains(groupId) || nodes.findLeader(groupId) == null || state.getRecovery().isRunning()) {
       return;
     }
     steps.runStep(
@@ -201,81 +136,32 @@ final class LostEntryDetector {
     if (!(response instanceof GroupResponse.Partitions owned)) {
       onComplete.run();
     } else if (isAhead(groupId, owned)) {
-      commitMerge(
-          state.createTopology(),
-          () ->
-              isAhead(groupId, owned)
-                  && withheldReports.isEmpty()
-                  && !state.getRecovery().isRunning(),
-          onComplete);
+      confirmLoss(NameFormatter.formatGroup(groupId), () -> isAhead(groupId, owned) && !state.getRecovery().isRunning(), onComplete);
     } else {
       comparedGroupIds.add(groupId);
       onComplete.run();
     }
   }
 
-  private void fetchTopology(Runnable onComplete) {
-    NodeReport latest =
-        Collections.max(
-            withheldReports.values(),
-            Comparator.<NodeReport>comparingInt(report -> -fetchCounts.get(report.node().nodeId()))
-                .thenComparingLong(report -> requireNonNull(report.topology()).version()));
-    fetchCounts.addTo(latest.node().nodeId(), 1);
-    steps.sendToNode(
-        latest.node().nodeId(),
-        ControlEndpoints.GET_TOPOLOGY,
-        new Endpoint.Empty(),
-        response -> {
-          if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
-            commitMerge(
-                ControlEndpoints.TOPOLOGY_CODEC.decode(bytes), () -> isAhead(latest), onComplete);
-          } else {
-            onComplete.run();
-          }
-        });
-  }
-
-  /**
-   * Checks {@code required} after a ReadIndex round, because nodes are also ahead of a deposed
-   * leader.
-   */
-  private void commitMerge(Topology topology, BooleanSupplier required, Runnable onComplete) {
+  /** Checks {@code isAhead} after a ReadIndex round, because all are ahead of a deposed leader. */
+  private void confirmLoss(String source, BooleanSupplier isAhead, Runnable onComplete) {
     log.confirmRead(
         confirmed -> {
-          if (confirmed && required.getAsBoolean()) {
-            steps.commitCommand(createMerge(topology), _ -> onComplete.run());
-          } else {
-            onComplete.run();
+          if (confirmed && !lossConfirmed && isAhead.getAsBoolean()) {
+            lossConfirmed = true;
+            LOGGER.error(
+                "The catalog has lost committed entries: {} is ahead of topologyVersion={}. The catalog stops; start all nodes, and run '{} --dry-run'",
+                source, state.getTopologyVersion(), NameFormatter.formatRecoveryCommand(Topology.CATALOG_GROUP_ID));
           }
+          onComplete.run();
         });
   }
 
-  /**
-   * A group counts as deleted only if all its voters have reported and no replica is left, because
-   * they can be restored.
-   */
-  private CatalogCommand createMerge(Topology topology) {
-    LOGGER.error(
-        "The catalog has lost committed entries: topologyVersion={} mergedVersion={}",
-        state.getTopologyVersion(),
-        topology.version());
-    IntSet keptIds = new IntOpenHashSet();
-    topology.groups().forEach(group -> keptIds.add(group.groupId()));
-    Stream.concat(withheldReports.values().stream(), nodes.streamReports())
-        .flatMap(report -> report.replicas().stream())
-        .forEach(replica -> keptIds.add(replica.groupId()));
-    boolean hasFormatVersion3 = steps.getMessenger().getFormatVersion() >= 3;
-    return new CatalogCommand.MergeTopology(
-        topology,
-        state.getNodeGroupTable().listDataGroups().stream()
-            .filter(
-                group ->
-                    group.configuration().listVoters().stream()
-                        .allMatch(voter -> hasReported(voter.nodeId())))
-            .map(CatalogGroup::groupId)
-            .filter(id -> id < topology.nextGroupId() && !keptIds.contains(id.intValue()))
-            .toList(),
-        /* comparesTopicsVersions= */ hasFormatVersion3,
-        /* skipsOperationIds= */ hasFormatVersion3);
+  /** Members that miss the request can elect a leader, which finds the same evidence. */
+  private void closeReplicas() {
+    for (Member member : state.getNodeGroupTable().getGroup(Topology.CATALOG_GROUP_ID).listMembers()) {
+      steps.callNode(member.nodeId(), Recovery.CLOSE,
+          new Recovery.CloseReplica(Topology.CATALOG_GROUP_ID, member.replicaId(), List.of()));
+    }
   }
 }

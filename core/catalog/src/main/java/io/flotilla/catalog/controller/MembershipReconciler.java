@@ -95,8 +95,7 @@ final class MembershipReconciler {
    * during an outage.
    */
   private void recreateIfLost(CatalogGroup group) {
-    if (context.lostEntries().findIdBlocker() != null
-        || group.configuration().voters().stream()
+    if (group.configuration().voters().stream()
             .allMatch(
                 voter ->
                     !nodes.isSilentFor(voter.nodeId(), context.tuning().blockingTimeoutNanos())

@@ -149,9 +149,7 @@ final class OperationReporter {
         return "Waiting for %s: %s".formatted(NameFormatter.formatGroup(group.groupId()), reason);
       }
     }
-    return plan.partitionMoves().stream().allMatch(context.getPartitions()::hasArrived)
-        ? null
-        : context.lostEntries().findMoveBlocker();
+    return null;
   }
 
   private @Nullable String findGroupReason(CatalogGroup group, Plan plan) {

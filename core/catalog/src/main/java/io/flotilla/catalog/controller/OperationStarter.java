@@ -98,11 +98,7 @@ final class OperationStarter {
       return "Waiting for the outcome of a cancelled move from group %d to group %d"
           .formatted(move.sourceGroupId(), move.destinationGroupId());
     }
-    return operation.state() == OperationState.PENDING
-            && operation.spec() instanceof OperationSpec.Resize resize
-            && resize.groups() > context.getNodeGroupTable().listDataGroups().size()
-        ? context.lostEntries().findIdBlocker()
-        : null;
+    return null;
   }
 
   private void startOperation(CatalogOperation operation, Runnable onComplete) {

@@ -93,7 +93,7 @@ final class PartitionReconciler {
   }
 
   private void beginMoves(CatalogOperation operation) {
-    if (operation.handoff() != null || context.lostEntries().findMoveBlocker() != null) {
+    if (operation.handoff() != null) {
       return;
     }
     int[] partitionIds =

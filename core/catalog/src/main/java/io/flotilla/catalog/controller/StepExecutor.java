@@ -69,14 +69,6 @@ final class StepExecutor {
     return log.getTerm();
   }
 
-  /**
-   * Returns the value for {@link ChangeId#leadershipId}. A rolled-back catalog can reuse a term,
-   * but not the random process ID.
-   */
-  long getLeadershipId() {
-    return environment.processId() + log.getTerm();
-  }
-
   /** Returns the value for {@link GroupRequest.PartitionRequest#generation}. */
   long getGeneration(int groupId) {
     CatalogGroup group = state.getNodeGroupTable().findGroup(groupId);

@@ -34,8 +34,6 @@ public final class TopicChanges {
   static void changeTopics(
       ControllerContext context, Request request, Messenger.Callback<Response> callback) {
     CatalogState state = context.state();
-    String blocker = context.lostEntries().findIdBlocker();
-    String extensionError = requireNonNullElse(blocker, TopicCreation.NO_OPEN_GROUP);
     HeapLimits.PartitionLimit limit = HeapLimits.computePartitionLimit(state, context);
     List<TopicChange> pending = new ArrayList<>();
     Map<TopicChange, String> heapErrors = new HashMap<>();
@@ -53,32 +51,32 @@ public final class TopicChanges {
       String heapError = limit.findError(addedCount + newCount);
       if (heapError != null) {
         heapErrors.put(change, heapError);
-      } else if (blocker == null) {
+      } else {
         pending.add(change);
         addedCount += newCount;
       }
     }
     if (request.validateOnly() || pending.isEmpty()) {
-      callback.handleResponse(evaluateChanges(state, request, heapErrors, extensionError));
+      callback.handleResponse(evaluateChanges(state, request, heapErrors));
+    } else if (addedCount > 0 && !context.hasNodeStates()) {
+      // Without a response, the requester repeats the request while the first reports arrive.
+      callback.handleResponse(null);
     } else {
       StepExecutor steps = context.steps();
       steps.commitPartitions(
-          new CatalogCommand.ChangeTopics(
-              pending, /* recordsDeletions= */ true, steps.getLeadershipId()),
+          new CatalogCommand.ChangeTopics(pending),
           addedCount,
           limit,
           applied ->
               callback.handleResponse(
-                  applied ? evaluateChanges(state, request, heapErrors, extensionError) : null));
+                  applied ? evaluateChanges(state, request, heapErrors) : null));
     }
   }
 
-  /** {@code extensionError} is the message for a valid extension that is not applied. */
   private static Response evaluateChanges(
       CatalogState state,
       Request request,
-      Map<TopicChange, String> heapErrors,
-      String extensionError) {
+      Map<TopicChange, String> heapErrors) {
     Set<UUID> deletingIds = state.getTopics().collectDeletingIds();
     return new Response(
         state.getTopicsVersion(),
@@ -91,8 +89,7 @@ public final class TopicChanges {
                             state.getTopics(),
                             deletingIds,
                             change,
-                            request.validateOnly(),
-                            extensionError))
+                            request.validateOnly()))
             .toList());
   }
 
@@ -100,8 +97,7 @@ public final class TopicChanges {
       TopicTable topics,
       Set<UUID> deletingIds,
       TopicChange change,
-      boolean validateOnly,
-      String extensionError) {
+      boolean validateOnly) {
     Topic topic = topics.findTopic(change);
     if (topic == null) {
       return change.action() instanceof TopicChange.Delete
@@ -115,7 +111,7 @@ public final class TopicChanges {
     if (!validateOnly
         && change.action() instanceof TopicChange.Extend(int count)
         && topic.partitionIds().length < count) {
-      return new Result(Outcome.UNAVAILABLE, extensionError);
+      return new Result(Outcome.UNAVAILABLE, TopicCreation.NO_OPEN_GROUP);
     }
     return Result.APPLIED;
   }

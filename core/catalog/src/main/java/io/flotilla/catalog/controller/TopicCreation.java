@@ -40,17 +40,13 @@ public final class TopicCreation {
         addedCount += result.topic() == null ? topics.get(i).partitionCount() : 0;
       }
     }
-    String blocker = context.lostEntries().findIdBlocker();
     if (request.validateOnly()
         || validTopics.isEmpty()
         || (request.command().atomic() && validTopics.size() < topics.size())) {
       callback.handleResponse(expected);
-    } else if (blocker != null) {
+    } else if (!context.hasNodeStates()) {
       // Without a response, the requester repeats the request while the first reports arrive.
-      callback.handleResponse(
-          context.hasNodeStates() && !context.lostEntries().hasPendingComparison()
-              ? evaluateTopics(state, topics, limit, blocker)
-              : null);
+      callback.handleResponse(null);
     } else {
       context
           .steps()

@@ -75,13 +75,13 @@ public sealed interface CatalogCommand {
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
 
-  /** A raised topics version and the {@link ChangeId} expose the loss of this entry. */
+  /** A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership. */
   @Tag(0xe49d8554)
   record ChangeAccess(
       AccessChange change, @Since(3) boolean raisesTopicsVersion, @Since(3) long leadershipId)
       implements CatalogCommand {
     public ChangeAccess(AccessChange change) {
-      this(change, /* raisesTopicsVersion= */ false, ChangeId.NO_LEADERSHIP_ID);
+      this(change, /* raisesTopicsVersion= */ true, ChangeId.NO_LEADERSHIP_ID);
     }
   }
 
@@ -129,7 +129,7 @@ public sealed interface CatalogCommand {
       List<TopicChange> changes, @Since(3) boolean recordsDeletions, @Since(3) long leadershipId)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
-      this(changes, /* recordsDeletions= */ false, ChangeId.NO_LEADERSHIP_ID);
+      this(changes, /* recordsDeletions= */ true, ChangeId.NO_LEADERSHIP_ID);
     }
   }
 
@@ -162,7 +162,7 @@ public sealed interface CatalogCommand {
   @Since(3)
   record RecordSurvivors(int groupId, List<Integer> nodeIds) implements CatalogCommand {}
 
-  /** See {@link RecoveryTable#areEpochsUnverified}. */
+  /** Only release 0.3 proposes this, and reads its effect. */
   @Tag(0x3c41d7a6)
   @Since(3)
   record SetEpochsUnverified(boolean unverified) implements CatalogCommand {}
@@ -179,7 +179,7 @@ public sealed interface CatalogCommand {
       implements CatalogCommand {}
 
   /**
-   * Adds what lost entries have created according to {@code topology}, and reconciles ownership.
+   * Only releases 0.2 and 0.3 propose this; see {@link MergeReplay}.
    */
   @Tag(20)
   @Since(2)

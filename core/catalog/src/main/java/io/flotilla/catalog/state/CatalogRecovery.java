@@ -13,16 +13,13 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Applies {@link CatalogCommand.RecoverCatalog} and {@link CatalogCommand.MergeTopology}. The
+ * Applies {@link CatalogCommand.RecoverCatalog}. The
  * surviving state can be older than the topology, which supplies nodes, groups and topics. Members
  * and owners follow from the groups' own reports.
  */
 final class CatalogRecovery {
-  /** Exceeds the replica IDs that lost entries can have issued. */
-  private static final long REPLICA_ID_MARGIN = 1 << 20;
-
   /** Exceeds the operations that lost entries can have submitted. */
-  private static final long OPERATION_ID_MARGIN = 1_000_000;
+  static final long OPERATION_ID_MARGIN = 1_000_000;
 
   private CatalogRecovery() {}
 
@@ -43,49 +40,7 @@ final class CatalogRecovery {
     beginReconciliation(state);
   }
 
-  /** The state and the topology can both have changes of their own, so no topic is deleted. */
-  static void mergeTopology(CatalogState state, CatalogCommand.MergeTopology command) {
-    NodeGroupTable nodeGroupTable = state.getNodeGroupTable();
-    Topology topology = command.topology();
-    cancelOperations(state, "The catalog has lost committed entries; submit the operation again");
-    if (command.skipsOperationIds()) {
-      state.getOperations().skipIds(OPERATION_ID_MARGIN);
-    }
-    for (NodeInfo node : topology.nodes()) {
-      if (nodeGroupTable.findNode(node.nodeId()) == null) {
-        nodeGroupTable.putNode(
-            new CatalogNode(node, topology.retiredNodeIds().contains(node.nodeId())));
-      }
-    }
-    mergeGroups(nodeGroupTable, command);
-    int firstGroupId = nodeGroupTable.listDataGroups().getFirst().groupId();
-    state
-        .getPartitions()
-        .reassignPartitions(id -> nodeGroupTable.findGroup(id) == null, firstGroupId);
-    state.getTopics().mergeTopics(topology.topics(), firstGroupId);
-    state.getPartitions().skipIds(topology.nextPartitionId());
-    beginReconciliation(state);
-  }
-
-  private static void mergeGroups(
-      NodeGroupTable nodeGroupTable, CatalogCommand.MergeTopology command) {
-    int firstLostId = nodeGroupTable.getNextGroupId();
-    nodeGroupTable.skipIds(
-        command.topology().nextGroupId(), nodeGroupTable.getNextReplicaId() + REPLICA_ID_MARGIN);
-    for (Topology.Group group : command.topology().groups()) {
-      if (group.groupId() >= firstLostId) {
-        restoreGroup(nodeGroupTable, group, nodeGroupTable.getReplicationFactor());
-      }
-    }
-    for (CatalogGroup group : nodeGroupTable.listDataGroups()) {
-      if (command.deletedGroupIds().contains(group.groupId())
-          && nodeGroupTable.listDataGroups().size() > 1) {
-        nodeGroupTable.removeGroup(group.groupId());
-      }
-    }
-  }
-
-  private static void beginReconciliation(CatalogState state) {
+  static void beginReconciliation(CatalogState state) {
     NodeGroupTable nodeGroupTable = state.getNodeGroupTable();
     for (CatalogGroup group : nodeGroupTable.listDataGroups()) {
       if (!group.isCreated()) {
@@ -98,7 +53,7 @@ final class CatalogRecovery {
   }
 
   /** Their plans can name groups and members that no longer exist. */
-  private static void cancelOperations(CatalogState state, String reason) {
+  static void cancelOperations(CatalogState state, String reason) {
     for (CatalogOperation operation : state.getOperations().listUnfinished()) {
       state
           .getOperations()
@@ -163,7 +118,7 @@ final class CatalogRecovery {
     }
   }
 
-  private static void restoreGroup(
+  static void restoreGroup(
       NodeGroupTable nodeGroupTable, Topology.Group group, int replicationFactor) {
     // Placeholders, until the group's leader reports its members. No initial voter is among
     // them, so no replica is created.

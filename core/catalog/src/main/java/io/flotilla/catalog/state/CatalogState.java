@@ -33,7 +33,7 @@ public final class CatalogState {
       long topicsVersion,
       @Since(2) int firstLeaderEpoch,
       @Since(3) List<Long> deletedCreationIds,
-      @Since(3) ChangeHistory.@Nullable Snapshot history) {}
+      @Since(3) MergeReplay.@Nullable Snapshot history) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
@@ -54,7 +54,7 @@ public final class CatalogState {
   /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
   private final SequencedSet<Long> deletedCreationIds;
 
-  private ChangeHistory history;
+  private MergeReplay history;
   private AccessPolicy accessPolicy;
   private long appliedIndex;
   private long topologyVersion;
@@ -72,7 +72,7 @@ public final class CatalogState {
         new OperationCommands(nodeGroupTable, partitions, operations, nodeGroupCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
-    history = new ChangeHistory(snapshot.history());
+    history = new MergeReplay(snapshot.history());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
     topologyVersion = snapshot.topologyVersion();
@@ -261,7 +261,7 @@ public final class CatalogState {
       case CatalogCommand.RecoverCatalog c -> {
         CatalogRecovery.recoverCatalog(this, c);
         // Version vectors are compared only within a generation.
-        history = new ChangeHistory(/* snapshot= */ null);
+        history = new MergeReplay(/* snapshot= */ null);
         if (c.topology().version() > topologyVersion) {
           accessPolicy = c.topology().accessPolicy();
         }
@@ -292,7 +292,7 @@ public final class CatalogState {
     if (Recovery.getGeneration(topology.version()) != Recovery.getGeneration(appliedIndex)) {
       return;
     }
-    CatalogRecovery.mergeTopology(this, command);
+    MergeReplay.mergeTopology(this, command);
     if (topology.version() > topologyVersion
         || (command.comparesTopicsVersions() && topology.topicsVersion() > topicsVersion)
         || history.canRebaseOn(topology)) {

@@ -88,14 +88,6 @@ public final class RecoveryTable {
     return survivorIdsByGroup.getOrDefault(groupId, List.of());
   }
 
-  /**
-   * Returns whether the catalog can have been restored, and no leader has compared its ownership
-   * epochs with those of all groups since.
-   */
-  public boolean areEpochsUnverified() {
-    return epochsUnverified;
-  }
-
   void setEpochsUnverified(boolean unverified) {
     epochsUnverified = unverified;
   }

@@ -15,7 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Two states have changed users under different leaderships after a common prefix. */
+/** Replays merges of release 0.3, after two states have changed users beyond a common prefix. */
 final class AccessMergeTest {
   private static final long FIRST_LEADERSHIP_ID = 1;
   private static final long RESTORED_LEADERSHIP_ID = 2;
@@ -78,7 +78,7 @@ final class AccessMergeTest {
     Topology topology = applyLostChange(new AccessChange.SetRole("app", Role.OPERATOR));
     applyLaterChange(new AccessChange.DeleteUser("app"));
     applyLaterChange(new AccessChange.CreateUser("later", Role.NONE, List.of()));
-    for (int index = 0; index < ChangeHistory.MAX_ELEMENT_COUNT; index++) {
+    for (int index = 0; index < MergeReplay.MAX_ELEMENT_COUNT; index++) {
       applyLaterChange(new AccessChange.SetRole("later", Role.NONE));
     }
 
@@ -86,15 +86,11 @@ final class AccessMergeTest {
   }
 
   @Test
-  void ancestorIsNeverAheadAfterEvictionOfItsLeadership() {
-    Topology ancestor = restored.state.createTopology();
+  void replayKeepsLatestLeaderships() {
     for (long leadershipId = 2; leadershipId < 100; leadershipId++) {
-      Topology previous = restored.state.createTopology();
       applyChange(restored, new AccessChange.SetRole("app", Role.NONE), leadershipId);
-
-      assertThat(List.of(ancestor, previous))
-          .noneMatch(topology -> isAhead(topology, restored.state));
     }
+
     assertThat(restored.state.createTopology().versionVector()).hasSize(32);
   }
 
@@ -126,17 +122,12 @@ final class AccessMergeTest {
     CatalogState state = restored.state;
     for (Topology topology : topologies) {
       state = CatalogState.decodeSnapshot(state.captureSnapshot().get());
-      assertThat(isAhead(topology, state)).isTrue();
       state.applyCommand(
           state.getAppliedIndex() + 1,
           new CatalogCommand.MergeTopology(topology, List.of(), true, true));
-      assertThat(isAhead(topology, state)).isFalse();
+      assertThat(state.createTopology().versionVector()).containsAll(topology.versionVector());
     }
     return state.getAccessPolicy().usersByName().values();
   }
 
-  private static boolean isAhead(Topology topology, CatalogState state) {
-    return TopologySummary.create(topology)
-        .isAheadOf(TopologySummary.create(state.createTopology()));
-  }
 }

@@ -1,10 +1,7 @@
 package io.flotilla.cluster.protocol;
 
-/**
- * Identifies a change of topics or users. A catalog that has lost entries reuses their topology
- * versions, but under another {@code leadershipId}.
- */
+/** An element of {@link Topology#versionVector}. */
 public record ChangeId(long leadershipId, long version) {
-  /** The leadership ID of a command before format version 3. */
+  /** The leadership ID of a command that any release but 0.3 has proposed. */
   public static final long NO_LEADERSHIP_ID = 0;
 }

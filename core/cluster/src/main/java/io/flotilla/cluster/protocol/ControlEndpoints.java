@@ -42,6 +42,10 @@ public final class ControlEndpoints {
   public static final Endpoint<Endpoint.Empty, GroupResponse> GET_TOPOLOGY =
       Endpoint.create("get-topology", Lane.BULK, Endpoint.Empty.class, GroupResponse.class);
 
+  /** Answers the Encoded {@link Topology} that a recovery of the catalog would have, or Refused. */
+  public static final Endpoint<PreviewRecovery, GroupResponse> PREVIEW_RECOVERY =
+      Endpoint.create("preview-catalog-recovery", Lane.BULK, PreviewRecovery.class, GroupResponse.class);
+
   public static final Codec<Topology> TOPOLOGY_CODEC = Codec.create(Topology.class);
 
   /** Asks a node which groups it leads. */
@@ -49,6 +53,9 @@ public final class ControlEndpoints {
       Endpoint.create("list-leaderships", Lane.CONTROL, Endpoint.Empty.class, Leaderships.class);
 
   private ControlEndpoints() {}
+
+  /** The first command of a recovered catalog, and its log index. */
+  public record PreviewRecovery(long index, byte[] command) {}
 
   /** The groups that a node leads. */
   public record Leaderships(List<Integer> groupIds) {}

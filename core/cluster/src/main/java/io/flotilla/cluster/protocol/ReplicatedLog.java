@@ -13,12 +13,6 @@ public interface ReplicatedLog {
   long getTerm();
 
   /**
-   * Returns whether the present leader is the first that the replica has known since a start from a
-   * disk that can be outdated. Its log can then be a restored one.
-   */
-  boolean isFirstTermAfterUnverifiedStart();
-
-  /**
    * Proposes {@code command}. {@code callback} gets true directly after the command was applied
    * locally, or false, possibly at once, if it was refused or its outcome is unknown.
    */

@@ -15,8 +15,7 @@ import java.util.List;
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
  * @param topicsVersion the version of the last change to {@code topics}, or from format version 3
  *     on also to {@code accessPolicy}
- * @param versionVector the included changes of existing topics and of users; see {@link
- *     VersionVectors}
+ * @param versionVector read only by release 0.3, whose nodes refuse a topology that shortens it
  */
 public record Topology(
     long version,

@@ -48,7 +48,6 @@ public final class Replica implements ReplicatedLog {
   private final RaftReplica raft;
   private final CommitRecorder commits;
   private final ReserveAdmission admission;
-  private final boolean startedUnverified;
 
   /** A learner must verify the copies that are older than this sequence of the store. */
   private final long startSequence;
@@ -60,7 +59,6 @@ public final class Replica implements ReplicatedLog {
   private long term;
   private @Nullable Member leader;
   private long announcedTerm;
-  private long firstAnnouncedTerm;
   private List<Integer> supersededPartitionIds;
   private boolean leading;
   private boolean applyEnabled;
@@ -77,7 +75,6 @@ public final class Replica implements ReplicatedLog {
     this.host = host;
     groupId = manifest.groupId();
     member = manifest.member();
-    startedUnverified = diskStatus != DiskStatus.CURRENT;
     supersededPartitionIds = manifest.supersededPartitionIds();
     RaftState state = manifest.raftState();
     appliedEntry = state.getSnapshotEntry();
@@ -147,11 +144,6 @@ public final class Replica implements ReplicatedLog {
   @Override
   public long getTerm() {
     return term;
-  }
-
-  @Override
-  public boolean isFirstTermAfterUnverifiedStart() {
-    return startedUnverified && term == firstAnnouncedTerm;
   }
 
   public GroupResponse createRedirect() {
@@ -407,9 +399,6 @@ public final class Replica implements ReplicatedLog {
   private void announceLeader() {
     if (leader == null || appliedEntry.term() != term || announcedTerm == term) {
       return;
-    }
-    if (announcedTerm == 0) {
-      firstAnnouncedTerm = term;
     }
     announcedTerm = term;
     if (leader.equals(member)) {

@@ -1,5 +1,8 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.cluster.protocol.ControlEndpoints;
+
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.state.CatalogCommand;
@@ -85,6 +88,9 @@ public final class ReplicaRecovery {
                 .listOffsets(responder));
     messenger.serve(
         Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
+    messenger.serve(
+        ControlEndpoints.PREVIEW_RECOVERY,
+        (_, request, responder) -> quarantinedReplicas.loadManifest(CATALOG_GROUP_ID, setAside -> responder.accept(recovery.previewCatalog(request, setAside))));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -105,6 +111,21 @@ public final class ReplicaRecovery {
     }
     return new Recovery.Inspection(
         cluster.getTopology().version(), position, context.getMessenger().getFormatVersion());
+  }
+
+  private GroupResponse previewCatalog(ControlEndpoints.PreviewRecovery request, @Nullable Manifest setAside) {
+    Replica survivor = setAside == null ? host.findReplica(CATALOG_GROUP_ID) : host.createClosedReplica(setAside);
+    if (survivor == null) {
+      return new GroupResponse.Refused("The node has no replica of the catalog");
+    }
+    CatalogState state = CatalogState.decodeSnapshot(survivor.getGroup().captureSnapshot().get());
+    for (Entry entry : listCatalogEntries(survivor)) {
+      if (entry.payload() instanceof Payload.Command command) {
+        state.applyCommand(entry.index(), CatalogCommand.CODEC.decode(command.data()));
+      }
+    }
+    state.applyCommand(request.index(), CatalogCommand.CODEC.decode(request.command()));
+    return new GroupResponse.Encoded(ControlEndpoints.TOPOLOGY_CODEC.encode(state.createTopology()));
   }
 
   private void confirmTerm(Recovery.ConfirmTerm request, Consumer<GroupResponse> responder) {
@@ -314,6 +335,10 @@ public final class ReplicaRecovery {
     if (survivor.getGroupId() != CATALOG_GROUP_ID) {
       return SupersededEntries.listRemainingEntries(survivor, request.committedEntries());
     }
+    return listCatalogEntries(survivor);
+  }
+
+  private static List<Entry> listCatalogEntries(Replica survivor) {
     return survivor.getRaft().listUnappliedEntries().stream()
         .filter(
             entry ->

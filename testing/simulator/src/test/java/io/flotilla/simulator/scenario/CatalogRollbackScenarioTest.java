@@ -1,5 +1,8 @@
 package io.flotilla.simulator.scenario;
 
+import java.util.concurrent.CompletableFuture;
+import io.flotilla.simulated.SimulatedDisk;
+
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,9 +17,10 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two voters of the catalog return to a backup, while the source and the destination do not. */
-final class CatalogRollbackScenarioTest extends ScenarioBase {
+/** Two voters of the catalog return to a backup, while the source and the destination do not. The catalog stops until it is recovered. */
+final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
   private MemorySnapshots snapshots;
+  private List<SimulatedDisk> dataDisks;
   private List<SimulatedNode> restoredNodes;
 
   @BeforeEach
@@ -28,6 +32,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
   private void copyDisks() {
     restoredNodes = List.of(cluster.getNode(1), cluster.getNode(2));
     snapshots = new MemorySnapshots(restoredNodes);
+    dataDisks = restoredNodes.stream().map(node -> node.getMachine().getDataDisk().copy()).toList();
     cluster.setAdminNode(restoredNodes.getFirst());
   }
 
@@ -44,7 +49,8 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
   void newTopicWaitsForSilentGroups() {
     List<ScenarioClient> lostClients = createTopicWithRecords("lost");
     restoreBackupsInIsolation();
-    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+    assertChangeIsRefused(new AdminRequest.CreateTopics("early", List.of("early"), 3));
+    recoverCatalog();
 
     assertNewPartitions(cluster.createTopic("later", 3), lostClients);
     assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "later", "lost");
@@ -64,7 +70,8 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     cluster.getNetwork().heal();
     cluster.isolateNode(cluster.getNode(3));
     silentVoters.forEach(cluster::isolateNode);
-    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+    assertChangeIsRefused(new AdminRequest.CreateTopics("early", List.of("early"), 3));
+    recoverCatalog();
 
     assertNewPartitions(cluster.createTopic("later", 3), lostClients);
   }
@@ -73,7 +80,8 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
   void extensionWaitsForSilentGroups() {
     createTopicWithRecords("lost");
     restoreBackupsInIsolation();
-    cluster.getSimulation().schedule(ofSeconds(5).toNanos(), cluster.getNetwork()::heal);
+    assertChangeIsRefused(new AdminRequest.CreateTopics("early", List.of("early"), 3));
+    recoverCatalog();
 
     cluster.executeAdminRequest(
         new AdminRequest.ExtendTopic(TOPIC_NAME, 6), AdminResponse.TopicList.class);
@@ -93,7 +101,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     restoreBackups();
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION);
-    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "recreated", "recreated.lost-6");
+    assertThat(listTopicNames()).containsExactly(TOPIC_NAME, "recreated", "recreated.lost-3");
     lost.assertCompleteLog(lost::findLeader);
   }
 
@@ -113,7 +121,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     createBackups();
     cluster.setRetentionBytes(TOPIC_NAME, 1L << 40);
 
-    exceedLostVersionWithoutTopicChange();
+    tryToExceedLostVersion();
 
     assertThat(describeTopic(TOPIC_NAME).retentionBytes()).isEqualTo(1L << 40);
   }
@@ -124,7 +132,7 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     createBackups();
     changeAccess(new AccessChange.DeleteUser("former"));
 
-    exceedLostVersionWithoutTopicChange();
+    tryToExceedLostVersion();
 
     assertThat(listUsers()).isEmpty();
   }
@@ -137,7 +145,8 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     cluster.setRetentionBytes("other", 1L << 40);
     restoreBackupsInIsolation();
 
-    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    recoverCatalog();
+assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     assertThat(describeTopic("other").retentionBytes()).isEqualTo(1L << 40);
   }
 
@@ -149,10 +158,55 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     createBackups();
     changeAccess(new AccessChange.DeleteUser("first"));
     restoreBackupsInIsolation();
+    assertChangeIsRefused(new AdminRequest.ChangeAccess(new AccessChange.DeleteUser("second")));
+    recoverCatalog();
     changeAccess(new AccessChange.DeleteUser("second"));
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     assertThat(listUsers()).extracting(AdminResponse.UserSummary::name).containsExactly("kept");
+  }
+
+  @Test
+  void catalogStopsAgainAfterRestart() {
+    createTopicWithRecords("lost");
+    resumeSnapshots();
+    crashNodes(restoredNodes);
+    restoredNodes.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+
+    assertChangeIsRefused(new AdminRequest.ExtendTopic(TOPIC_NAME, 6));
+  }
+
+  /** Shows a known issue: a catalog in a memory snapshot has no evidence while it is isolated. */
+  @Test
+  void changesInIsolatedMemorySnapshotHideLostRetention() {
+    cluster.createTopic("other", 1);
+    cluster.setRetentionBytes("other", 1L << 30);
+    createBackups();
+    cluster.setRetentionBytes("other", 1L << 40);
+    isolateOtherNodes();
+    resumeSnapshots();
+    for (int index = 0; index < 20; index++) {
+      cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + index);
+    }
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+
+    ExpectedFailure.abortIfPromiseHeld(describeTopic("other").retentionBytes() == 1L << 40);
+  }
+
+  @Test
+  void rebootedCatalogCreatesAndMovesBesideStoppedGroup() {
+    cluster.addNodes(3);
+    resizeCluster(4);
+    movePartition(SOURCE);
+    crashNodes(cluster.listVoters(4));
+    cluster.restartAfterPowerLoss(cluster.listVoters(CATALOG));
+    cluster.runFor(ofSeconds(5));
+
+    movePartition(DESTINATION);
+    restoredNodes.getFirst().findNode().getAdminClient().execute(new AdminRequest.CreateTopics("r", List.of("later"), 4), _ -> {});
+    cluster.runFor(ofSeconds(2));
+    assertThat(listTopicNames()).contains("later");
   }
 
   @Test
@@ -180,7 +234,8 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     movePartition(DESTINATION);
     restoreBackupsInIsolation();
 
-    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    recoverCatalog();
+assertStatusMatchesGroups(1, SOURCE, DESTINATION);
   }
 
   @Test
@@ -228,9 +283,10 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
     cluster.listNodes().stream()
         .filter(node -> !restoredNodes.contains(node) && !node.equals(outdatedNode))
         .forEach(cluster::isolateNode);
-    restoreBackups();
+    restoreDataDisks();
     cluster.startNode(outdatedNode);
     cluster.runFor(ofSeconds(15));
+recoverCatalog();
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4);
   }
@@ -243,15 +299,17 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
       cluster.waitForSuccess(cluster.submitReplacement(voters.get(index), spares.get(index)));
     }
     spares.forEach(node -> node.getMachine().crashProcess());
-    restoreBackups();
-    long operationId = cluster.submitOperation(new OperationSpec.Resize(5, List.of()));
+    resumeSnapshots();
+assertChangeIsRefused(new AdminRequest.SubmitOperation("early", new OperationSpec.Resize(5, List.of()), false));
     cluster.runFor(ofSeconds(5));
     for (SimulatedNode spare : spares) {
       cluster.startNode(spare);
       cluster.runFor(ofSeconds(3));
     }
 
-    cluster.waitForSuccess(operationId);
+    recoverCatalog();
+long operationId = cluster.submitOperation(new OperationSpec.Resize(5, List.of()));
+cluster.waitForSuccess(operationId);
     assertThat(cluster.listVoters(SOURCE)).containsExactlyInAnyOrderElementsOf(spares);
     assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4, 5);
   }
@@ -267,36 +325,69 @@ final class CatalogRollbackScenarioTest extends ScenarioBase {
         cluster.submitOperation(new OperationSpec.Resize(groupCount, List.of())));
   }
 
-  /** The third voter stays isolated. */
   private void restoreBackups() {
+    resumeSnapshots();
+    assertChangeIsRefused(new AdminRequest.AlterTopic(TOPIC_NAME, null, 1L << 30));
+    recoverCatalog();
+  }
+
+  /** The nodes cannot notice this rollback at their start. The third voter stays isolated. */
+  private void resumeSnapshots() {
     cluster.runFor(ofSeconds(1));
     cluster.isolateNode(cluster.getNode(3));
-    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
+    snapshots.restoreNodes(cluster, frames);
     cluster.runFor(ofSeconds(10));
   }
 
-  /** The catalog exceeds the version of the lost topology while it reaches no other node. */
-  private void restoreBackupsInIsolation() {
-    isolateAndRestoreBackups();
-    for (int index = 0; index < 20; index++) {
-      cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + index);
+  private void restoreDataDisks() {
+    crashNodes(restoredNodes);
+    for (int index = 0; index < restoredNodes.size(); index++) {
+      SimulatedNode node = restoredNodes.get(index);
+      node.getMachine().getDataDisk().restoreFrom(dataDisks.get(index));
+      node.getMachine().getStateDisk().erase();
+      cluster.startNode(node);
     }
+    cluster.runFor(ofSeconds(10));
   }
 
-  private void isolateAndRestoreBackups() {
+  private void restoreBackupsInIsolation() {
+    isolateOtherNodes();
+    restoreDataDisks();
+    assertChangeIsRefused(new AdminRequest.AlterTopic(TOPIC_NAME, null, 1L << 30));
+  }
+
+  private void isolateOtherNodes() {
     cluster.runFor(ofSeconds(1));
     cluster.listNodes().stream().skip(restoredNodes.size()).forEach(cluster::isolateNode);
-    restoreBackups();
   }
 
   /** Each reinstatement raises the version. */
-  private void exceedLostVersionWithoutTopicChange() {
-    isolateAndRestoreBackups();
+  private void tryToExceedLostVersion() {
+    isolateOtherNodes();
+    resumeSnapshots();
     for (int index = 0; index < 10; index++) {
       cluster.executeAdminRequest(new AdminRequest.ReinstateNodes(List.of(1)), AdminResponse.class);
     }
+    recoverCatalog();
+  }
+
+  private void assertChangeIsRefused(AdminRequest request) {
+    var response = new CompletableFuture<AdminResponse>();
+    restoredNodes.getFirst().findNode().getAdminClient().execute(request, response::complete);
+    assertThat(cluster.waitForResult(response)).isInstanceOf(AdminResponse.Failure.class);
+    assertThat(cluster.findLeader(CATALOG)).isNull();
+  }
+
+  /** Also checks that the dry run has shown the resulting users and limits. */
+  private void recoverCatalog() {
     cluster.getNetwork().heal();
     cluster.runFor(ofSeconds(10));
+    var adopted = requestRecovery(CATALOG, true, AdminResponse.RecoveryPlan.class).adopted();
+    assertThat(recoverGroups(CATALOG)).isEmpty();
+    assertThat(listUsers()).isEqualTo(adopted.users());
+    assertThat(listTopicNames().stream().map(this::describeTopic))
+        .map(topic -> new AdminResponse.TopicLimits(topic.name(), topic.retentionMs(), topic.retentionBytes()))
+        .isEqualTo(adopted.topics());
   }
 
   private List<AdminResponse.UserSummary> listUsers() {

@@ -1,5 +1,7 @@
 package io.flotilla.cli.admin;
 
+import io.flotilla.cli.console.Table;
+
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -52,11 +54,13 @@ public final class GroupCommand {
         connection.execute(
             new AdminRequest.RecoverGroup(groupId, acceptDataLoss, true),
             AdminResponse.RecoveryPlan.class);
+    AdminResponse.AdoptedState adopted = plan.adopted();
+    String adoptedText = adopted == null ? "" : formatAdoptedState(adopted);
     if (dryRun || confirmation.isRequired()) {
       String text =
           formatPlan(plan)
               + formatPartitions("may lose appends and will be read-only", plan.partitions())
-              + (groupId == CATALOG_GROUP_ID ? "" : formatLostOffsets(plan.lostOffsets()))
+              + (groupId == CATALOG_GROUP_ID ? adoptedText : formatLostOffsets(plan.lostOffsets()))
               + formatExportDirectories(plan.exportDirectories());
       if (dryRun) {
         output.printResult(plan, text);
@@ -80,7 +84,7 @@ public final class GroupCommand {
                 current.running() && current.awaitedGroups().isEmpty()
                     ? "the groups are reconciling their ownership"
                     : null);
-    output.printResult(new Outcome(plan, status), formatPlan(plan) + formatStatus(status));
+    output.printResult(new Outcome(adopted == null ? plan : plan.withAdopted(adopted), status), formatPlan(plan) + adoptedText + formatStatus(status));
   }
 
   private static int parseGroup(String group) {
@@ -101,6 +105,13 @@ public final class GroupCommand {
             plan.node(),
             plan.hasReplica() ? "from that node's replica" : "EMPTY, because no replica survives",
             Formats.formatValue(plan.lostNodes()));
+  }
+
+  private static String formatAdoptedState(AdminResponse.AdoptedState adopted) {
+    var topics = new Table().addRow("TOPIC", "RETENTION_MS", "RETENTION_BYTES");
+    adopted.topics().forEach(topic -> topics.addRow(topic.name(), topic.retentionMs(), topic.retentionBytes()));
+    return "\nThe catalog adopts these users and retention limits (-1 is unlimited). A change that no running node has is lost, so check them.\n%s\n%s"
+        .formatted(UserCommand.formatUsers(adopted.users()), topics);
   }
 
   private static String formatStatus(AdminResponse.RecoveryStatus status) {

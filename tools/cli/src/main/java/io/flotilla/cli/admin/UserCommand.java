@@ -1,5 +1,7 @@
 package io.flotilla.cli.admin;
 
+import io.flotilla.catalog.admin.AdminResponse.UserSummary;
+
 import io.flotilla.bench.CredentialFlags;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
@@ -151,9 +153,12 @@ public final class UserCommand {
   void listUsers(@Mixin AdminOptions admin, @Mixin OutputOptions output)
       throws InterruptedException {
     UserList users = admin.createConnection().execute(new AdminRequest.ListUsers(), UserList.class);
+    output.printResult(users, formatUsers(users.users()));
+  }
+
+  static Table formatUsers(List<UserSummary> users) {
     var table = new Table().addRow("USER", "ROLE", "PASSWORD", "GRANTS");
     users
-        .users()
         .forEach(
             user ->
                 table.addRow(
@@ -161,7 +166,7 @@ public final class UserCommand {
                     user.role(),
                     user.hasPassword() ? "yes" : "no",
                     user.grants().size()));
-    output.printResult(users, table);
+    return table;
   }
 
   /** Returns when every reachable node enforces {@code change}, and warns about the others. */
