@@ -5,7 +5,7 @@ import hmac
 import struct
 
 from harness import releases, users, wire
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
@@ -55,7 +55,6 @@ def request_salt(cluster, user):
 
 
 @mark_slow
-@mark_expected_failure
 def test_cluster_of_previous_release(cluster):
     """A user derives the key from the cluster ID. In a control run, this release runs `init`."""
 

@@ -1,11 +1,11 @@
-"""`node maintenance --wait` repeats its request, and the catalog commits each repetition."""
+"""`node maintenance --wait` polls the catalog until the nodes have settled."""
 
 import time
 
 from harness import releases
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
-from harness.promise import check_equal, check_no_exit, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_no_exit, mark_slow
 from harness.support import log_event
 
 
@@ -100,7 +100,6 @@ def test_rolling_upgrade_by_zone(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_start_beside_waiting_stop(cluster):
     """One operator waits for a stopped node, while another starts its maintenance again."""
     cluster.initialize(3, 1)

@@ -4,7 +4,7 @@ import time
 
 from cases import restores
 from harness import wire
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import poll_until
 
 
@@ -43,7 +43,6 @@ def restore_group_on_retired_nodes(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_stale_status_of_retired_voter(cluster):
     restore_group_on_retired_nodes(cluster)
     cluster.kill_nodes(cluster.get_status()["catalog"]["voters"][:2])

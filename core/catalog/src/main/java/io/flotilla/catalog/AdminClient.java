@@ -1,5 +1,9 @@
 package io.flotilla.catalog;
 
+import io.flotilla.cluster.protocol.BootstrapRecord;
+import org.jspecify.annotations.Nullable;
+import io.flotilla.catalog.admin.AccessChange;
+
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.AdminRequest;
@@ -99,6 +103,8 @@ public final class AdminClient implements TopicService {
       createCaller().runIfSenderWaits(() -> initCluster(init, callback), callback);
     } else if (!cluster.isJoined()) {
       callback.accept(cluster.findBootstrapRecord() == null ? NOT_INITIALIZED : NO_CATALOG);
+    } else if (needsFormatVersion4(request) && messenger.getFormatVersion() < 4) {
+      callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, "This request needs format version 4; run 'flotilla upgrade finish'"));
     } else if (request instanceof AdminRequest.CreateTopics create) {
       topics.createAtomically(create, createCaller(), callback);
     } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
@@ -108,10 +114,7 @@ public final class AdminClient implements TopicService {
               List.of(new AdminResponse.TopicSummary(name, partitionCount))),
           callback);
     } else if (request instanceof AdminRequest.DeleteTopic(String name, UUID topicId)) {
-      changeTopic(
-          new TopicChange(name, topicId, new TopicChange.Delete()),
-          new AdminResponse.TopicDeleted(name),
-          callback);
+      deleteTopic(name, topicId, callback);
     } else if (request instanceof AdminRequest.GetStatus) {
       fetchView(request, status -> status, callback);
     } else if (request instanceof AdminRequest.ListProblems) {
@@ -161,6 +164,28 @@ public final class AdminClient implements TopicService {
   @Override
   public void refreshTopics(Consumer<Boolean> callback) {
     topics.refreshTopics(callback);
+  }
+
+  private void deleteTopic(String name, @Nullable UUID topicId, Consumer<AdminResponse> callback) {
+    Runnable deletion = () -> changeTopic(new TopicChange(name, topicId, new TopicChange.Delete()), new AdminResponse.TopicDeleted(name), callback);
+    if (topicId != null || messenger.getFormatVersion() < 4) {
+      deletion.run();
+      return;
+    }
+    // The leader only checks this request.
+    callLeader(new AdminRequest.DeleteTopic(name, null), REQUEST_TIMEOUT_NANOS,
+        response -> {
+          if (response instanceof AdminResponse.TopicList) {
+            deletion.run();
+          } else {
+            callback.accept(response == null ? NO_CATALOG : response);
+          }
+        });
+  }
+
+  private static boolean needsFormatVersion4(AdminRequest request) {
+    return request instanceof AdminRequest.GetMaintenanceProgress
+        || request instanceof AdminRequest.ChangeAccess(AccessChange.RevokeCertificates _);
   }
 
   private void changeTopic(
@@ -221,6 +246,7 @@ public final class AdminClient implements TopicService {
           AdminRequest.GetOperation _,
           AdminRequest.ListBusiestPartitions _,
           AdminRequest.GetRecovery _,
+          AdminRequest.GetMaintenanceProgress _,
           AdminRequest.ListSettings _,
           AdminRequest.ListUsers _ ->
           true;
@@ -356,8 +382,8 @@ public final class AdminClient implements TopicService {
           switch (result) {
             case InitResult.Founded _ ->
                 waitForLeaders(false, now + FIRST_ELECTION_TIMEOUT_NANOS, callback);
-            case InitResult.AlreadyInitialized _ ->
-                waitForLeaders(true, now + INIT_TIMEOUT_NANOS, callback);
+            case InitResult.AlreadyInitialized(BootstrapRecord founded) ->
+                waitForLeaders(true, now + INIT_TIMEOUT_NANOS, response -> callback.accept(checkRepeatedInit(request, founded, response)));
             case InitResult.Waiting(String reason) ->
                 callback.accept(
                     new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason));
@@ -366,6 +392,19 @@ public final class AdminClient implements TopicService {
                     new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, reason));
           }
         });
+  }
+
+  /** A repetition may name the first or the present number of groups. */
+  private static AdminResponse checkRepeatedInit(AdminRequest.Init request, BootstrapRecord founded, AdminResponse response) {
+    if (response instanceof AdminResponse.Initialized present
+        && (request.replicationFactor() != founded.replicationFactor()
+            || (request.groups() != founded.groupCount() && request.groups() != present.groupCount())
+            || request.expectedNodes() > Math.max(founded.nodes().size(), present.nodeCount()))) {
+      return new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED,
+          "The cluster is already initialized with groups=%d nodes=%d replication_factor=%d, but the request has groups=%d expected_nodes=%d replication_factor=%d. Nothing changed; 'flotilla resize' changes the number of groups"
+              .formatted(present.groupCount(), present.nodeCount(), founded.replicationFactor(), request.groups(), request.expectedNodes(), request.replicationFactor()));
+    }
+    return response;
   }
 
   private void waitForLeaders(

@@ -60,7 +60,7 @@ public final class CatalogHost {
         new CatalogHost(
             cluster,
             new ControllerEnvironment(
-                scheduler, messenger, cluster.getGroupClient(), tuning));
+                scheduler, messenger, cluster.getGroupClient(), tuning, cluster::drawKeyIfSecretIsPredictable));
     host.registerEndpoints(messenger);
     return host;
   }

@@ -167,6 +167,8 @@ public final class CatalogService implements StateMachine {
       case CatalogCommand.Found _,
           CatalogCommand.FinishRecovery _,
           CatalogCommand.MergeTopology _,
+          CatalogCommand.RecoverCatalog _,
+          CatalogCommand.SetDecoyKey _,
           CatalogCommand.CreateTopics _,
           CatalogCommand.ConfirmPartitions _,
           CatalogCommand.ConfirmDeletion _,

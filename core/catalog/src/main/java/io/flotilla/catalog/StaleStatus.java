@@ -78,16 +78,20 @@ final class StaleStatus {
             .map(
                 node ->
                     StatusRecords.createNodeStatus(
-                        node, getState(node.nodeId()), replicaCounts.get(node.nodeId())))
+                        node, getState(node.nodeId(), replicaCounts.get(node.nodeId())), replicaCounts.get(node.nodeId())))
             .toList(),
         describeGroups());
   }
 
-  private AdminResponse.NodeState getState(int nodeId) {
-    if (topology.retiredNodeIds().contains(nodeId)) {
+  private AdminResponse.NodeState getState(int nodeId, int replicaCount) {
+    boolean retired = topology.retiredNodeIds().contains(nodeId);
+    if (retired && replicaCount == 0) {
       return AdminResponse.NodeState.RETIRED;
     }
-    return upNodeIds.contains(nodeId) ? AdminResponse.NodeState.UP : AdminResponse.NodeState.DOWN;
+    if (!upNodeIds.contains(nodeId)) {
+      return AdminResponse.NodeState.DOWN;
+    }
+    return retired ? AdminResponse.NodeState.RETIRING : AdminResponse.NodeState.UP;
   }
 
   /** A route outlives its leader's quorum, because only an election replaces it. */

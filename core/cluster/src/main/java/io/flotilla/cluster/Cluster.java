@@ -1,5 +1,8 @@
 package io.flotilla.cluster;
 
+import java.util.UUID;
+import java.nio.charset.StandardCharsets;
+
 import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 import static java.util.Objects.requireNonNull;
 
@@ -258,8 +261,17 @@ public final class Cluster {
     return secret.array();
   }
 
+  /** Returns null unless the cluster was founded by a release without a secure random generator. */
+  public @Nullable UUID drawKeyIfSecretIsPredictable() {
+    BootstrapRecord bootstrapRecord = findBootstrapRecord();
+    return bootstrapRecord != null && bootstrapRecord.formatVersion() < 3
+        ? new UUID(context.random().nextLong(), context.random().nextLong())
+        : null;
+  }
+
   private void applyTopology(Topology topology) {
-    routes.setClusterSecret(deriveSecret());
+    UUID key = topology.accessPolicy().decoyKey();
+    routes.setClusterSecret(key == null ? deriveSecret() : key.toString().getBytes(StandardCharsets.UTF_8));
     groupClient.setTopology(topology);
     routes.setExcludedNodes(
         IntOpenHashSet.toSet(

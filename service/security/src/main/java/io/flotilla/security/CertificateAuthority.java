@@ -1,5 +1,7 @@
 package io.flotilla.security;
 
+import java.security.cert.X509Certificate;
+
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -52,6 +54,7 @@ public final class CertificateAuthority {
 
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+  private static final String AUTHORITY_PREFIX = "CN=Flotilla CA ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path directory;
@@ -83,7 +86,7 @@ public final class CertificateAuthority {
     Files.createDirectories(directory);
     try {
       KeyPair keys = generateKeys();
-      var subject = new X500Name("CN=Flotilla CA " + UUID.randomUUID());
+      var subject = new X500Name(AUTHORITY_PREFIX + UUID.randomUUID());
       X509v3CertificateBuilder builder =
           createBuilder(subject, subject, keys, AUTHORITY_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -142,6 +145,12 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot issue the certificate '%s': %s".formatted(name, e), e);
     }
+  }
+
+  /** Returns the start of the validity, corrected by the time that this class backdates it. */
+  static Instant getIssueTime(X509Certificate certificate) {
+    Instant notBefore = certificate.getNotBefore().toInstant();
+    return certificate.getIssuerX500Principal().getName().startsWith(AUTHORITY_PREFIX) ? notBefore.plus(MAX_CLOCK_SKEW) : notBefore;
   }
 
   private void addHolderExtensions(

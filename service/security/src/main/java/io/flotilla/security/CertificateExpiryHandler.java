@@ -1,5 +1,7 @@
 package io.flotilla.security;
 
+import java.util.function.Predicate;
+
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -11,24 +13,31 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a connection once a certificate of its remote end has expired. TLS checks the validity
+ * Closes a connection once a certificate of its remote end has expired or is revoked. TLS checks the validity
  * only in a full handshake, and neither for a resumed session nor afterwards.
  */
 final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   /** Timers are monotonic, whereas the expiry follows the wall clock, which can be set. */
   private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
 
+  private static final long PEER_CHECK_INTERVAL_MILLIS = 1_000;
+
   private final AuditLog.Port port;
+  private final Predicate<CertificateIdentity> isRevoked;
+  private @Nullable CertificateIdentity identity;
   private @Nullable Future<?> timer;
   private boolean expired;
 
-  CertificateExpiryHandler(AuditLog.Port port) {
+  CertificateExpiryHandler(AuditLog.Port port, Predicate<CertificateIdentity> isRevoked) {
+    this.isRevoked = isRevoked;
     this.port = port;
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      // The other ports check revocations when they authenticate, and explain their refusal.
+      identity = port == AuditLog.Port.PEER ? CertificateIdentity.findRemoteIdentity(context.channel()) : null;
       CertificateIdentity.listRemoteCertificates(context.channel()).stream()
           .min(Comparator.comparing(X509Certificate::getNotAfter))
           .ifPresent(certificate -> checkExpiry(context, certificate));
@@ -57,13 +66,14 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   private void checkExpiry(ChannelHandlerContext context, X509Certificate certificate) {
     long remainingMillis =
         certificate.getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis();
-    if (remainingMillis > 0) {
+    boolean revoked = identity != null && isRevoked.test(identity);
+    if (remainingMillis > 0 && !revoked) {
       timer =
           context
               .executor()
               .schedule(
                   () -> checkExpiry(context, certificate),
-                  Math.min(remainingMillis, MAX_CHECK_INTERVAL_MILLIS),
+                  Math.min(remainingMillis, identity == null ? MAX_CHECK_INTERVAL_MILLIS : PEER_CHECK_INTERVAL_MILLIS),
                   TimeUnit.MILLISECONDS);
       return;
     }
@@ -72,7 +82,7 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
         port,
         context.channel(),
         CertificateIdentity.parseSubject(certificate).commonName(),
-        "Closing the connection, because its certificate has expired: notAfter="
+        revoked ? "Closing the connection, because its certificate is revoked" : "Closing the connection, because its certificate has expired: notAfter="
             + certificate.getNotAfter().toInstant());
     var _ = context.channel().close();
   }

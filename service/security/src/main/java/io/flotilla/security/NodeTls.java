@@ -1,5 +1,8 @@
 package io.flotilla.security;
 
+import java.util.function.Supplier;
+import io.flotilla.common.security.AccessPolicy;
+
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -33,6 +36,7 @@ public final class NodeTls implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tls-reload", /* daemon= */ true));
   private volatile TlsMaterial material;
+  private volatile Supplier<@Nullable AccessPolicy> policies = () -> null;
 
   // Confined to the reload thread.
   private TlsMaterial.Contents loadedContents;
@@ -69,6 +73,16 @@ public final class NodeTls implements AutoCloseable {
         channel, material.peerClient().newHandler(channel.alloc(), host, port), AuditLog.Port.PEER);
   }
 
+  /** Sets the source of the revocations that close the connections of peers. */
+  public void setPolicySource(Supplier<@Nullable AccessPolicy> source) {
+    policies = source;
+  }
+
+  private boolean isRevoked(CertificateIdentity identity) {
+    AccessPolicy policy = policies.get();
+    return policy != null && identity.isRevoked(policy);
+  }
+
   public X509Certificate getCertificate() {
     return material.certificate();
   }
@@ -78,11 +92,11 @@ public final class NodeTls implements AutoCloseable {
     reloadExecutor.shutdownNow();
   }
 
-  private static void addHandlers(Channel channel, SslHandler handler, AuditLog.Port port) {
+  private void addHandlers(Channel channel, SslHandler handler, AuditLog.Port port) {
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
     channel
         .pipeline()
-        .addFirst(new CertificateExpiryHandler(port))
+        .addFirst(new CertificateExpiryHandler(port, this::isRevoked))
         .addFirst(new TlsFailureHandler(port))
         .addFirst(handler);
   }

@@ -144,6 +144,9 @@ public final class Server implements AutoCloseable {
                 TransportOptions.createDefault(maxHeapBytes)));
     var runtime = addComponent(new ProcessRuntime(nodeThread, transport, dataDisk, stateDisk));
     Node node = startNode(nodeThread, runtime);
+    if (tls != null) {
+      tls.setPolicySource(() -> node.getClusterView().findAccessPolicy());
+    }
     components.add(startKafkaServer(tls, nodeThread, node));
     components.add(
         AdminServer.start(

@@ -1,12 +1,15 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.schema.Since;
+import io.flotilla.common.security.Revocations;
+
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Role;
 import io.flotilla.schema.Tag;
 import java.util.List;
 
-/** A change to one user. */
+/** A change to one user, or to the revoked certificates. */
 public sealed interface AccessChange {
   String user();
 
@@ -22,9 +25,19 @@ public sealed interface AccessChange {
   @Tag(0x228600fd)
   record SetPassword(String user, List<PasswordVerifier> verifiers) implements AccessChange {}
 
-  /** Deletes the user's grants too. */
+  /** Deletes the user's grants too, and from format version 4 on revokes its certificates. */
   @Tag(0xdffff436)
   record DeleteUser(String user) implements AccessChange {}
+
+  @Tag(4200)
+  @Since(4)
+  record RevokeCertificates(Revocations revocations) implements AccessChange {
+    /** Returns a name that no user has. */
+    @Override
+    public String user() {
+      return "";
+    }
+  }
 
   @Tag(0x62e12ab8)
   record AddGrants(String user, List<Grant> grants) implements AccessChange {}

@@ -128,6 +128,14 @@ public sealed interface AdminRequest {
   record SetMaintenance(List<Integer> nodes, String zone, boolean enabled)
       implements MaintenanceRequest {}
 
+  /**
+   * Changes nothing. Answered with {@link AdminResponse.Maintenance}, or refused if the maintenance
+   * of {@code nodes} is not {@code enabled}.
+   */
+  @Tag(4200)
+  @Since(4)
+  record GetMaintenanceProgress(List<Integer> nodes, boolean enabled) implements MaintenanceRequest {}
+
   /** Ends the retirement of {@code nodes}. Answered with {@link AdminResponse.Status}. */
   @Tag(140)
   @Since(2)

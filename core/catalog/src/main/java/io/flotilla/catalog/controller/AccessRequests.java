@@ -22,7 +22,7 @@ final class AccessRequests {
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.ChangeAccess(change),
+            new CatalogCommand.ChangeAccess(change, context.steps().getMessenger().getFormatVersion() >= 4 ? context.scheduler().getWallClockMillis() : 0),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

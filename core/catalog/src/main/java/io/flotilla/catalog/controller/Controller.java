@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import java.util.UUID;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.RefusalException;
@@ -71,6 +73,7 @@ public final class Controller {
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
+            this::replaceDecoyKey,
             context.stalls()::reconcile,
             context.outages()::reconcile,
             membership::reconcile,
@@ -121,6 +124,15 @@ public final class Controller {
         reconciler.run();
       }
     };
+  }
+
+  private void replaceDecoyKey() {
+    if (context.state().getAccessPolicy().decoyKey() == null && environment.messenger().getFormatVersion() >= 4) {
+      UUID key = environment.newDecoyKeys().get();
+      if (key != null) {
+        context.steps().propose("decoy-key", new CatalogCommand.SetDecoyKey(key));
+      }
+    }
   }
 
   private void schedulePass(long delayNanos) {
@@ -236,6 +248,7 @@ public final class Controller {
         case AdminRequest.DescribeTopic(String name) ->
             statusReporter.describeTopic(
                 SpecChecks.getTopic(context.state(), name), callback::handleResponse);
+        case AdminRequest.DeleteTopic delete -> callback.handleResponse(TopicChanges.checkDeletionByName(context.state(), delete.name()));
         case AdminRequest.AlterTopic alter -> alterTopic(alter, requestContext.steps(), callback);
         case AdminRequest.MaintenanceRequest maintenance ->
             new MaintenanceRequests(
@@ -257,8 +270,7 @@ public final class Controller {
             AdminRequest.ScrubNode _,
             AdminRequest.FinishUpgrade _,
             AdminRequest.CreateTopics _,
-            AdminRequest.ExtendTopic _,
-            AdminRequest.DeleteTopic _ ->
+            AdminRequest.ExtendTopic _ ->
             throw new RefusalException(
                 AdminResponse.FailureKind.INVALID_REQUEST,
                 "The request is not forwarded to the catalog's leader: type="

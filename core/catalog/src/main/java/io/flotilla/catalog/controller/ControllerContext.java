@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.state.CatalogNode;
+
 import io.flotilla.catalog.planner.Measurements;
 import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -74,6 +76,11 @@ record ControllerContext(
         .allMatch(
             node ->
                 node.retired() || nodes.isUp(node.getNodeId()) || nodes.isDown(node.getNodeId()));
+  }
+
+  /** A recovery can continue a group on a retired node. */
+  boolean isOutOfService(CatalogNode node) {
+    return node.retired() && !getNodeGroupTable().hasMemberOn(List.of(node.getNodeId()));
   }
 
   /** Returns whether operations have stopped waiting for the node. */

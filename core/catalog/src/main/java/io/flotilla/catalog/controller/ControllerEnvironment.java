@@ -1,5 +1,9 @@
 package io.flotilla.catalog.controller;
 
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 import io.flotilla.cluster.GroupClient;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
@@ -9,4 +13,4 @@ public record ControllerEnvironment(
     Scheduler scheduler,
     Messenger messenger,
     GroupClient groupClient,
-    CatalogTuning tuning) {}
+    CatalogTuning tuning, Supplier<@Nullable UUID> newDecoyKeys) {}

@@ -34,15 +34,7 @@ final class NodeMaintenance {
     boolean enabled = request.enabled();
     boolean repeated = hasState(nodeIds, enabled);
     if (enabled) {
-      // A repetition polls during its own leadership transfers, so a lag keeps it pending.
-      for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
-        checkQuorum(
-            group,
-            nodeIds,
-            voter ->
-                nodes.isIntact(group.groupId(), voter) && (repeated || mayBeCurrent(group, voter)));
-        checkDiskSpace(group, nodeIds);
-      }
+      checkGroups(nodeIds, repeated);
     }
     if (enabled && !repeated && findGroupWithoutCurrentQuorum(nodeIds) != null) {
       callback.handleResponse(null);
@@ -60,6 +52,30 @@ final class NodeMaintenance {
                     applied && hasState(nodeIds, enabled)
                         ? describeProgress(nodeIds, enabled)
                         : null));
+  }
+
+  AdminResponse getProgress(List<Integer> nodeIds, boolean enabled) throws RefusalException {
+    SpecChecks.checkNodes(context.state(), nodeIds);
+    if (!hasState(nodeIds, enabled)) {
+      throw new RefusalException(AdminResponse.FailureKind.REFUSED,
+          "Another request has %s the maintenance of one of nodes %s".formatted(enabled ? "ended" : "started", NameFormatter.formatList(nodeIds)));
+    }
+    if (enabled) {
+      checkGroups(nodeIds, /* repeated= */ true);
+    }
+    return describeProgress(nodeIds, enabled);
+  }
+
+  private void checkGroups(List<Integer> nodeIds, boolean repeated) throws RefusalException {
+      // A repetition polls during its own leadership transfers, so a lag keeps it pending.
+      for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
+        checkQuorum(
+            group,
+            nodeIds,
+            voter ->
+                nodes.isIntact(group.groupId(), voter) && (repeated || mayBeCurrent(group, voter)));
+        checkDiskSpace(group, nodeIds);
+      }
   }
 
   private boolean hasState(List<Integer> nodeIds, boolean enabled) {
@@ -81,7 +97,7 @@ final class NodeMaintenance {
                 node ->
                     request.zone().isEmpty()
                         ? request.nodes().contains(node.getNodeId())
-                        : node.info().zone().equals(request.zone()) && !node.retired())
+                        : node.info().zone().equals(request.zone()) && !context.isOutOfService(node))
             .map(CatalogNode::getNodeId)
             .toList();
     if (nodeIds.isEmpty()) {

@@ -156,7 +156,7 @@ final class ProblemReporter {
   private void addFullDisks(ProblemCollector problems) {
     for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       int nodeId = node.getNodeId();
-      if (!node.retired() && context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0)) {
+      if (context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0) && !context.isOutOfService(node)) {
         problems.addProblem(
             AdminResponse.ProblemKind.DISK_FULL,
             "The disk of node %d is full: free_bytes=%d. Add space, shorten the retention, or move to a larger node"

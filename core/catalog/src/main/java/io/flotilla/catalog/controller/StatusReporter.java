@@ -130,7 +130,7 @@ final class StatusReporter {
   }
 
   private AdminResponse.NodeState getState(CatalogNode node) {
-    if (node.retired() && !context.getNodeGroupTable().hasMemberOn(List.of(node.getNodeId()))) {
+    if (context.isOutOfService(node)) {
       return AdminResponse.NodeState.RETIRED;
     }
     if (context.getMaintenance().isInMaintenance(node.getNodeId())) {

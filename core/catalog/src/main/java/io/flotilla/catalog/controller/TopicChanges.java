@@ -1,5 +1,7 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.admin.AdminResponse;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.flotilla.catalog.planner.HeapLimits;
@@ -30,6 +32,15 @@ public final class TopicChanges {
   public record Response(long topicsVersion, List<Result> results) {}
 
   private TopicChanges() {}
+
+  /** Refuses a deletion without a topic ID that can be the retry of an earlier topic's deletion. */
+  static AdminResponse checkDeletionByName(CatalogState state, String name) {
+    Topic topic = state.findTopic(name);
+    return topic != null && state.wasNameDeleted(name)
+        ? new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED,
+            "An earlier topic '%s' was deleted, and this request can be a retry. To delete the present topic, add topic_id=%s".formatted(name, topic.topicId()))
+        : new AdminResponse.TopicList(List.of());
+  }
 
   static void changeTopics(
       ControllerContext context, Request request, Messenger.Callback<Response> callback) {
@@ -64,7 +75,7 @@ public final class TopicChanges {
     } else {
       StepExecutor steps = context.steps();
       steps.commitPartitions(
-          new CatalogCommand.ChangeTopics(pending),
+          new CatalogCommand.ChangeTopics(pending, /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4),
           addedCount,
           limit,
           applied ->

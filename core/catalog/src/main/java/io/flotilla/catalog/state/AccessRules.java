@@ -1,5 +1,7 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.common.security.Revocations;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,11 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class AccessRules {
   // Every node gets the whole policy with each topology, so its size is bounded.
   static final int MAX_USER_COUNT = 10_000;
+  static final int MAX_SERIAL_NUMBER_COUNT = 10_000;
+  static final int MAX_DELETED_USER_COUNT = 100_000;
   static final int MAX_GRANT_COUNT = 50_000;
 
   static final int MAX_PATTERN_BYTES = 4 << 20;
 
   private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
+  private static final Pattern SERIAL_NUMBER = Pattern.compile("0|-?[1-9a-f][0-9a-f]{0,63}");
   private static final Pattern RESOURCE_PATTERN = Pattern.compile("[^*\\p{Cntrl}]{1,255}\\*?|\\*");
   private static final Map<String, Integer> KEY_BYTES_BY_MECHANISM =
       Map.of("SCRAM-SHA-256", 32, "SCRAM-SHA-512", 64);
@@ -44,6 +49,9 @@ public final class AccessRules {
 
   /** Returns why {@code change} cannot be applied to {@code policy}, or null. */
   public static @Nullable String findError(AccessPolicy policy, AccessChange change) {
+    if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
+      return findRevocationError(policy, added);
+    }
     if (!USER_NAME.matcher(change.user()).matches()) {
       return "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
           .formatted(change.user());
@@ -58,7 +66,7 @@ public final class AccessRules {
       case AccessChange.SetPassword set -> findVerifierError(set.verifiers());
       case AccessChange.AddGrants add -> findGrantError(policy, add.grants());
       case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
-      case AccessChange.SetRole _, AccessChange.DeleteUser _ -> null;
+      case AccessChange.SetRole _, AccessChange.DeleteUser _, AccessChange.RevokeCertificates _ -> null;
     };
   }
 
@@ -74,7 +82,7 @@ public final class AccessRules {
       return error;
     }
     long patternBytes =
-        applyChange(policy, change).usersByName().values().stream()
+        applyChange(policy, change, /* atMillis= */ 0).usersByName().values().stream()
             .flatMap(user -> user.grants().stream())
             .mapToLong(grant -> grant.pattern().getBytes(UTF_8).length)
             .sum();
@@ -86,6 +94,9 @@ public final class AccessRules {
 
   /** Returns whether {@code policy} is what {@code change} asks for. */
   public static boolean isInEffect(AccessPolicy policy, AccessChange change) {
+    if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
+      return policy.getRevocations().addAll(added).equals(policy.getRevocations());
+    }
     User user = policy.findUser(change.user());
     if (user == null) {
       return change instanceof AccessChange.DeleteUser;
@@ -96,8 +107,17 @@ public final class AccessRules {
   }
 
   /** Returns {@code policy} itself if {@link #findError} reports an error. */
-  static AccessPolicy applyChange(AccessPolicy policy, AccessChange change) {
-    return isApplicable(policy, change) ? applyUncheckedChanges(policy, List.of(change)) : policy;
+  static AccessPolicy applyChange(AccessPolicy policy, AccessChange change, long atMillis) {
+    if (!isApplicable(policy, change)) {
+ return policy;
+}
+    if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
+      return policy.withAddedRevocations(added);
+    }
+    AccessPolicy changed = applyUncheckedChanges(policy, List.of(change));
+    return change instanceof AccessChange.DeleteUser && atMillis != 0
+        ? changed.withAddedRevocations(new Revocations(List.of(), Map.of(change.user(), atMillis)))
+        : changed;
   }
 
   /** Returns whether {@code change} is valid, and is not the repetition of a creation. */
@@ -117,13 +137,13 @@ public final class AccessRules {
         users.computeIfPresent(change.user(), (_, user) -> changeUser(user, change));
       }
     }
-    return new AccessPolicy(Collections.unmodifiableMap(users));
+    return policy.withUsers(users);
   }
 
   /** Returns null for a deletion. */
   private static @Nullable User changeUser(User user, AccessChange change) {
     return switch (change) {
-      case AccessChange.CreateUser _ -> user;
+      case AccessChange.CreateUser _, AccessChange.RevokeCertificates _ -> user;
       case AccessChange.DeleteUser _ -> null;
       case AccessChange.SetRole set ->
           new User(user.name(), set.role(), user.verifiers(), user.grants());
@@ -151,9 +171,32 @@ public final class AccessRules {
           ? null
           : "User '%s' already exists; 'flotilla user alter' changes it".formatted(create.user());
     }
+    // A deletion must not fail, and must not evict an earlier one.
+    if (policy.getRevocations().deletedAtMsByUser().size() >= MAX_DELETED_USER_COUNT
+        && !policy.getRevocations().deletedAtMsByUser().containsKey(create.user())) {
+      return "The cluster has reached maxDeletedUserCount=%d; reuse the name of a deleted user".formatted(MAX_DELETED_USER_COUNT);
+    }
     return policy.usersByName().size() >= MAX_USER_COUNT
         ? "The cluster has reached maxUserCount=%d; delete a user".formatted(MAX_USER_COUNT)
         : findVerifierError(create.verifiers());
+  }
+
+  private static @Nullable String findRevocationError(AccessPolicy policy, Revocations added) {
+    for (String serialNumber : added.serialNumbers()) {
+      if (!SERIAL_NUMBER.matcher(serialNumber).matches()) {
+        return "A serial number has up to 64 lower-case hexadecimal digits without leading zeros, but is '%s'".formatted(serialNumber);
+      }
+    }
+    for (String user : added.deletedAtMsByUser().keySet()) {
+      if (!USER_NAME.matcher(user).matches()) {
+        return "deleted_at_ms_by_user has an invalid user name: '%s'".formatted(user);
+      }
+    }
+    Revocations all = policy.getRevocations().addAll(added);
+    return all.serialNumbers().size() > MAX_SERIAL_NUMBER_COUNT
+            || (!added.deletedAtMsByUser().isEmpty() && all.deletedAtMsByUser().size() > MAX_DELETED_USER_COUNT + MAX_USER_COUNT)
+        ? "The cluster would exceed maxSerialNumberCount=%d or maxDeletedUserCount=%d; replace the authority instead".formatted(MAX_SERIAL_NUMBER_COUNT, MAX_DELETED_USER_COUNT)
+        : null;
   }
 
   private static @Nullable String findVerifierError(List<PasswordVerifier> verifiers) {

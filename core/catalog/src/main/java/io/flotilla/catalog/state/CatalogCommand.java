@@ -78,12 +78,22 @@ public sealed interface CatalogCommand {
   /** A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership. */
   @Tag(0xe49d8554)
   record ChangeAccess(
-      AccessChange change, @Since(3) boolean raisesTopicsVersion, @Since(3) long leadershipId)
+      AccessChange change, @Since(3) boolean raisesTopicsVersion, @Since(3) long leadershipId, @Since(4) long atMillis)
       implements CatalogCommand {
     public ChangeAccess(AccessChange change) {
-      this(change, /* raisesTopicsVersion= */ true, ChangeId.NO_LEADERSHIP_ID);
+      this(change, /* atMillis= */ 0);
+    }
+
+    /** A deletion revokes the certificates issued until {@code atMillis}, unless that is 0. */
+    public ChangeAccess(AccessChange change, long atMillis) {
+      this(change, /* raisesTopicsVersion= */ true, ChangeId.NO_LEADERSHIP_ID, atMillis);
     }
   }
+
+  /** Replaces a key that clients can compute. */
+  @Tag(4200)
+  @Since(4)
+  record SetDecoyKey(UUID key) implements CatalogCommand {}
 
   /** Records that the owner has committed the creation of these partitions. */
   @Tag(0xa4cedd89)
@@ -126,10 +136,15 @@ public sealed interface CatalogCommand {
    */
   @Tag(0x05b8a914)
   record ChangeTopics(
-      List<TopicChange> changes, @Since(3) boolean recordsDeletions, @Since(3) long leadershipId)
+      List<TopicChange> changes, @Since(3) boolean recordsDeletions, @Since(3) long leadershipId, @Since(4) boolean recordsNames)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
-      this(changes, /* recordsDeletions= */ true, ChangeId.NO_LEADERSHIP_ID);
+      this(changes, /* recordsNames= */ false);
+    }
+
+    /** See {@link CatalogState#wasNameDeleted} for {@code recordsNames}. */
+    public ChangeTopics(List<TopicChange> changes, boolean recordsNames) {
+      this(changes, /* recordsDeletions= */ true, ChangeId.NO_LEADERSHIP_ID, recordsNames);
     }
   }
 

@@ -33,7 +33,8 @@ public final class CatalogState {
       long topicsVersion,
       @Since(2) int firstLeaderEpoch,
       @Since(3) List<Long> deletedCreationIds,
-      @Since(3) MergeReplay.@Nullable Snapshot history) {}
+      @Since(3) MergeReplay.@Nullable Snapshot history,
+      @Since(4) List<String> deletedNames) {}
 
   private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.create(Snapshot.class);
 
@@ -54,6 +55,9 @@ public final class CatalogState {
   /** The upper halves of the IDs of the latest deleted topics, the oldest first. */
   private final SequencedSet<Long> deletedCreationIds;
 
+  /** The names of the latest deleted topics, the oldest first. */
+  private final SequencedSet<String> deletedNames;
+
   private MergeReplay history;
   private AccessPolicy accessPolicy;
   private long appliedIndex;
@@ -72,6 +76,7 @@ public final class CatalogState {
         new OperationCommands(nodeGroupTable, partitions, operations, nodeGroupCommands);
     topics = new TopicTable(snapshot.topics(), partitions);
     deletedCreationIds = new LinkedHashSet<>(snapshot.deletedCreationIds());
+    deletedNames = new LinkedHashSet<>(snapshot.deletedNames());
     history = new MergeReplay(snapshot.history());
     accessPolicy = snapshot.accessPolicy();
     appliedIndex = snapshot.appliedIndex();
@@ -95,7 +100,7 @@ public final class CatalogState {
             0,
             0,
             List.of(),
-            /* history= */ null));
+            /* history= */ null, List.of()));
   }
 
   public static CatalogState decodeSnapshot(byte[] bytes) {
@@ -118,7 +123,7 @@ public final class CatalogState {
             topicsVersion,
             firstLeaderEpoch,
             List.copyOf(deletedCreationIds),
-            history.captureSnapshot());
+            history.captureSnapshot(), List.copyOf(deletedNames));
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -162,6 +167,11 @@ public final class CatalogState {
   /** Returns whether the request of {@code definition} has created a topic that is deleted. */
   public boolean isCreationDeleted(CatalogCommand.TopicDefinition definition) {
     return deletedCreationIds.contains(definition.topicId().getMostSignificantBits());
+  }
+
+  /** Returns whether one of the latest deleted topics had {@code name}. */
+  public boolean wasNameDeleted(String name) {
+    return deletedNames.contains(name);
   }
 
   public AccessPolicy getAccessPolicy() {
@@ -245,6 +255,7 @@ public final class CatalogState {
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
       case CatalogCommand.ChangeAccess c -> changeAccess(c);
+      case CatalogCommand.SetDecoyKey c -> accessPolicy = accessPolicy.withDecoyKey(c.key());
       case CatalogCommand.ConfirmPartitions c -> recovery.confirmPartitions(c);
       case CatalogCommand.BeginMoves c -> operationCommands.beginMoves(c);
       case CatalogCommand.EndMoves c -> partitions.endMoves(c);
@@ -308,6 +319,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.RegisterNode
         || command instanceof CatalogCommand.ReinstateNodes
         || command instanceof CatalogCommand.ChangeAccess
+        || command instanceof CatalogCommand.SetDecoyKey
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup
         || command instanceof CatalogCommand.DeleteGroup
@@ -325,7 +337,7 @@ public final class CatalogState {
     history.recordChange(
         new ChangeId(command.leadershipId(), getNextVersion()),
         AccessRules.isApplicable(accessPolicy, change) ? change : null);
-    accessPolicy = AccessRules.applyChange(accessPolicy, change);
+    accessPolicy = AccessRules.applyChange(accessPolicy, change, command.atMillis());
     if (command.raisesTopicsVersion()) {
       topicsVersion = getNextVersion();
     }
@@ -344,7 +356,13 @@ public final class CatalogState {
       topics.changeTopic(change, groupIds);
       if (command.recordsDeletions() && topic != null && topics.findTopic(change) == null) {
         deletedCreationIds.add(topic.topicId().getMostSignificantBits());
+        if (command.recordsNames()) {
+          deletedNames.addLast(topic.name());
+        }
       }
+    }
+    while (deletedNames.size() > MAX_DELETED_CREATION_COUNT) {
+      deletedNames.removeFirst();
     }
     while (deletedCreationIds.size() > MAX_DELETED_CREATION_COUNT) {
       deletedCreationIds.removeFirst();

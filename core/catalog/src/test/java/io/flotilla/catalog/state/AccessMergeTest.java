@@ -105,7 +105,7 @@ final class AccessMergeTest {
 
   private static void applyChange(StateBuilder builder, AccessChange change, long leadershipId) {
     builder.apply(
-        new CatalogCommand.ChangeAccess(change, /* raisesTopicsVersion= */ true, leadershipId));
+        new CatalogCommand.ChangeAccess(change, /* raisesTopicsVersion= */ true, leadershipId, 0));
   }
 
   private Topology applyLostChange(AccessChange change) {

@@ -1,13 +1,40 @@
 package io.flotilla.common.security;
 
+import java.util.UUID;
+import io.flotilla.schema.Since;
+
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** All users of a cluster, ordered by name. Immutable. */
-public record AccessPolicy(Map<String, User> usersByName) {
+/**
+ * All users of a cluster, ordered by name, and its {@link Revocations}. Immutable.
+ *
+ * @param decoyKey the key of the salts of unknown users, unless the founding record has a secret one
+ */
+public record AccessPolicy(Map<String, User> usersByName, @Since(4) @Nullable Revocations revocations, @Since(4) @Nullable UUID decoyKey) {
   public static final AccessPolicy EMPTY = new AccessPolicy(Map.of());
+
+  public AccessPolicy(Map<String, User> usersByName) {
+    this(usersByName, null, null);
+  }
+
+  public Revocations getRevocations() {
+    return revocations == null ? Revocations.NONE : revocations;
+  }
+
+  public AccessPolicy withUsers(Map<String, User> users) {
+    return new AccessPolicy(Collections.unmodifiableMap(users), revocations, decoyKey);
+  }
+
+  public AccessPolicy withAddedRevocations(Revocations added) {
+    return new AccessPolicy(usersByName, getRevocations().addAll(added), decoyKey);
+  }
+
+  public AccessPolicy withDecoyKey(UUID key) {
+    return new AccessPolicy(usersByName, revocations, key);
+  }
 
   public @Nullable User findUser(String name) {
     return usersByName.get(name);
@@ -26,6 +53,6 @@ public record AccessPolicy(Map<String, User> usersByName) {
     Map<String, User> users = new LinkedHashMap<>(usersByName);
     users.replaceAll(
         (name, user) -> user.equals(previous.findUser(name)) ? previous.findUser(name) : user);
-    return new AccessPolicy(Collections.unmodifiableMap(users));
+    return withUsers(users);
   }
 }

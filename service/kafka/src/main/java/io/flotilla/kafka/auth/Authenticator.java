@@ -122,7 +122,7 @@ public final class Authenticator {
         authorizer.startRequest(request.api());
         return true;
       }
-      refuseRequest(request);
+      refuseRequest(request, policy);
     }
     return false;
   }
@@ -240,12 +240,12 @@ public final class Authenticator {
         channel.eventLoop().schedule(closeTask, FAILURE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void refuseRequest(Request request) {
+  private void refuseRequest(Request request, AccessPolicy policy) {
     if (channel.pipeline().get(UnauthenticatedLimits.class) == null || exchange != null) {
       connection.closeWithReason("The user was deleted, or its password has changed");
       return;
     }
-    String reason = certificate == null ? NO_CREDENTIALS : certificate.formatRefusal();
+    String reason = certificate == null ? NO_CREDENTIALS : certificate.formatRefusal(policy);
     if (!refusalRecorded) {
       refusalRecorded = true;
       AuditLog.recordFailedAuthentication(

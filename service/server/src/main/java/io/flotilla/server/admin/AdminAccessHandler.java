@@ -1,5 +1,7 @@
 package io.flotilla.server.admin;
 
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.catalog.admin.AdminResponse.Failure;
@@ -91,7 +93,10 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     boolean expired = isPolicyExpired.getAsBoolean();
     // Read before the policy, which is then at least that recent.
     boolean outdated = expired || !isPolicyRecent.getAsBoolean();
-    AccessPolicy policy = expired ? AccessPolicy.EMPTY : policies.get();
+    AccessPolicy policy = policies.get();
+    if (expired) {
+      policy = Objects.requireNonNullElse(policy, AccessPolicy.EMPTY).withUsers(Map.of());
+    }
     User user;
     try {
       user = authenticate(channel, request, Objects.requireNonNullElse(policy, AccessPolicy.EMPTY));
@@ -161,7 +166,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     }
     User user = certificate.findUser(policy);
     if (user == null) {
-      throw new AuthenticationException(certificate.commonName(), certificate.formatRefusal());
+      throw new AuthenticationException(certificate.commonName(), certificate.formatRefusal(policy));
     }
     return user;
   }

@@ -14,6 +14,12 @@ public record AdminCall(String method, String path, byte[] body) {
   /** Answers with status 200 while the node serves clients, and with 503 otherwise. */
   public static final String READINESS_PATH = "/health/ready";
 
+  /**
+   * The node's clock in a response. A request that repeats a recent value counts as sent at that
+   * time, so that it overwrites no later change, however long a proxy has held it.
+   */
+  public static final String TIME_HEADER = "flotilla-time-ms";
+
   public static AdminCall encodeRequest(AdminRequest request) {
     AdminRoute route = AdminRoutes.getRoute(request);
     return new AdminCall(

@@ -83,7 +83,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     request.method().name(),
                     uri.rawPath(),
                     ByteBufUtil.getBytes(request.content()));
-            executeRequest(context, parser.parseRequest(call, match, handler.type()));
+            executeRequest(context, parser.parseRequest(call, match, handler.type()), getEarliestSendNanos(request));
           } else {
             sendResponse(context, refusal);
           }
@@ -142,7 +142,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 });
   }
 
-  private void executeRequest(ChannelHandlerContext context, AdminRequest request) {
+  private void executeRequest(ChannelHandlerContext context, AdminRequest request, long sendNanos) {
     // The response is encoded on this connection's event loop, to keep the node thread free.
     backend.executeRequest(
         request,
@@ -151,13 +151,27 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             HTTP_RESPONSE,
             stalls,
             backend.getNodeThread(),
-            stalls.getEarliestArrivalNanos(),
+            sendNanos,
             /* timeoutMillis= */ 0),
         response -> {
           if (context.channel().isActive()) {
             context.executor().execute(() -> sendResponse(context, response));
           }
         });
+  }
+
+  private long getEarliestSendNanos(FullHttpRequest request) {
+    long arrivalNanos = stalls.getEarliestArrivalNanos();
+    String text = request.headers().get(AdminCall.TIME_HEADER);
+    if (text == null) {
+      return arrivalNanos;
+    }
+    if (!text.matches("[0-9]{1,15}")) {
+      throw new IllegalArgumentException("the header %s must be milliseconds since the epoch, but is '%s'".formatted(AdminCall.TIME_HEADER, text));
+    }
+    long nowNanos = System.nanoTime();
+    long ageNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - Long.parseLong(text));
+    return nowNanos - Math.max(ageNanos, nowNanos - arrivalNanos);
   }
 
   private static void sendHealth(ChannelHandlerContext context, String name, boolean value) {
@@ -204,6 +218,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, document.contentType())
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
+        .set(AdminCall.TIME_HEADER, System.currentTimeMillis())
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);

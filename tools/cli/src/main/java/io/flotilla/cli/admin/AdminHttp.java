@@ -1,5 +1,7 @@
 package io.flotilla.cli.admin;
 
+import org.jspecify.annotations.Nullable;
+
 import io.flotilla.server.admin.AdminCall;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import java.time.Duration;
  */
 public final class AdminHttp {
   /** An HTTP response. */
-  record Reply(int statusCode, byte[] body) {}
+  record Reply(int statusCode, byte[] body, @Nullable String nodeTime) {}
 
   private AdminHttp() {}
 
@@ -46,6 +48,10 @@ public final class AdminHttp {
       connection.setRequestMethod(call.method());
       if (call.method().equals("POST")) {
         connection.setRequestProperty("Content-Type", "application/json");
+        String nodeTime = sendCall(address, AdminCall.createGet(AdminCall.LIVENESS_PATH), AdminCredentials.NONE, timeout).nodeTime();
+        if (nodeTime != null) {
+          connection.setRequestProperty(AdminCall.TIME_HEADER, nodeTime);
+        }
         connection.setDoOutput(true);
         try (OutputStream output = connection.getOutputStream()) {
           output.write(call.body());
@@ -56,7 +62,7 @@ public final class AdminHttp {
           statusCode < HttpURLConnection.HTTP_BAD_REQUEST
               ? connection.getInputStream()
               : connection.getErrorStream()) {
-        return new Reply(statusCode, input == null ? new byte[0] : input.readAllBytes());
+        return new Reply(statusCode, input == null ? new byte[0] : input.readAllBytes(), connection.getHeaderField(AdminCall.TIME_HEADER));
       }
     } finally {
       connection.disconnect();

@@ -1,5 +1,7 @@
 package io.flotilla.cli.admin;
 
+import io.flotilla.catalog.admin.AdminResponse.Status;
+
 import io.flotilla.catalog.admin.AdminResponse.UserSummary;
 
 import io.flotilla.bench.CredentialFlags;
@@ -134,7 +136,7 @@ public final class UserCommand {
     user.printResult(output, "Altered", password);
   }
 
-  @Command(name = "delete", description = "Delete a user and its ACLs, and close its connections.")
+  @Command(name = "delete", description = "Delete a user and its ACLs, revoke its certificates, and close its connections.")
   void deleteUser(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin ConfirmationOptions confirmation,
@@ -143,9 +145,15 @@ public final class UserCommand {
       throws IOException, InterruptedException {
     if (confirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
-          "The clients of user '%s' will be disconnected.".formatted(name));
+          "The clients of user '%s' will be disconnected, and all certificates of that name revoked, also an operator's.".formatted(name));
     }
-    applyChange(admin.createConnection(), new AccessChange.DeleteUser(name));
+    AdminConnection connection = admin.createConnection();
+    // Asked first, because the deletion can revoke the caller's certificate.
+    Integer formatVersion = connection.execute(new AdminRequest.GetStatus(), Status.class).formatVersion();
+    applyChange(connection, new AccessChange.DeleteUser(name));
+    System.err.println(formatVersion != null && formatVersion >= 4
+        ? "The user and operator certificates of this name are revoked."
+        : "warning: the certificates of this name are not revoked; run 'flotilla upgrade finish', and then 'flotilla tls revoke'");
     output.printResult(new Result(name, null), "Deleted user " + name);
   }
 

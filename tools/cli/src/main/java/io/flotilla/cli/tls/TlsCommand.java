@@ -1,5 +1,7 @@
 package io.flotilla.cli.tls;
 
+import io.flotilla.cli.admin.RevokeCommand;
+
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
@@ -15,8 +17,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code flotilla tls}. It needs no running cluster. */
-@Command(name = "tls", description = "Create a certificate authority, and issue certificates.")
+/** {@code flotilla tls}. Only {@code revoke} needs a running cluster. */
+@Command(name = "tls", description = "Create a certificate authority, and issue or revoke certificates.", subcommands = RevokeCommand.class)
 public final class TlsCommand {
   /** The name of the operator certificate of a new authority. */
   public static final String FIRST_OPERATOR = "admin";
@@ -119,8 +121,10 @@ public final class TlsCommand {
   }
 
   @Command(name = "issue", description = "Issue certificates, or renew them with new keys.")
-  void issueCertificates(@Mixin Holders holders) throws IOException {
+  void issueCertificates(@Mixin Holders holders) throws IOException, InterruptedException {
     holders.checkValues();
+    // A certificate has whole seconds, and must not predate a preceding 'user delete'.
+    Thread.sleep(1000 - System.currentTimeMillis() % 1000);
     holders.issueAll(CertificateAuthority.open(holders.directory));
   }
 }

@@ -38,8 +38,8 @@ class CommandContractIT {
     assertThat(
             cluster
                 .startCommand("init --groups 5 --expected-nodes 3")
-                .assertExitCode(0)
-                .readOutput())
+                .assertExitCode(1)
+                .readErrors())
         .contains("already initialized");
 
     JsonNode status = cluster.runJson("status");

@@ -48,8 +48,8 @@ class MaintenanceIT {
     assertThat(
             cluster
                 .startCommand("init --groups 5 --expected-nodes 3")
-                .assertExitCode(0)
-                .readOutput())
+                .assertExitCode(1)
+                .readErrors())
         .contains("already initialized", "flotilla resize");
   }
 

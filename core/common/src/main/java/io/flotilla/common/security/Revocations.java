@@ -1,0 +1,25 @@
+package io.flotilla.common.security;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The certificates that authenticate no one any more.
+ *
+ * @param serialNumbers in lower-case hexadecimal, without leading zeros
+ * @param deletedAtMsByUser a certificate of that name is revoked unless it was issued later
+ */
+public record Revocations(List<String> serialNumbers, Map<String, Long> deletedAtMsByUser) {
+  public static final Revocations NONE = new Revocations(List.of(), Map.of());
+
+  public Revocations addAll(Revocations other) {
+    Map<String, Long> times = new TreeMap<>(deletedAtMsByUser);
+    other.deletedAtMsByUser.forEach((user, millis) -> times.merge(user, millis, Math::max));
+    return new Revocations(
+        Stream.concat(serialNumbers.stream(), other.serialNumbers.stream()).distinct().toList(),
+        Collections.unmodifiableMap(times));
+  }
+}
