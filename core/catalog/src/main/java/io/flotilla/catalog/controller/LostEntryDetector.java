@@ -53,6 +53,7 @@ final class LostEntryDetector {
   private final IntSet comparedGroupIds = new IntOpenHashSet();
   private TopologySummary summary;
   private boolean lossConfirmed;
+  private int checkedFenceEpoch;
 
   LostEntryDetector(CatalogState state, ReplicatedLog log, NodeMonitor nodes, StepExecutor steps) {
     this.state = state;
@@ -81,12 +82,26 @@ final class LostEntryDetector {
     if (lossConfirmed) {
       closeReplicas();
     } else if (withheldReports.isEmpty()) {
+      adoptOrphanPartitions();
       state.getNodeGroupTable().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
     } else {
       NodeReport report = withheldReports.firstEntry().getValue();
       steps.runStep(
           "confirm-loss",
           onComplete -> confirmLoss("node " + report.node().nodeId(), () -> isAhead(report), onComplete));
+    }
+  }
+
+  /** Only a recovery adds such partitions, and each has a new fence epoch. */
+  private void adoptOrphanPartitions() {
+    int fenceEpoch = state.getRecovery().getFenceEpoch();
+    if (fenceEpoch == checkedFenceEpoch || state.getRecovery().isRunning() || steps.getMessenger().getFormatVersion() < 4) {
+      return;
+    }
+    if (state.getTopics().listOrphanPartitionIds().length == 0) {
+      checkedFenceEpoch = fenceEpoch;
+    } else {
+      steps.propose(new CatalogCommand.AdoptOrphanPartitions());
     }
   }
 

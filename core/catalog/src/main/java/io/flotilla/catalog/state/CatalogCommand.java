@@ -90,6 +90,11 @@ public sealed interface CatalogCommand {
     }
   }
 
+  /** Gives a topic to the partitions that a recovery has found, but whose topic no node has kept. */
+  @Tag(4201)
+  @Since(4)
+  record AdoptOrphanPartitions() implements CatalogCommand {}
+
   /** Replaces a key that clients can compute. */
   @Tag(4200)
   @Since(4)

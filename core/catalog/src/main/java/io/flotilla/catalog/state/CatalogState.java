@@ -249,6 +249,10 @@ public final class CatalogState {
       case CatalogCommand.RecreateGroup c -> nodeGroupCommands.recreateGroup(c);
       case CatalogCommand.DeleteGroup c -> nodeGroupCommands.deleteGroup(c.groupId());
       case CatalogCommand.CreateTopics c -> createTopics(c);
+      case CatalogCommand.AdoptOrphanPartitions _ -> {
+ topics.adoptOrphanPartitions();
+ topicsVersion = getNextVersion();
+}
       case CatalogCommand.ChangeTopics c -> changeTopics(c);
       case CatalogCommand.ConfirmDeletion c -> {
         topics.confirmDeletion(c.partitionIds());
@@ -327,6 +331,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.RecoverCatalog
         || command instanceof CatalogCommand.MergeTopology
         || command instanceof CatalogCommand.CreateTopics
+        || command instanceof CatalogCommand.AdoptOrphanPartitions
         || command instanceof CatalogCommand.ChangeTopics
         || command instanceof CatalogCommand.StartOperation
         || command instanceof CatalogCommand.FinishOperation;

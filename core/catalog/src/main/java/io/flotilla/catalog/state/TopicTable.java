@@ -221,6 +221,20 @@ public final class TopicTable {
     restorePartitions(lostTopics, groupId);
   }
 
+  /** Returns the partitions that are neither in a topic nor deleted. */
+  public int[] listOrphanPartitionIds() {
+    BitSet namedIds = new BitSet();
+    topics.values().forEach(topic -> Arrays.stream(topic.partitionIds()).forEach(namedIds::set));
+    return partitions.streamPartitionIds().filter(id -> !namedIds.get(id) && !partitions.isDeleted(id)).toArray();
+  }
+
+  void adoptOrphanPartitions() {
+    int[] ids = listOrphanPartitionIds();
+    if (ids.length > 0) {
+      putTopic(renameTopic(new Topic("unknown", new UUID(0, 0), ids, Retention.FOREVER), ids, this::isNameFree));
+    }
+  }
+
   private static Retention selectLongerRetention(Topic first, Topic second) {
     return new Retention(
         selectHigherLimit(first.retention().maxAgeMillis(), second.retention().maxAgeMillis()),

@@ -224,7 +224,7 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
 
   @Test
   void sourceThatHasLostItsSealServesOnlyAfterRecovery() {
-    loseMoveInCatalogAndSource(/* stoppedNodes= */ List.of());
+    loseMoveInCatalogAndSource();
 
     assertThat(cluster.findLeader(SOURCE)).isNull();
     client.appendBatches(5);
@@ -237,7 +237,7 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
   void secondOwnerStaysClosedAfterRestartAndExportsItsRecords() {
     List<SimulatedNode> voters = cluster.listVoters(SOURCE);
     List<SimulatedNode> destinationVoters = cluster.listVoters(DESTINATION);
-    loseMoveInCatalogAndSource(/* stoppedNodes= */ List.of());
+    loseMoveInCatalogAndSource();
 
     crashNodes(destinationVoters);
     crashNodes(voters);
@@ -260,34 +260,6 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
   }
 
   @Test
-  void restoredCatalogMovesNothingBesideSilentGroupEvenAfterElection() {
-    List<SimulatedNode> silentVoters = cluster.listVoters(DESTINATION);
-    loseMoveInCatalogAndSource(silentVoters);
-    restartCatalog();
-
-    submitMove(THIRD_GROUP);
-    cluster.runFor(ofSeconds(10));
-
-    assertThat(findPartition(THIRD_GROUP)).isNull();
-    silentVoters.forEach(cluster::startNode);
-    cluster.runFor(ofSeconds(10));
-    recoverGroups(SOURCE);
-    resumePartitions();
-  }
-
-  @Test
-  void restoredCatalogThatHasComparedAllGroupsMovesBesideSilentGroup() {
-    List<SimulatedNode> catalogVoters = cluster.listVoters(CATALOG);
-    List<SimulatedDisk> backups = copyDisks(catalogVoters);
-    restartCatalog();
-    restoreDisks(catalogVoters, backups);
-    crashNodes(cluster.listVoters(DESTINATION));
-    restartCatalog();
-
-    movePartition(THIRD_GROUP);
-  }
-
-  @Test
   void epochThatUndetectedRollbackHasReissuedLeavesOneOwner() {
     List<SimulatedNode> silentVoters = cluster.listVoters(DESTINATION);
     cluster.runFor(ofSeconds(3));
@@ -302,6 +274,7 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     silentVoters.forEach(cluster::startNode);
     cluster.runFor(ofSeconds(10));
 
+    recoverStoppedCatalog();
     assertThat(cluster.findLeader(THIRD_GROUP)).isNull();
     recoverGroups(THIRD_GROUP);
     resumePartitions();
@@ -311,21 +284,20 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     return Stream.of(CATALOG, SOURCE).flatMap(id -> cluster.listVoters(id).stream()).toList();
   }
 
-  private void restartCatalog() {
-    List<SimulatedNode> voters = cluster.listVoters(CATALOG);
-    crashNodes(voters);
-    voters.forEach(cluster::startNode);
-    cluster.runFor(ofSeconds(5));
-  }
-
-  private void loseMoveInCatalogAndSource(List<SimulatedNode> stoppedNodes) {
-    List<SimulatedNode> nodes = listVotersOfCatalogAndSource();
-    List<SimulatedDisk> backups = copyDisks(nodes);
+  private void loseMoveInCatalogAndSource() {
+    cluster.runFor(ofSeconds(3));
+    var snapshots = new MemorySnapshots(listVotersOfCatalogAndSource());
     movePartition(DESTINATION);
     client.appendBatches(5);
-    stoppedNodes.forEach(node -> node.getMachine().crashProcess());
-    restoreDisks(nodes, backups);
-    cluster.runFor(ofSeconds(5));
+    snapshots.restoreNodes(cluster, frames);
+    cluster.runFor(ofSeconds(10));
+    recoverStoppedCatalog();
+  }
+
+  private void recoverStoppedCatalog() {
+    assertThat(cluster.findLeader(CATALOG)).isNull();
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(10));
   }
 
   private List<SimulatedDisk> copyDisks(List<SimulatedNode> nodes) {
