@@ -261,7 +261,13 @@ assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     movePartition(SOURCE);
     resizeCluster(3);
     cluster.runFor(ofSeconds(3));
-    restoreBackups();
+    resumeSnapshots();
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
+    cluster.runFor(ofSeconds(5));
+    assertThat(getRecovery().awaitedGroups()).containsExactly(4);
+    assertThat(recoverGroups(4)).isEmpty();
+    cluster.getNetwork().heal();
+    resizeCluster(3);
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION);
   }
@@ -339,7 +345,9 @@ cluster.waitForSuccess(operationId);
     cluster.runFor(ofSeconds(10));
   }
 
+  /** The third voter stays down until the recovery. */
   private void restoreDataDisks() {
+    cluster.getNode(3).getMachine().crashProcess();
     crashNodes(restoredNodes);
     for (int index = 0; index < restoredNodes.size(); index++) {
       SimulatedNode node = restoredNodes.get(index);
@@ -383,7 +391,11 @@ cluster.waitForSuccess(operationId);
     cluster.getNetwork().heal();
     cluster.runFor(ofSeconds(10));
     var adopted = requestRecovery(CATALOG, true, AdminResponse.RecoveryPlan.class).adopted();
-    assertThat(recoverGroups(CATALOG)).isEmpty();
+    // Only a topic whose deletion was lost can lack records.
+    assertThat(recoverGroups(CATALOG)).allMatch(name -> name.startsWith("recreated.lost-"));
+    if (cluster.getNode(3).findNode() == null) {
+      cluster.startNode(cluster.getNode(3));
+    }
     assertThat(listUsers()).isEqualTo(adopted.users());
     assertThat(listTopicNames().stream().map(this::describeTopic))
         .map(topic -> new AdminResponse.TopicLimits(topic.name(), topic.retentionMs(), topic.retentionBytes()))

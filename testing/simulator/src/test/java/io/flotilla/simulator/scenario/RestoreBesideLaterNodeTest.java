@@ -83,6 +83,7 @@ final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
         .filter(node -> !delayedNodes.contains(node))
         .forEach(cluster::startNode);
     cluster.runFor(ofSeconds(20));
+    requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
     delayedNodes.forEach(cluster::startNode);
     recoverGroups();
     resumePartitions();
