@@ -4,7 +4,7 @@ import time
 
 from harness.file_systems import LoopFileSystem
 from harness.librdkafka import FAILOVER_SETTINGS, RecordingProducer
-from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import poll_until, wait_until
 
 
@@ -153,7 +153,6 @@ def test_shrink_without_quorum(cluster):
         check_success(cluster, operations[-1]["operation_id"], 75)
 
 
-@mark_expected_failure
 def test_topic_beside_lost_group(cluster):
     """Group 2 loses its majority, and except in a control run the catalog then elects a leader."""
     cluster.create_separate_partition()

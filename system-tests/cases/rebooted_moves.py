@@ -3,7 +3,7 @@
 import time
 
 from harness import wire
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event, poll_until
 
 
@@ -22,7 +22,6 @@ def reboot_nodes(cluster, node_ids):
 
 
 @mark_slow
-@mark_expected_failure
 def test_move_beside_stopped_group(cluster):
     """The catalog reboots while group 3 has no majority. A control run only restarts it."""
     initialize_cluster(cluster, 9, 3)

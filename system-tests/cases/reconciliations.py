@@ -31,7 +31,9 @@ def test_lost_deletion_of_group(cluster):
     if not cluster.is_control:
         cluster.stop_nodes([7, 8, 9])
     restore_nodes(cluster, CATALOG_IDS, "state")
-    time.sleep(25)
+    time.sleep(5)
+    cluster.recover_group("catalog")
+    time.sleep(20)
     cluster.try_command("status --problems")
     cluster.try_command("topic describe auth")
     create_status = cluster.try_command("topic create later --partitions 1", "", 15).returncode
@@ -85,7 +87,7 @@ def test_recovery_with_manifest_before_snapshot(cluster):
 
 
 def move_in_restored_groups(cluster, destination_ids, loses_resize=False):
-    """All nodes but those of group 2 lose a move to it, and move the partition while it is down.
+    """All nodes but those of group 2 lose a move to it, and try to move it while it is down.
 
     Returns the partition and the appends of group 2. A control run has no further move.
     With loses_resize, group 3 is the intact one, and the others also lose its creation.
@@ -115,28 +117,18 @@ def move_in_restored_groups(cluster, destination_ids, loses_resize=False):
         exit_status = cluster.try_command(
             f"move auth:{partition} --to-group {group_id} --wait", timeout_seconds=20
         ).returncode
-        check_condition(exit_status in (0, 124), f"The move has failed: {exit_status=}")
+        check_equal(f"has_moved={exit_status == 0}", "has_moved=False")
     cluster.start_nodes(intact_ids)
-    time.sleep(12)
+    rollbacks.recover_stopped_groups(cluster)
     cluster.try_command("status --problems")
     return partition, acknowledged
 
 
 @mark_slow
 def test_intact_owner_with_lower_epoch(cluster):
-    """A recovery of group 3 starts the reconciliation."""
     partition, acknowledged = move_in_restored_groups(cluster, [3, 1])
-    cluster.kill_nodes([7, 8])
-    time.sleep(3)
-    cluster.try_command("group recover 3 --accept-data-loss", "", 20)
-    time.sleep(4)
-    closed_ids = [group_id for group_id in (1, 2, 3) if not cluster.get_group(group_id)["leader"]]
-    for group_id in closed_ids:
-        cluster.recover_group(group_id)
-        cluster.run_command("partition resume --all")
-    cluster.try_command("status --problems")
     lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
-    check_equal(f"{closed_ids=} {lost_count=}", "closed_ids=[1] lost_count=0")
+    check_equal(f"{lost_count=}", "lost_count=0")
 
 
 @mark_slow
@@ -153,13 +145,8 @@ def test_owners_with_equal_epochs(cluster):
 
 
 def recover_after_lost_resize(cluster, destination_ids):
-    """Recovers the closed group. Returns the acknowledged values that the partition lacks."""
+    """Returns the acknowledged values that the partition lacks."""
     partition, acknowledged = move_in_restored_groups(cluster, destination_ids, loses_resize=True)
-    closed_ids = [group_id for group_id in (1, 2, 3) if not cluster.get_group(group_id)["leader"]]
-    check_equal(f"closed_count={len(closed_ids)}", "closed_count=1")
-    cluster.run_command(f"group recover {closed_ids[0]} --dry-run")
-    cluster.recover_group(closed_ids[0])
-    cluster.run_command("partition resume --all")
     stored = wire.read_values(cluster, partition)
     check_condition(stored, "The partition is unreadable")
     return [value for offset, value in acknowledged.items() if stored.get(offset) != value]
@@ -171,14 +158,5 @@ def test_equal_epochs_after_lost_resize(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_lower_epoch_after_lost_resize(cluster):
     check_equal(f"lost_count={len(recover_after_lost_resize(cluster, [2, 1]))}", "lost_count=0")
-
-
-@mark_slow
-def test_export_of_second_owner(cluster):
-    missing_values = recover_after_lost_resize(cluster, [2, 1])
-    paths = cluster.nodes[7].data_directory.glob("diverged/*/auth-*/*.log")
-    exported = b"".join(path.read_bytes() for path in paths)
-    check_equal([value for value in missing_values if value not in exported], [])

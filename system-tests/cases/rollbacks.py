@@ -1,4 +1,4 @@
-"""A majority loses committed entries and continues by itself, while other nodes keep theirs."""
+"""A majority loses committed entries and stops, while other nodes keep theirs."""
 
 import itertools
 import shutil
@@ -15,7 +15,7 @@ from harness.support import check_condition, poll_until, wait_until
 CATALOG_IDS = [1, 2, 3]
 # Takes the version of the topics beyond that of the lost change.
 LATER_CHANGE_COUNT = 20
-MERGE_SECONDS = 10
+SETTLE_SECONDS = 10
 
 
 def back_up_catalog_nodes(cluster):
@@ -25,22 +25,33 @@ def back_up_catalog_nodes(cluster):
     cluster.add_nodes(CATALOG_IDS)
 
 
+def recover_stopped_groups(cluster):
+    """Checks that the restored catalog has stopped, and recovers it and each stopped group."""
+    time.sleep(5)
+    check_equal(f"stale={cluster.get_status()['stale']}", "stale=True")
+    cluster.recover_group("catalog")
+    time.sleep(5)
+    for group in cluster.get_status()["groups"]:
+        if not group["leader"]:
+            cluster.recover_group(group["id"])
+    wait_until(
+        "the recovery ends", lambda: cluster.call_admin("/v1/recovery").get("running") is False, 60
+    )
+    cluster.run_command("partition resume --all")
+
+
 def restore_catalog_in_isolation(cluster, change_catalog):
-    """Calls change_catalog before the catalog reaches another node, or in a control run after."""
-
-    def restore_links():
-        network.set_rules([])
-        cluster.wait_until_healthy()
-        time.sleep(MERGE_SECONDS)
-
-    cluster.cut_links(CATALOG_IDS)
+    """Calls change_catalog after the recovery. A control run has no isolation before that."""
+    if not cluster.is_control:
+        cluster.cut_links(CATALOG_IDS)
     restore_nodes(cluster, CATALOG_IDS, "state")
-    wait_until("the catalog answers", lambda: "topics" in cluster.call_admin("/v1/topics"), 60)
-    if cluster.is_control:
-        restore_links()
+    response = cluster.call_admin("/v1/users", users.encode_creation("early"), [1])
+    check_equal(f"is_accepted={'unconfirmed_nodes' in response}", "is_accepted=False")
+    network.set_rules([])
+    recover_stopped_groups(cluster)
     for index in range(LATER_CHANGE_COUNT):
         change_catalog(index)
-    restore_links()
+    time.sleep(SETTLE_SECONDS)
 
 
 @mark_slow
@@ -64,34 +75,20 @@ def test_retention_after_isolated_change(cluster):
 
 @mark_slow
 def test_lost_retention_with_equal_version(cluster):
-    """The catalog loses a size limit, and sets an unlimited size at the same index.
-
-    A control run makes one more change.
-    """
+    """The catalog loses a size limit, and sets an unlimited size in as many changes."""
 
     def alter_topic(retention_bytes):
-        """Returns the version of the topics, which follows the header and version of the file."""
         body = {"name": "auth", "retention_bytes": retention_bytes, "retention_ms": next(ages_ms)}
         cluster.require_admin("/v1/topics/alter", body)
-        time.sleep(0.5)
-        return int.from_bytes((cluster.nodes[1].data_directory / "topology").read_bytes()[32:40])
 
     partition, ages_ms = cluster.create_separate_partition(), itertools.count(86_400_000)
     back_up_catalog_nodes(cluster)
-    lost_version = max(alter_topic(1 << 20) for _ in range(LATER_CHANGE_COUNT))
-    cluster.cut_links(CATALOG_IDS)
-    restore_nodes(cluster, CATALOG_IDS, "state")
-    wait_until("the catalog answers", lambda: "topics" in cluster.call_admin("/v1/topics"), 60)
-    while (version := alter_topic(-1)) < lost_version:
-        pass
-    check_condition(version == lost_version, f"{version=} {lost_version=}")
-    if cluster.is_control:
-        alter_topic(-1)
-    network.set_rules([])
-    cluster.wait_until_healthy()
+    for _ in range(LATER_CHANGE_COUNT):
+        alter_topic(1 << 20)
+    restore_catalog_in_isolation(cluster, lambda _: alter_topic(-1))
     # Only a closed segment can expire.
     cluster.append_megabytes(f"auth:{partition}", 70)
-    time.sleep(MERGE_SECONDS)
+    time.sleep(SETTLE_SECONDS)
     topic = cluster.require_admin("/v1/topics/auth")
     start_offset = topic["partitions"][partition]["start_offset"]
     check_condition(topic["retention_bytes"] == -1 and start_offset is not None, f"{topic=}")
@@ -123,7 +120,6 @@ def test_deleted_user_after_isolated_change(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_reissued_operation_id(cluster):
     """The catalog loses an operation, and then accepts others."""
 
@@ -140,7 +136,6 @@ def test_reissued_operation_id(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_partition_without_topic(cluster):
     """The catalog loses a topic's creation, and the nodes of group 2 lose their file topology.
 
@@ -157,8 +152,9 @@ def test_partition_without_topic(cluster):
     for node_id in [] if cluster.is_control else member_ids:
         (cluster.nodes[node_id].data_directory / "topology").unlink()
     restore_nodes(cluster, CATALOG_IDS, "state")
-    cluster.add_nodes(member_ids)
-    time.sleep(MERGE_SECONDS)
+    cluster.start_nodes(member_ids)
+    recover_stopped_groups(cluster)
+    time.sleep(SETTLE_SECONDS)
     names = [topic["name"] for topic in cluster.require_admin("/v1/topics")["topics"]]
     check_equal(f"record_count={sum(map(cluster.count_records, names))}", "record_count=100")
 
@@ -193,14 +189,14 @@ def test_two_owners(cluster):
     """The catalog and group 1 lose a move to group 2."""
     partition = move_after_backups(cluster)
     restore_nodes(cluster, CATALOG_IDS, "state")
-    time.sleep(2 * MERGE_SECONDS)
+    time.sleep(2 * SETTLE_SECONDS)
     check_single_owner(cluster, partition)
-    if "group recover 1" in cluster.try_command("status --problems").stdout:
-        cluster.recover_group(1)
-        cluster.run_command("partition resume --all")
-        # The status is unhealthy for as long as the exports exist.
-        for node in map(cluster.get_node, CATALOG_IDS):
-            shutil.move(node.data_directory / "diverged", node.directory / "diverged")
+    recover_stopped_groups(cluster)
+    time.sleep(SETTLE_SECONDS)
+    # The status is unhealthy for as long as exports exist.
+    for node in map(cluster.get_node, CATALOG_IDS):
+        for path in node.data_directory.glob("diverged"):
+            shutil.move(path, node.directory / "diverged")
     check_equal(
         (poll_until(cluster.is_healthy, 60), wire.read_values(cluster, partition)),
         (True, {0: b"first", 1: b"destination"}),
@@ -219,7 +215,7 @@ def test_two_owners_in_isolation(cluster):
 
 @mark_slow
 def test_two_owners_after_restart(cluster):
-    """The closed source restarts while group 2 has no leader. A control run has no restart."""
+    """The restored source restarts while group 2 has no leader. A control run has no restart."""
     cluster.create_separate_partition()
     partition = cluster.find_partition("auth", 1)
     check_condition(wire.append_values(cluster, partition, [b"first"]), "The first append failed")
@@ -228,11 +224,6 @@ def test_two_owners_after_restart(cluster):
     at_destination = wire.append_values(cluster, partition, wire.create_values("destination", 50))
     check_condition(at_destination, "Group 2 acknowledges no append")
     restore_nodes(cluster, CATALOG_IDS, "state")
-    message = "Closing the replica of a former member"
-    check_condition(
-        poll_until(lambda: cluster.nodes[1].find_log_lines(message), 40),
-        "Node 1 did not close its replica of group 1",
-    )
     time.sleep(3)
     cluster.stop_nodes([5, 6])
     if not cluster.is_control:

@@ -6,11 +6,16 @@ import threading
 import time
 
 from cases.restores import restore_nodes
-from cases.rollbacks import CATALOG_IDS, back_up_catalog_nodes, restore_catalog_in_isolation
+from cases.rollbacks import (
+    CATALOG_IDS,
+    back_up_catalog_nodes,
+    recover_stopped_groups,
+    restore_catalog_in_isolation,
+)
 from cases.security import create_basic_headers, start_secure_cluster
 from harness import network, releases, users
 from harness.file_systems import copy_directory
-from harness.promise import check_equal, check_no_exit, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_no_exit, mark_slow
 from harness.support import log_event, poll_until, wait_until
 
 PASSWORD = "correct-horse-battery"
@@ -30,7 +35,7 @@ def create_operator(cluster, user):
     cluster.require_admin("/v1/users", users.encode_creation(user, "operator", PASSWORD))
 
 
-def count_merges(cluster):
+def count_detected_losses(cluster):
     message = "The catalog has lost committed entries"
     return sum(node.log_path.read_text().count(message) for node in cluster.nodes.values())
 
@@ -107,7 +112,7 @@ def check_loads(cluster, loads):
 
     poll_until(lambda: not list_stale_ids(), 3)
     check_equal(f"stale_ids={list_stale_ids()}", "stale_ids=[]")
-    check_equal(f"merge_count={count_merges(cluster)}", "merge_count=0")
+    check_equal(f"loss_count={count_detected_losses(cluster)}", "loss_count=0")
     check_no_exit(cluster)
 
 
@@ -201,7 +206,6 @@ def test_changes_around_recoveries(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_deleted_user_on_returning_node(cluster):
     """Node 4 misses the deletion of a user that no backup has, except in a control run."""
     start_secure_cluster(cluster, 4)
@@ -216,21 +220,20 @@ def test_deleted_user_on_returning_node(cluster):
     time.sleep(1)
     cluster.stop_nodes([4])
     restore_nodes(cluster, CATALOG_IDS, "state")
-    wait_until("the catalog answers", lambda: "topics" in cluster.call_admin("/v1/topics"), 60)
+    recover_stopped_groups(cluster)
     for index in range(30):
         body = {"name": "auth", "retention_ms": 86_400_000 + index}
         cluster.require_admin("/v1/topics/alter", body)
-    cluster.add_nodes([4])
-    time.sleep(6)
-    log_event(f"merge_count={count_merges(cluster)} {cluster.require_admin('/v1/topics')}")
+    cluster.start_nodes([4])
+    time.sleep(10)
+    log_event(f"loss_count={count_detected_losses(cluster)} {cluster.require_admin('/v1/topics')}")
     log_event(f"problems={cluster.list_problems()}")
     check_equal(f"http_status={get_http_status(cluster, 1, 'former')}", "http_status=401")
 
 
 @mark_slow
-@mark_expected_failure
 def test_deletion_after_rollback_of_upgrade(cluster):
-    """The catalog's backups precede `upgrade finish`, and it deletes a user in isolation."""
+    """The catalog's backups precede `upgrade finish`, and it deletes a user after its recovery."""
     initialize_previous_release(cluster, 4)
     create_operator(cluster, "former")
     releases.restart_with_current_release(cluster, [1, 2, 3, 4])
@@ -249,7 +252,6 @@ def test_deletion_after_rollback_of_upgrade(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_later_changes_after_node_returns(cluster):
     """Node 4 has a lost change of an unrelated user, except in a control run."""
     start_secure_cluster(cluster, 4)
@@ -261,7 +263,7 @@ def test_later_changes_after_node_returns(cluster):
         create_operator(cluster, "unrelated")
     cluster.stop_nodes([4])
     restore_nodes(cluster, CATALOG_IDS, "state")
-    wait_until("the catalog answers", lambda: "topics" in cluster.call_admin("/v1/topics"), 60)
+    recover_stopped_groups(cluster)
     cluster.require_admin("/v1/users", encode_deletion("former"))
     create_operator(cluster, "later")
     for name in ("deleted", "recreated"):
@@ -272,9 +274,9 @@ def test_later_changes_after_node_returns(cluster):
         body = {"name": "auth", "retention_ms": 86_400_000 + index}
         cluster.require_admin("/v1/topics/alter", body)
     cluster.stop_nodes(CATALOG_IDS)
-    cluster.add_nodes([1, 2, 3, 4])
-    time.sleep(6)
-    log_event(f"merge_count={count_merges(cluster)} problems={cluster.list_problems()}")
+    cluster.start_nodes([1, 2, 3, 4])
+    time.sleep(10)
+    log_event(f"loss_count={count_detected_losses(cluster)} problems={cluster.list_problems()}")
     for user, expected in (("former", 401), ("later", 200)):
         check_equal({get_http_status(cluster, i, user) for i in cluster.nodes}, {expected})
     names = [topic["name"] for topic in cluster.require_admin("/v1/topics")["topics"]]

@@ -1,11 +1,8 @@
 package io.flotilla.catalog;
 
-import io.flotilla.cluster.protocol.BootstrapRecord;
-import org.jspecify.annotations.Nullable;
-import io.flotilla.catalog.admin.AccessChange;
-
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
+import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.KnownSurvivors;
@@ -17,6 +14,7 @@ import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
 import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.RequestSender;
@@ -32,6 +30,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The admin interface of a node. Called, and calling back, on the node thread. */
 public final class AdminClient implements TopicService {
@@ -104,7 +103,10 @@ public final class AdminClient implements TopicService {
     } else if (!cluster.isJoined()) {
       callback.accept(cluster.findBootstrapRecord() == null ? NOT_INITIALIZED : NO_CATALOG);
     } else if (needsFormatVersion4(request) && messenger.getFormatVersion() < 4) {
-      callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, "This request needs format version 4; run 'flotilla upgrade finish'"));
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.REFUSED,
+              "This request needs format version 4; run 'flotilla upgrade finish'"));
     } else if (request instanceof AdminRequest.CreateTopics create) {
       topics.createAtomically(create, createCaller(), callback);
     } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
@@ -167,13 +169,20 @@ public final class AdminClient implements TopicService {
   }
 
   private void deleteTopic(String name, @Nullable UUID topicId, Consumer<AdminResponse> callback) {
-    Runnable deletion = () -> changeTopic(new TopicChange(name, topicId, new TopicChange.Delete()), new AdminResponse.TopicDeleted(name), callback);
+    Runnable deletion =
+        () ->
+            changeTopic(
+                new TopicChange(name, topicId, new TopicChange.Delete()),
+                new AdminResponse.TopicDeleted(name),
+                callback);
     if (topicId != null || messenger.getFormatVersion() < 4) {
       deletion.run();
       return;
     }
     // The leader only checks this request.
-    callLeader(new AdminRequest.DeleteTopic(name, null), REQUEST_TIMEOUT_NANOS,
+    callLeader(
+        new AdminRequest.DeleteTopic(name, null),
+        REQUEST_TIMEOUT_NANOS,
         response -> {
           if (response instanceof AdminResponse.TopicList) {
             deletion.run();
@@ -383,7 +392,10 @@ public final class AdminClient implements TopicService {
             case InitResult.Founded _ ->
                 waitForLeaders(false, now + FIRST_ELECTION_TIMEOUT_NANOS, callback);
             case InitResult.AlreadyInitialized(BootstrapRecord founded) ->
-                waitForLeaders(true, now + INIT_TIMEOUT_NANOS, response -> callback.accept(checkRepeatedInit(request, founded, response)));
+                waitForLeaders(
+                    true,
+                    now + INIT_TIMEOUT_NANOS,
+                    response -> callback.accept(checkRepeatedInit(request, founded, response)));
             case InitResult.Waiting(String reason) ->
                 callback.accept(
                     new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason));
@@ -395,14 +407,23 @@ public final class AdminClient implements TopicService {
   }
 
   /** A repetition may name the first or the present number of groups. */
-  private static AdminResponse checkRepeatedInit(AdminRequest.Init request, BootstrapRecord founded, AdminResponse response) {
+  private static AdminResponse checkRepeatedInit(
+      AdminRequest.Init request, BootstrapRecord founded, AdminResponse response) {
     if (response instanceof AdminResponse.Initialized present
         && (request.replicationFactor() != founded.replicationFactor()
-            || (request.groups() != founded.groupCount() && request.groups() != present.groupCount())
+            || (request.groups() != founded.groupCount()
+                && request.groups() != present.groupCount())
             || request.expectedNodes() > Math.max(founded.nodes().size(), present.nodeCount()))) {
-      return new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED,
+      return new AdminResponse.Failure(
+          AdminResponse.FailureKind.REFUSED,
           "The cluster is already initialized with groups=%d nodes=%d replication_factor=%d, but the request has groups=%d expected_nodes=%d replication_factor=%d. Nothing changed; 'flotilla resize' changes the number of groups"
-              .formatted(present.groupCount(), present.nodeCount(), founded.replicationFactor(), request.groups(), request.expectedNodes(), request.replicationFactor()));
+              .formatted(
+                  present.groupCount(),
+                  present.nodeCount(),
+                  founded.replicationFactor(),
+                  request.groups(),
+                  request.expectedNodes(),
+                  request.replicationFactor()));
     }
     return response;
   }

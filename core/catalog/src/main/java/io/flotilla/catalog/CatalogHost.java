@@ -1,7 +1,5 @@
 package io.flotilla.catalog;
 
-import io.flotilla.cluster.protocol.TopologySummary;
-
 import io.flotilla.catalog.controller.CatalogTuning;
 import io.flotilla.catalog.controller.Controller;
 import io.flotilla.catalog.controller.ControllerEnvironment;
@@ -10,6 +8,7 @@ import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
@@ -60,7 +59,11 @@ public final class CatalogHost {
         new CatalogHost(
             cluster,
             new ControllerEnvironment(
-                scheduler, messenger, cluster.getGroupClient(), tuning, cluster::drawKeyIfSecretIsPredictable));
+                scheduler,
+                messenger,
+                cluster.getGroupClient(),
+                tuning,
+                cluster::drawKeyIfSecretIsPredictable));
     host.registerEndpoints(messenger);
     return host;
   }

@@ -1,8 +1,5 @@
 package io.flotilla.catalog;
 
-import org.jspecify.annotations.Nullable;
-import io.flotilla.cluster.protocol.ControlEndpoints;
-
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +11,7 @@ import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
@@ -24,6 +22,7 @@ import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Recovers the catalog from the node that got the request, because no controller runs. */
 final class CatalogRecoveryClient {
@@ -59,7 +58,10 @@ final class CatalogRecoveryClient {
         LEADER_TIMEOUT_NANOS,
         version -> {
           if (version == null) {
-            TopologySelector.selectTopology(messenger, cluster.getTopology(), topology -> surveyReplicas(request, topology, callback));
+            TopologySelector.selectTopology(
+                messenger,
+                cluster.getTopology(),
+                topology -> surveyReplicas(request, topology, callback));
           } else {
             callback.accept(
                 new AdminResponse.Failure(
@@ -69,9 +71,15 @@ final class CatalogRecoveryClient {
         });
   }
 
-  private void surveyReplicas(AdminRequest.RecoverGroup request, @Nullable Topology topology, Consumer<AdminResponse> callback) {
+  private void surveyReplicas(
+      AdminRequest.RecoverGroup request,
+      @Nullable Topology topology,
+      Consumer<AdminResponse> callback) {
     if (topology == null) {
-      callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, "The node with the latest topology has not sent it; try again"));
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.UNAVAILABLE,
+              "The node with the latest topology has not sent it; try again"));
       return;
     }
     ReplicaSurvey.surveyNodes(
@@ -91,25 +99,44 @@ final class CatalogRecoveryClient {
   }
 
   /** Only the survivor knows what its state contributes to the users and limits. */
-  private void previewRecovery(AdminResponse.RecoveryPlan plan, ControlEndpoints.PreviewRecovery request, Consumer<AdminResponse> callback) {
-    messenger.call(plan.node(), ControlEndpoints.PREVIEW_RECOVERY, request, RECOVER_TIMEOUT_NANOS,
-        response -> callback.accept(
+  private void previewRecovery(
+      AdminResponse.RecoveryPlan plan,
+      ControlEndpoints.PreviewRecovery request,
+      Consumer<AdminResponse> callback) {
+    messenger.call(
+        plan.node(),
+        ControlEndpoints.PREVIEW_RECOVERY,
+        request,
+        RECOVER_TIMEOUT_NANOS,
+        response ->
+            callback.accept(
                 response instanceof GroupResponse.Encoded(byte[] bytes)
-                    ? plan.withAdopted(describeTopology(ControlEndpoints.TOPOLOGY_CODEC.decode(bytes)))
-                    : new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE,
-                        "Node %d has not described its replica of the catalog; try again, or restart it with this release".formatted(plan.node()))));
+                    ? plan.withAdopted(
+                        describeTopology(ControlEndpoints.TOPOLOGY_CODEC.decode(bytes)))
+                    : new AdminResponse.Failure(
+                        AdminResponse.FailureKind.UNAVAILABLE,
+                        "Node %d has not described its replica of the catalog; try again, or restart it with this release"
+                            .formatted(plan.node()))));
   }
 
   private static AdminResponse.AdoptedState describeTopology(Topology topology) {
     return new AdminResponse.AdoptedState(
         AdminResponse.UserList.create(topology.accessPolicy()).users(),
         topology.topics().stream()
-            .map(topic -> new AdminResponse.TopicLimits(topic.name(), topic.retention().maxAgeMillis(), topic.retention().maxBytes()))
+            .map(
+                topic ->
+                    new AdminResponse.TopicLimits(
+                        topic.name(),
+                        topic.retention().maxAgeMillis(),
+                        topic.retention().maxBytes()))
             .toList());
   }
 
   private void restartSurvivor(
-      ReplicaSurvey survey, Topology topology, AdminRequest.RecoverGroup request, Consumer<AdminResponse> callback)
+      ReplicaSurvey survey,
+      Topology topology,
+      AdminRequest.RecoverGroup request,
+      Consumer<AdminResponse> callback)
       throws RefusalException {
     Recovery.ReplicaPosition survivor = survey.findSurvivor(/* minTerm= */ 0);
     survivors.recordSurvey(
@@ -135,7 +162,8 @@ final class CatalogRecoveryClient {
             survey.computePlanId(
                 survivor.lastEntry().term(), survivor.lastEntry().index(), topology.version()),
             /* lostOffsets= */ null,
-            /* exportDirectories= */ null, /* adopted= */ null);
+            /* exportDirectories= */ null,
+            /* adopted= */ null);
     var configuration =
         new Configuration(
             index,

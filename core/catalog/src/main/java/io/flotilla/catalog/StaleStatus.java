@@ -78,7 +78,9 @@ final class StaleStatus {
             .map(
                 node ->
                     StatusRecords.createNodeStatus(
-                        node, getState(node.nodeId(), replicaCounts.get(node.nodeId())), replicaCounts.get(node.nodeId())))
+                        node,
+                        getState(node.nodeId(), replicaCounts.get(node.nodeId())),
+                        replicaCounts.get(node.nodeId())))
             .toList(),
         describeGroups());
   }

@@ -22,13 +22,15 @@ import java.util.Map;
 final class TopologySelector {
   /** Served by every node. */
   static final Endpoint<Endpoint.Empty, TopologySummary> SUMMARY =
-      Endpoint.create("get-topology-summary", Lane.CONTROL, Endpoint.Empty.class, TopologySummary.class);
+      Endpoint.create(
+          "get-topology-summary", Lane.CONTROL, Endpoint.Empty.class, TopologySummary.class);
 
   private static final long SUMMARY_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
   private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
 
   private static final Comparator<TopologySummary> ORDER =
-      Comparator.<TopologySummary>comparingLong(summary -> Recovery.getGeneration(summary.version()))
+      Comparator.<TopologySummary>comparingLong(
+              summary -> Recovery.getGeneration(summary.version()))
           .thenComparingInt(TopologySummary::nextPartitionId)
           .thenComparingInt(TopologySummary::nextGroupId)
           .thenComparingLong(TopologySummary::topicsVersion)
@@ -40,7 +42,8 @@ final class TopologySelector {
    * Passes the topology with the most issued IDs, and then the latest topics and users, or null if
    * its node does not answer. Its version is at least that of every node that has answered.
    */
-  static void selectTopology(Messenger messenger, Topology local, Messenger.Callback<Topology> callback) {
+  static void selectTopology(
+      Messenger messenger, Topology local, Messenger.Callback<Topology> callback) {
     messenger.callAll(
         local.nodes().stream().map(NodeInfo::nodeId).toList(),
         SUMMARY,
@@ -50,7 +53,10 @@ final class TopologySelector {
   }
 
   private static void fetchBest(
-      Messenger messenger, Topology local, Map<Integer, TopologySummary> summariesByNode, Messenger.Callback<Topology> callback) {
+      Messenger messenger,
+      Topology local,
+      Map<Integer, TopologySummary> summariesByNode,
+      Messenger.Callback<Topology> callback) {
     TopologySummary localSummary = TopologySummary.create(local);
     int nodeId =
         summariesByNode.entrySet().stream()

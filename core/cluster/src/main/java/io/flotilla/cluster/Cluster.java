@@ -1,8 +1,5 @@
 package io.flotilla.cluster;
 
-import java.util.UUID;
-import java.nio.charset.StandardCharsets;
-
 import static io.flotilla.common.messaging.Messenger.NO_CLUSTER;
 import static java.util.Objects.requireNonNull;
 
@@ -19,8 +16,10 @@ import io.flotilla.raft.RaftStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -271,7 +270,8 @@ public final class Cluster {
 
   private void applyTopology(Topology topology) {
     UUID key = topology.accessPolicy().decoyKey();
-    routes.setClusterSecret(key == null ? deriveSecret() : key.toString().getBytes(StandardCharsets.UTF_8));
+    routes.setClusterSecret(
+        key == null ? deriveSecret() : key.toString().getBytes(StandardCharsets.UTF_8));
     groupClient.setTopology(topology);
     routes.setExcludedNodes(
         IntOpenHashSet.toSet(

@@ -1,7 +1,5 @@
 package io.flotilla.security;
 
-import java.security.cert.X509Certificate;
-
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -16,6 +14,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -150,7 +149,9 @@ public final class CertificateAuthority {
   /** Returns the start of the validity, corrected by the time that this class backdates it. */
   static Instant getIssueTime(X509Certificate certificate) {
     Instant notBefore = certificate.getNotBefore().toInstant();
-    return certificate.getIssuerX500Principal().getName().startsWith(AUTHORITY_PREFIX) ? notBefore.plus(MAX_CLOCK_SKEW) : notBefore;
+    return certificate.getIssuerX500Principal().getName().startsWith(AUTHORITY_PREFIX)
+        ? notBefore.plus(MAX_CLOCK_SKEW)
+        : notBefore;
   }
 
   private void addHolderExtensions(

@@ -1,7 +1,5 @@
 package io.flotilla.security;
 
-import java.util.function.Predicate;
-
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -10,11 +8,12 @@ import java.security.cert.X509Certificate;
 import java.util.Comparator;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a connection once a certificate of its remote end has expired or is revoked. TLS checks the validity
- * only in a full handshake, and neither for a resumed session nor afterwards.
+ * Closes a connection once a certificate of its remote end has expired or is revoked. TLS checks
+ * the validity only in a full handshake, and neither for a resumed session nor afterwards.
  */
 final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   /** Timers are monotonic, whereas the expiry follows the wall clock, which can be set. */
@@ -37,7 +36,10 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
       // The other ports check revocations when they authenticate, and explain their refusal.
-      identity = port == AuditLog.Port.PEER ? CertificateIdentity.findRemoteIdentity(context.channel()) : null;
+      identity =
+          port == AuditLog.Port.PEER
+              ? CertificateIdentity.findRemoteIdentity(context.channel())
+              : null;
       CertificateIdentity.listRemoteCertificates(context.channel()).stream()
           .min(Comparator.comparing(X509Certificate::getNotAfter))
           .ifPresent(certificate -> checkExpiry(context, certificate));
@@ -73,7 +75,9 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
               .executor()
               .schedule(
                   () -> checkExpiry(context, certificate),
-                  Math.min(remainingMillis, identity == null ? MAX_CHECK_INTERVAL_MILLIS : PEER_CHECK_INTERVAL_MILLIS),
+                  Math.min(
+                      remainingMillis,
+                      identity == null ? MAX_CHECK_INTERVAL_MILLIS : PEER_CHECK_INTERVAL_MILLIS),
                   TimeUnit.MILLISECONDS);
       return;
     }
@@ -82,8 +86,10 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
         port,
         context.channel(),
         CertificateIdentity.parseSubject(certificate).commonName(),
-        revoked ? "Closing the connection, because its certificate is revoked" : "Closing the connection, because its certificate has expired: notAfter="
-            + certificate.getNotAfter().toInstant());
+        revoked
+            ? "Closing the connection, because its certificate is revoked"
+            : "Closing the connection, because its certificate has expired: notAfter="
+                + certificate.getNotAfter().toInstant());
     var _ = context.channel().close();
   }
 }

@@ -15,7 +15,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** The subject of a verified certificate. {@code commonName} is empty unless it has exactly one. */
-public record CertificateIdentity(String commonName, CertificateKind kind, String serialNumber, long issuedAtMillis) {
+public record CertificateIdentity(
+    String commonName, CertificateKind kind, String serialNumber, long issuedAtMillis) {
   /** Returns null if the remote end of {@code channel} has presented no certificate. */
   public static @Nullable CertificateIdentity findRemoteIdentity(Channel channel) {
     List<X509Certificate> chain = listRemoteCertificates(channel);
@@ -59,7 +60,9 @@ public record CertificateIdentity(String commonName, CertificateKind kind, Strin
   boolean isRevoked(AccessPolicy policy) {
     Long deletedAtMillis = policy.getRevocations().deletedAtMsByUser().get(commonName);
     return policy.getRevocations().serialNumbers().contains(serialNumber)
-        || (kind != CertificateKind.NODE && deletedAtMillis != null && issuedAtMillis <= deletedAtMillis);
+        || (kind != CertificateKind.NODE
+            && deletedAtMillis != null
+            && issuedAtMillis <= deletedAtMillis);
   }
 
   /** Returns the principal that the certificate authenticates to the client and admin ports. */
@@ -79,7 +82,8 @@ public record CertificateIdentity(String commonName, CertificateKind kind, Strin
   /** Explains a null result of {@link #findUser}. */
   public String formatRefusal(AccessPolicy policy) {
     if (isRevoked(policy)) {
-      return "The certificate '%s' with serialNumber=%s is revoked, by 'flotilla tls revoke' or by the deletion of that user; 'flotilla tls issue' creates a new one".formatted(commonName, serialNumber);
+      return "The certificate '%s' with serialNumber=%s is revoked, by 'flotilla tls revoke' or by the deletion of that user; 'flotilla tls issue' creates a new one"
+          .formatted(commonName, serialNumber);
     }
     return kind == CertificateKind.NODE
         ? "The node certificate '%s' is valid only between nodes; use a user's certificate"

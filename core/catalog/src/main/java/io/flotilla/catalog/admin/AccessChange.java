@@ -1,11 +1,10 @@
 package io.flotilla.catalog.admin;
 
-import io.flotilla.schema.Since;
-import io.flotilla.common.security.Revocations;
-
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
+import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.Role;
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 

@@ -134,7 +134,8 @@ public sealed interface AdminRequest {
    */
   @Tag(4200)
   @Since(4)
-  record GetMaintenanceProgress(List<Integer> nodes, boolean enabled) implements MaintenanceRequest {}
+  record GetMaintenanceProgress(List<Integer> nodes, boolean enabled)
+      implements MaintenanceRequest {}
 
   /** Ends the retirement of {@code nodes}. Answered with {@link AdminResponse.Status}. */
   @Tag(140)

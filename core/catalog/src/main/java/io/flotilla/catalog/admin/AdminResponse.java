@@ -1,8 +1,7 @@
 package io.flotilla.catalog.admin;
 
-import io.flotilla.common.security.AccessPolicy;
-
 import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Role;
 import io.flotilla.schema.Release;
@@ -291,11 +290,30 @@ public sealed interface AdminResponse {
     public RecoveryPlan withLosses(
         @Nullable List<LostOffsets> offsets, Map<Integer, String> directories) {
       return new RecoveryPlan(
-          group, node, hasReplica, lostNodes, partitions, generation, planId, offsets, directories, adopted);
+          group,
+          node,
+          hasReplica,
+          lostNodes,
+          partitions,
+          generation,
+          planId,
+          offsets,
+          directories,
+          adopted);
     }
 
     public RecoveryPlan withAdopted(AdoptedState state) {
-      return new RecoveryPlan(group, node, hasReplica, lostNodes, partitions, generation, planId, lostOffsets, exportDirectories, state);
+      return new RecoveryPlan(
+          group,
+          node,
+          hasReplica,
+          lostNodes,
+          partitions,
+          generation,
+          planId,
+          lostOffsets,
+          exportDirectories,
+          state);
     }
   }
 
@@ -340,9 +358,13 @@ public sealed interface AdminResponse {
   @Tag(0xf3f49729)
   record UserList(List<UserSummary> users) implements AdminResponse {
     public static UserList create(AccessPolicy policy) {
-      return new UserList(policy.usersByName().values().stream()
-            .map(user -> new UserSummary(user.name(), user.role(), !user.verifiers().isEmpty(), user.grants()))
-            .toList());
+      return new UserList(
+          policy.usersByName().values().stream()
+              .map(
+                  user ->
+                      new UserSummary(
+                          user.name(), user.role(), !user.verifiers().isEmpty(), user.grants()))
+              .toList());
     }
   }
 

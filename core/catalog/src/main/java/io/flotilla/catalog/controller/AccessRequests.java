@@ -5,7 +5,6 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.state.AccessRules;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.common.messaging.Messenger;
-import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
 
 /** The requests about users and ACLs, on the catalog's leader. */
@@ -22,7 +21,11 @@ final class AccessRequests {
     context
         .steps()
         .commitCommand(
-            new CatalogCommand.ChangeAccess(change, context.steps().getMessenger().getFormatVersion() >= 4 ? context.scheduler().getWallClockMillis() : 0),
+            new CatalogCommand.ChangeAccess(
+                change,
+                context.steps().getMessenger().getFormatVersion() >= 4
+                    ? context.scheduler().getWallClockMillis()
+                    : 0),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

@@ -1,7 +1,5 @@
 package io.flotilla.catalog.controller;
 
-import java.util.UUID;
-
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.RefusalException;
@@ -20,6 +18,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +126,8 @@ public final class Controller {
   }
 
   private void replaceDecoyKey() {
-    if (context.state().getAccessPolicy().decoyKey() == null && environment.messenger().getFormatVersion() >= 4) {
+    if (context.state().getAccessPolicy().decoyKey() == null
+        && environment.messenger().getFormatVersion() >= 4) {
       UUID key = environment.newDecoyKeys().get();
       if (key != null) {
         context.steps().propose("decoy-key", new CatalogCommand.SetDecoyKey(key));
@@ -248,7 +248,9 @@ public final class Controller {
         case AdminRequest.DescribeTopic(String name) ->
             statusReporter.describeTopic(
                 SpecChecks.getTopic(context.state(), name), callback::handleResponse);
-        case AdminRequest.DeleteTopic delete -> callback.handleResponse(TopicChanges.checkDeletionByName(context.state(), delete.name()));
+        case AdminRequest.DeleteTopic delete ->
+            callback.handleResponse(
+                TopicChanges.checkDeletionByName(context.state(), delete.name()));
         case AdminRequest.AlterTopic alter -> alterTopic(alter, requestContext.steps(), callback);
         case AdminRequest.MaintenanceRequest maintenance ->
             new MaintenanceRequests(
@@ -257,7 +259,8 @@ public final class Controller {
         case AdminRequest.SubmitOperation submit ->
             operationRequests.submitOperation(submit, requestContext.steps(), callback);
         case AdminRequest.ListUsers _ ->
-            callback.handleResponse(AdminResponse.UserList.create(context.state().getAccessPolicy()));
+            callback.handleResponse(
+                AdminResponse.UserList.create(context.state().getAccessPolicy()));
         case AdminRequest.ChangeAccess access ->
             AccessRequests.changeAccess(requestContext, access.change(), callback);
         case AdminRequest.ListOperations _ ->

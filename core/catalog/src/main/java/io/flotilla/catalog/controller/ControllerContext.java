@@ -1,11 +1,10 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.catalog.state.CatalogNode;
-
 import io.flotilla.catalog.planner.Measurements;
 import io.flotilla.catalog.planner.ReplicaPlacer;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.MaintenanceTable;
 import io.flotilla.catalog.state.NodeGroupTable;

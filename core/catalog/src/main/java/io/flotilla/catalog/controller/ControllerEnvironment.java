@@ -1,16 +1,16 @@
 package io.flotilla.catalog.controller;
 
-import java.util.UUID;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-
 import io.flotilla.cluster.GroupClient;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The services of the local node that the controller uses. */
 public record ControllerEnvironment(
     Scheduler scheduler,
     Messenger messenger,
     GroupClient groupClient,
-    CatalogTuning tuning, Supplier<@Nullable UUID> newDecoyKeys) {}
+    CatalogTuning tuning,
+    Supplier<@Nullable UUID> newDecoyKeys) {}

@@ -1,16 +1,9 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.raft.Member;
-
-import static java.util.Objects.requireNonNull;
-
 import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.catalog.state.CatalogCommand;
-import io.flotilla.catalog.state.CatalogGroup;
-import io.flotilla.catalog.state.CatalogNode;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.PartitionTable;
-import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
@@ -18,17 +11,13 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.TopologySummary;
-import io.flotilla.common.messaging.Endpoint;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +58,9 @@ final class LostEntryDetector {
    */
   boolean withholdReport(NodeReport report) {
     return withheldReports.compute(
-            report.node().nodeId(), (_, _) -> isAhead(report) ? report : null)
-        != null || lossConfirmed;
+                report.node().nodeId(), (_, _) -> isAhead(report) ? report : null)
+            != null
+        || lossConfirmed;
   }
 
   boolean hasEvidenceOfLoss() {
@@ -83,19 +73,25 @@ final class LostEntryDetector {
       closeReplicas();
     } else if (withheldReports.isEmpty()) {
       adoptOrphanPartitions();
-      state.getNodeGroupTable().listDataGroups().forEach(group -> comparePartitions(group.groupId()));
+      state
+          .getNodeGroupTable()
+          .listDataGroups()
+          .forEach(group -> comparePartitions(group.groupId()));
     } else {
       NodeReport report = withheldReports.firstEntry().getValue();
       steps.runStep(
           "confirm-loss",
-          onComplete -> confirmLoss("node " + report.node().nodeId(), () -> isAhead(report), onComplete));
+          onComplete ->
+              confirmLoss("node " + report.node().nodeId(), () -> isAhead(report), onComplete));
     }
   }
 
   /** Only a recovery adds such partitions, and each has a new fence epoch. */
   private void adoptOrphanPartitions() {
     int fenceEpoch = state.getRecovery().getFenceEpoch();
-    if (fenceEpoch == checkedFenceEpoch || state.getRecovery().isRunning() || steps.getMessenger().getFormatVersion() < 4) {
+    if (fenceEpoch == checkedFenceEpoch
+        || state.getRecovery().isRunning()
+        || steps.getMessenger().getFormatVersion() < 4) {
       return;
     }
     if (state.getTopics().listOrphanPartitionIds().length == 0) {
@@ -125,7 +121,8 @@ final class LostEntryDetector {
         .anyMatch(
             status ->
                 !partitions.hasIssued(status.partitionId(), status.epoch())
-                    || partitions.isIssuedToOtherGroup(status.partitionId(), status.epoch(), groupId));
+                    || partitions.isIssuedToOtherGroup(
+                        status.partitionId(), status.epoch(), groupId));
   }
 
   /** Versions and replica IDs begin at the first index of the catalog's generation. */
@@ -135,7 +132,9 @@ final class LostEntryDetector {
 
   /** Finds lost moves also if the catalog has since exceeded the version of the lost topology. */
   private void comparePartitions(int groupId) {
-    if (comparedGroupIds.contains(groupId) || nodes.findLeader(groupId) == null || state.getRecovery().isRunning()) {
+    if (comparedGroupIds.contains(groupId)
+        || nodes.findLeader(groupId) == null
+        || state.getRecovery().isRunning()) {
       return;
     }
     steps.runStep(
@@ -151,7 +150,10 @@ final class LostEntryDetector {
     if (!(response instanceof GroupResponse.Partitions owned)) {
       onComplete.run();
     } else if (isAhead(groupId, owned)) {
-      confirmLoss(NameFormatter.formatGroup(groupId), () -> isAhead(groupId, owned) && !state.getRecovery().isRunning(), onComplete);
+      confirmLoss(
+          NameFormatter.formatGroup(groupId),
+          () -> isAhead(groupId, owned) && !state.getRecovery().isRunning(),
+          onComplete);
     } else {
       comparedGroupIds.add(groupId);
       onComplete.run();
@@ -166,7 +168,9 @@ final class LostEntryDetector {
             lossConfirmed = true;
             LOGGER.error(
                 "The catalog has lost committed entries: {} is ahead of topologyVersion={}. The catalog stops; start all nodes, and run '{} --dry-run'",
-                source, state.getTopologyVersion(), NameFormatter.formatRecoveryCommand(Topology.CATALOG_GROUP_ID));
+                source,
+                state.getTopologyVersion(),
+                NameFormatter.formatRecoveryCommand(Topology.CATALOG_GROUP_ID));
           }
           onComplete.run();
         });
@@ -174,8 +178,11 @@ final class LostEntryDetector {
 
   /** Members that miss the request can elect a leader, which finds the same evidence. */
   private void closeReplicas() {
-    for (Member member : state.getNodeGroupTable().getGroup(Topology.CATALOG_GROUP_ID).listMembers()) {
-      steps.callNode(member.nodeId(), Recovery.CLOSE,
+    for (Member member :
+        state.getNodeGroupTable().getGroup(Topology.CATALOG_GROUP_ID).listMembers()) {
+      steps.callNode(
+          member.nodeId(),
+          Recovery.CLOSE,
           new Recovery.CloseReplica(Topology.CATALOG_GROUP_ID, member.replicaId(), List.of()));
     }
   }

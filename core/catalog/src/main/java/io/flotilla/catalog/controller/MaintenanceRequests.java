@@ -43,7 +43,11 @@ final class MaintenanceRequests {
           callback.handleResponse(null);
         }
       }
-      case AdminRequest.GetMaintenanceProgress query -> callback.handleResponse(context.hasNodeStates() ? new NodeMaintenance(context).getProgress(query.nodes(), query.enabled()) : null);
+      case AdminRequest.GetMaintenanceProgress query ->
+          callback.handleResponse(
+              context.hasNodeStates()
+                  ? new NodeMaintenance(context).getProgress(query.nodes(), query.enabled())
+                  : null);
       case AdminRequest.ReinstateNodes(List<Integer> nodeIds) -> reinstateNodes(nodeIds, callback);
       case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);

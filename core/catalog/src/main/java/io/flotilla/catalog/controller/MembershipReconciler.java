@@ -96,10 +96,10 @@ final class MembershipReconciler {
    */
   private void recreateIfLost(CatalogGroup group) {
     if (group.configuration().voters().stream()
-            .allMatch(
-                voter ->
-                    !nodes.isSilentFor(voter.nodeId(), context.tuning().blockingTimeoutNanos())
-                        && !context.getNodeGroupTable().hasLostDirectory(voter))) {
+        .allMatch(
+            voter ->
+                !nodes.isSilentFor(voter.nodeId(), context.tuning().blockingTimeoutNanos())
+                    && !context.getNodeGroupTable().hasLostDirectory(voter))) {
       return;
     }
     try {

@@ -57,8 +57,10 @@ final class NodeMaintenance {
   AdminResponse getProgress(List<Integer> nodeIds, boolean enabled) throws RefusalException {
     SpecChecks.checkNodes(context.state(), nodeIds);
     if (!hasState(nodeIds, enabled)) {
-      throw new RefusalException(AdminResponse.FailureKind.REFUSED,
-          "Another request has %s the maintenance of one of nodes %s".formatted(enabled ? "ended" : "started", NameFormatter.formatList(nodeIds)));
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          "Another request has %s the maintenance of one of nodes %s"
+              .formatted(enabled ? "ended" : "started", NameFormatter.formatList(nodeIds)));
     }
     if (enabled) {
       checkGroups(nodeIds, /* repeated= */ true);
@@ -67,15 +69,15 @@ final class NodeMaintenance {
   }
 
   private void checkGroups(List<Integer> nodeIds, boolean repeated) throws RefusalException {
-      // A repetition polls during its own leadership transfers, so a lag keeps it pending.
-      for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
-        checkQuorum(
-            group,
-            nodeIds,
-            voter ->
-                nodes.isIntact(group.groupId(), voter) && (repeated || mayBeCurrent(group, voter)));
-        checkDiskSpace(group, nodeIds);
-      }
+    // A repetition polls during its own leadership transfers, so a lag keeps it pending.
+    for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
+      checkQuorum(
+          group,
+          nodeIds,
+          voter ->
+              nodes.isIntact(group.groupId(), voter) && (repeated || mayBeCurrent(group, voter)));
+      checkDiskSpace(group, nodeIds);
+    }
   }
 
   private boolean hasState(List<Integer> nodeIds, boolean enabled) {
@@ -97,7 +99,8 @@ final class NodeMaintenance {
                 node ->
                     request.zone().isEmpty()
                         ? request.nodes().contains(node.getNodeId())
-                        : node.info().zone().equals(request.zone()) && !context.isOutOfService(node))
+                        : node.info().zone().equals(request.zone())
+                            && !context.isOutOfService(node))
             .map(CatalogNode::getNodeId)
             .toList();
     if (nodeIds.isEmpty()) {

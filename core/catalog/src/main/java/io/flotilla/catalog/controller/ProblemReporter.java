@@ -156,7 +156,9 @@ final class ProblemReporter {
   private void addFullDisks(ProblemCollector problems) {
     for (CatalogNode node : context.getNodeGroupTable().listNodes()) {
       int nodeId = node.getNodeId();
-      if (context.isUp(nodeId) && context.nodes().isFullFor(nodeId, 0) && !context.isOutOfService(node)) {
+      if (context.isUp(nodeId)
+          && context.nodes().isFullFor(nodeId, 0)
+          && !context.isOutOfService(node)) {
         problems.addProblem(
             AdminResponse.ProblemKind.DISK_FULL,
             "The disk of node %d is full: free_bytes=%d. Add space, shorten the retention, or move to a larger node"

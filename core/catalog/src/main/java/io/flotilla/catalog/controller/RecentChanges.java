@@ -133,7 +133,8 @@ public final class RecentChanges {
   private static Object getAccessValue(CatalogCommand.ChangeAccess command) {
     return switch (command.change()) {
       case AccessChange.AddGrants _ -> CommutativeKind.GRANT;
-      case AccessChange.RemoveGrants _, AccessChange.RevokeCertificates _ -> CommutativeKind.REVOCATION;
+      case AccessChange.RemoveGrants _, AccessChange.RevokeCertificates _ ->
+          CommutativeKind.REVOCATION;
       // A digest, because verifiers have arrays. A retry can have another leadership ID.
       default ->
           UUID.nameUUIDFromBytes(

@@ -286,7 +286,8 @@ final class RecoveryRequests {
             createPlanId(
                 survey, onlyVoter ? recorded.voters().getFirst().replicaId() : survivingIndex),
             /* lostOffsets= */ null,
-            /* exportDirectories= */ null, /* adopted= */ null);
+            /* exportDirectories= */ null,
+            /* adopted= */ null);
     if (request.dryRun()) {
       List<Integer> survivorIds = survivors.listSurvivorIds(groupId);
       Runnable response = () -> addLostOffsets(plan, survey, affectedIds, callback);

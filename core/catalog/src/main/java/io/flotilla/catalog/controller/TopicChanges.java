@@ -1,9 +1,6 @@
 package io.flotilla.catalog.controller;
 
 import io.flotilla.catalog.admin.AdminResponse;
-
-import static java.util.Objects.requireNonNullElse;
-
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogState;
@@ -37,8 +34,10 @@ public final class TopicChanges {
   static AdminResponse checkDeletionByName(CatalogState state, String name) {
     Topic topic = state.findTopic(name);
     return topic != null && state.wasNameDeleted(name)
-        ? new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED,
-            "An earlier topic '%s' was deleted, and this request can be a retry. To delete the present topic, add topic_id=%s".formatted(name, topic.topicId()))
+        ? new AdminResponse.Failure(
+            AdminResponse.FailureKind.REFUSED,
+            "An earlier topic '%s' was deleted, and this request can be a retry. To delete the present topic, add topic_id=%s"
+                .formatted(name, topic.topicId()))
         : new AdminResponse.TopicList(List.of());
   }
 
@@ -75,7 +74,8 @@ public final class TopicChanges {
     } else {
       StepExecutor steps = context.steps();
       steps.commitPartitions(
-          new CatalogCommand.ChangeTopics(pending, /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4),
+          new CatalogCommand.ChangeTopics(
+              pending, /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4),
           addedCount,
           limit,
           applied ->
@@ -85,9 +85,7 @@ public final class TopicChanges {
   }
 
   private static Response evaluateChanges(
-      CatalogState state,
-      Request request,
-      Map<TopicChange, String> heapErrors) {
+      CatalogState state, Request request, Map<TopicChange, String> heapErrors) {
     Set<UUID> deletingIds = state.getTopics().collectDeletingIds();
     return new Response(
         state.getTopicsVersion(),
@@ -97,18 +95,12 @@ public final class TopicChanges {
                     heapErrors.containsKey(change)
                         ? new Result(Outcome.INVALID_VALUE, heapErrors.get(change))
                         : evaluateChange(
-                            state.getTopics(),
-                            deletingIds,
-                            change,
-                            request.validateOnly()))
+                            state.getTopics(), deletingIds, change, request.validateOnly()))
             .toList());
   }
 
   private static Result evaluateChange(
-      TopicTable topics,
-      Set<UUID> deletingIds,
-      TopicChange change,
-      boolean validateOnly) {
+      TopicTable topics, Set<UUID> deletingIds, TopicChange change, boolean validateOnly) {
     Topic topic = topics.findTopic(change);
     if (topic == null) {
       return change.action() instanceof TopicChange.Delete

@@ -1,7 +1,5 @@
 package io.flotilla.catalog.state;
 
-import io.flotilla.common.security.Revocations;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,8 +9,8 @@ import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.User;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +64,8 @@ public final class AccessRules {
       case AccessChange.SetPassword set -> findVerifierError(set.verifiers());
       case AccessChange.AddGrants add -> findGrantError(policy, add.grants());
       case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
-      case AccessChange.SetRole _, AccessChange.DeleteUser _, AccessChange.RevokeCertificates _ -> null;
+      case AccessChange.SetRole _, AccessChange.DeleteUser _, AccessChange.RevokeCertificates _ ->
+          null;
     };
   }
 
@@ -109,8 +108,8 @@ public final class AccessRules {
   /** Returns {@code policy} itself if {@link #findError} reports an error. */
   static AccessPolicy applyChange(AccessPolicy policy, AccessChange change, long atMillis) {
     if (!isApplicable(policy, change)) {
- return policy;
-}
+      return policy;
+    }
     if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
       return policy.withAddedRevocations(added);
     }
@@ -174,7 +173,8 @@ public final class AccessRules {
     // A deletion must not fail, and must not evict an earlier one.
     if (policy.getRevocations().deletedAtMsByUser().size() >= MAX_DELETED_USER_COUNT
         && !policy.getRevocations().deletedAtMsByUser().containsKey(create.user())) {
-      return "The cluster has reached maxDeletedUserCount=%d; reuse the name of a deleted user".formatted(MAX_DELETED_USER_COUNT);
+      return "The cluster has reached maxDeletedUserCount=%d; reuse the name of a deleted user"
+          .formatted(MAX_DELETED_USER_COUNT);
     }
     return policy.usersByName().size() >= MAX_USER_COUNT
         ? "The cluster has reached maxUserCount=%d; delete a user".formatted(MAX_USER_COUNT)
@@ -184,7 +184,8 @@ public final class AccessRules {
   private static @Nullable String findRevocationError(AccessPolicy policy, Revocations added) {
     for (String serialNumber : added.serialNumbers()) {
       if (!SERIAL_NUMBER.matcher(serialNumber).matches()) {
-        return "A serial number has up to 64 lower-case hexadecimal digits without leading zeros, but is '%s'".formatted(serialNumber);
+        return "A serial number has up to 64 lower-case hexadecimal digits without leading zeros, but is '%s'"
+            .formatted(serialNumber);
       }
     }
     for (String user : added.deletedAtMsByUser().keySet()) {
@@ -194,8 +195,10 @@ public final class AccessRules {
     }
     Revocations all = policy.getRevocations().addAll(added);
     return all.serialNumbers().size() > MAX_SERIAL_NUMBER_COUNT
-            || (!added.deletedAtMsByUser().isEmpty() && all.deletedAtMsByUser().size() > MAX_DELETED_USER_COUNT + MAX_USER_COUNT)
-        ? "The cluster would exceed maxSerialNumberCount=%d or maxDeletedUserCount=%d; replace the authority instead".formatted(MAX_SERIAL_NUMBER_COUNT, MAX_DELETED_USER_COUNT)
+            || (!added.deletedAtMsByUser().isEmpty()
+                && all.deletedAtMsByUser().size() > MAX_DELETED_USER_COUNT + MAX_USER_COUNT)
+        ? "The cluster would exceed maxSerialNumberCount=%d or maxDeletedUserCount=%d; replace the authority instead"
+            .formatted(MAX_SERIAL_NUMBER_COUNT, MAX_DELETED_USER_COUNT)
         : null;
   }
 

@@ -75,10 +75,15 @@ public sealed interface CatalogCommand {
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
 
-  /** A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership. */
+  /**
+   * A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership.
+   */
   @Tag(0xe49d8554)
   record ChangeAccess(
-      AccessChange change, @Since(3) boolean raisesTopicsVersion, @Since(3) long leadershipId, @Since(4) long atMillis)
+      AccessChange change,
+      @Since(3) boolean raisesTopicsVersion,
+      @Since(3) long leadershipId,
+      @Since(4) long atMillis)
       implements CatalogCommand {
     public ChangeAccess(AccessChange change) {
       this(change, /* atMillis= */ 0);
@@ -90,7 +95,9 @@ public sealed interface CatalogCommand {
     }
   }
 
-  /** Gives a topic to the partitions that a recovery has found, but whose topic no node has kept. */
+  /**
+   * Gives a topic to the partitions that a recovery has found, but whose topic no node has kept.
+   */
   @Tag(4201)
   @Since(4)
   record AdoptOrphanPartitions() implements CatalogCommand {}
@@ -141,7 +148,10 @@ public sealed interface CatalogCommand {
    */
   @Tag(0x05b8a914)
   record ChangeTopics(
-      List<TopicChange> changes, @Since(3) boolean recordsDeletions, @Since(3) long leadershipId, @Since(4) boolean recordsNames)
+      List<TopicChange> changes,
+      @Since(3) boolean recordsDeletions,
+      @Since(3) long leadershipId,
+      @Since(4) boolean recordsNames)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
       this(changes, /* recordsNames= */ false);
@@ -198,9 +208,7 @@ public sealed interface CatalogCommand {
       Configuration configuration, Topology topology, @Since(3) boolean keepsTopics)
       implements CatalogCommand {}
 
-  /**
-   * Only releases 0.2 and 0.3 propose this; see {@link MergeReplay}.
-   */
+  /** Only releases 0.2 and 0.3 propose this; see {@link MergeReplay}. */
   @Tag(20)
   @Since(2)
   record MergeTopology(

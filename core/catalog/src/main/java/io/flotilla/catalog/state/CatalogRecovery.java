@@ -3,7 +3,6 @@ package io.flotilla.catalog.state;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.admin.OperationState;
-import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
@@ -13,9 +12,9 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Applies {@link CatalogCommand.RecoverCatalog}. The
- * surviving state can be older than the topology, which supplies nodes, groups and topics. Members
- * and owners follow from the groups' own reports.
+ * Applies {@link CatalogCommand.RecoverCatalog}. The surviving state can be older than the
+ * topology, which supplies nodes, groups and topics. Members and owners follow from the groups' own
+ * reports.
  */
 final class CatalogRecovery {
   /** Exceeds the operations that lost entries can have submitted. */

@@ -100,7 +100,8 @@ public final class CatalogState {
             0,
             0,
             List.of(),
-            /* history= */ null, List.of()));
+            /* history= */ null,
+            List.of()));
   }
 
   public static CatalogState decodeSnapshot(byte[] bytes) {
@@ -123,7 +124,8 @@ public final class CatalogState {
             topicsVersion,
             firstLeaderEpoch,
             List.copyOf(deletedCreationIds),
-            history.captureSnapshot(), List.copyOf(deletedNames));
+            history.captureSnapshot(),
+            List.copyOf(deletedNames));
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -250,9 +252,9 @@ public final class CatalogState {
       case CatalogCommand.DeleteGroup c -> nodeGroupCommands.deleteGroup(c.groupId());
       case CatalogCommand.CreateTopics c -> createTopics(c);
       case CatalogCommand.AdoptOrphanPartitions _ -> {
- topics.adoptOrphanPartitions();
- topicsVersion = getNextVersion();
-}
+        topics.adoptOrphanPartitions();
+        topicsVersion = getNextVersion();
+      }
       case CatalogCommand.ChangeTopics c -> changeTopics(c);
       case CatalogCommand.ConfirmDeletion c -> {
         topics.confirmDeletion(c.partitionIds());

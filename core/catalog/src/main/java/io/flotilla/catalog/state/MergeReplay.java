@@ -1,20 +1,19 @@
 package io.flotilla.catalog.state;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import io.flotilla.cluster.protocol.NodeInfo;
-
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.cluster.protocol.ChangeId;
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.User;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,9 +94,7 @@ final class MergeReplay {
 
   void recordMerge(Topology topology) {
     List<ChangeId> lostChanges =
-        topology.versionVector().stream()
-            .filter(id -> !includesChange(versionVector, id))
-            .toList();
+        topology.versionVector().stream().filter(id -> !includesChange(versionVector, id)).toList();
     versionVector = addChanges(versionVector, lostChanges);
     baseVector = addChanges(baseVector, lostChanges);
   }
@@ -136,7 +133,8 @@ final class MergeReplay {
   static void mergeTopology(CatalogState state, CatalogCommand.MergeTopology command) {
     NodeGroupTable nodeGroupTable = state.getNodeGroupTable();
     Topology topology = command.topology();
-    CatalogRecovery.cancelOperations(state, "The catalog has lost committed entries; submit the operation again");
+    CatalogRecovery.cancelOperations(
+        state, "The catalog has lost committed entries; submit the operation again");
     if (command.skipsOperationIds()) {
       state.getOperations().skipIds(CatalogRecovery.OPERATION_ID_MARGIN);
     }

@@ -225,13 +225,18 @@ public final class TopicTable {
   public int[] listOrphanPartitionIds() {
     BitSet namedIds = new BitSet();
     topics.values().forEach(topic -> Arrays.stream(topic.partitionIds()).forEach(namedIds::set));
-    return partitions.streamPartitionIds().filter(id -> !namedIds.get(id) && !partitions.isDeleted(id)).toArray();
+    return partitions
+        .streamPartitionIds()
+        .filter(id -> !namedIds.get(id) && !partitions.isDeleted(id))
+        .toArray();
   }
 
   void adoptOrphanPartitions() {
     int[] ids = listOrphanPartitionIds();
     if (ids.length > 0) {
-      putTopic(renameTopic(new Topic("unknown", new UUID(0, 0), ids, Retention.FOREVER), ids, this::isNameFree));
+      putTopic(
+          renameTopic(
+              new Topic("unknown", new UUID(0, 0), ids, Retention.FOREVER), ids, this::isNameFree));
     }
   }
 

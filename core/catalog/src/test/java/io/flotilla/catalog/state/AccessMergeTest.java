@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.cluster.protocol.Topology;
-import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Permission;
@@ -129,5 +128,4 @@ final class AccessMergeTest {
     }
     return state.getAccessPolicy().usersByName().values();
   }
-
 }

@@ -44,7 +44,8 @@ public final class ControlEndpoints {
 
   /** Answers the Encoded {@link Topology} that a recovery of the catalog would have, or Refused. */
   public static final Endpoint<PreviewRecovery, GroupResponse> PREVIEW_RECOVERY =
-      Endpoint.create("preview-catalog-recovery", Lane.BULK, PreviewRecovery.class, GroupResponse.class);
+      Endpoint.create(
+          "preview-catalog-recovery", Lane.BULK, PreviewRecovery.class, GroupResponse.class);
 
   public static final Codec<Topology> TOPOLOGY_CODEC = Codec.create(Topology.class);
 

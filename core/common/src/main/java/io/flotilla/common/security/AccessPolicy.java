@@ -1,19 +1,22 @@
 package io.flotilla.common.security;
 
-import java.util.UUID;
 import io.flotilla.schema.Since;
-
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All users of a cluster, ordered by name, and its {@link Revocations}. Immutable.
  *
- * @param decoyKey the key of the salts of unknown users, unless the founding record has a secret one
+ * @param decoyKey the key of the salts of unknown users, unless the founding record has a secret
+ *     one
  */
-public record AccessPolicy(Map<String, User> usersByName, @Since(4) @Nullable Revocations revocations, @Since(4) @Nullable UUID decoyKey) {
+public record AccessPolicy(
+    Map<String, User> usersByName,
+    @Since(4) @Nullable Revocations revocations,
+    @Since(4) @Nullable UUID decoyKey) {
   public static final AccessPolicy EMPTY = new AccessPolicy(Map.of());
 
   public AccessPolicy(Map<String, User> usersByName) {

@@ -1,12 +1,11 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.catalog.state.CatalogState;
-import io.flotilla.cluster.protocol.ControlEndpoints;
-
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
@@ -90,7 +89,10 @@ public final class ReplicaRecovery {
         Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
     messenger.serve(
         ControlEndpoints.PREVIEW_RECOVERY,
-        (_, request, responder) -> quarantinedReplicas.loadManifest(CATALOG_GROUP_ID, setAside -> responder.accept(recovery.previewCatalog(request, setAside))));
+        (_, request, responder) ->
+            quarantinedReplicas.loadManifest(
+                CATALOG_GROUP_ID,
+                setAside -> responder.accept(recovery.previewCatalog(request, setAside))));
     cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
     context.getScheduler().execute(recovery::fenceCatalogReplica);
   }
@@ -113,8 +115,10 @@ public final class ReplicaRecovery {
         cluster.getTopology().version(), position, context.getMessenger().getFormatVersion());
   }
 
-  private GroupResponse previewCatalog(ControlEndpoints.PreviewRecovery request, @Nullable Manifest setAside) {
-    Replica survivor = setAside == null ? host.findReplica(CATALOG_GROUP_ID) : host.createClosedReplica(setAside);
+  private GroupResponse previewCatalog(
+      ControlEndpoints.PreviewRecovery request, @Nullable Manifest setAside) {
+    Replica survivor =
+        setAside == null ? host.findReplica(CATALOG_GROUP_ID) : host.createClosedReplica(setAside);
     if (survivor == null) {
       return new GroupResponse.Refused("The node has no replica of the catalog");
     }
@@ -125,7 +129,8 @@ public final class ReplicaRecovery {
       }
     }
     state.applyCommand(request.index(), CatalogCommand.CODEC.decode(request.command()));
-    return new GroupResponse.Encoded(ControlEndpoints.TOPOLOGY_CODEC.encode(state.createTopology()));
+    return new GroupResponse.Encoded(
+        ControlEndpoints.TOPOLOGY_CODEC.encode(state.createTopology()));
   }
 
   private void confirmTerm(Recovery.ConfirmTerm request, Consumer<GroupResponse> responder) {

@@ -1,7 +1,5 @@
 package io.flotilla.server.admin;
 
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.catalog.admin.AdminResponse.Failure;
@@ -27,6 +25,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -166,7 +165,8 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     }
     User user = certificate.findUser(policy);
     if (user == null) {
-      throw new AuthenticationException(certificate.commonName(), certificate.formatRefusal(policy));
+      throw new AuthenticationException(
+          certificate.commonName(), certificate.formatRefusal(policy));
     }
     return user;
   }

@@ -83,7 +83,10 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     request.method().name(),
                     uri.rawPath(),
                     ByteBufUtil.getBytes(request.content()));
-            executeRequest(context, parser.parseRequest(call, match, handler.type()), getEarliestSendNanos(request));
+            executeRequest(
+                context,
+                parser.parseRequest(call, match, handler.type()),
+                getEarliestSendNanos(request));
           } else {
             sendResponse(context, refusal);
           }
@@ -167,10 +170,13 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       return arrivalNanos;
     }
     if (!text.matches("[0-9]{1,15}")) {
-      throw new IllegalArgumentException("the header %s must be milliseconds since the epoch, but is '%s'".formatted(AdminCall.TIME_HEADER, text));
+      throw new IllegalArgumentException(
+          "the header %s must be milliseconds since the epoch, but is '%s'"
+              .formatted(AdminCall.TIME_HEADER, text));
     }
     long nowNanos = System.nanoTime();
-    long ageNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - Long.parseLong(text));
+    long ageNanos =
+        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - Long.parseLong(text));
     return nowNanos - Math.max(ageNanos, nowNanos - arrivalNanos);
   }
 

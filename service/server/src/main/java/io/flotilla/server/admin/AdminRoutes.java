@@ -45,7 +45,8 @@ final class AdminRoutes {
           createCommand("/v1/nodes/maintenance", AdminRequest.SetMaintenance.class)
               .withDefault("nodes", List.of())
               .withDefault("zone", ""),
-          createCommand("/v1/nodes/maintenance/progress", AdminRequest.GetMaintenanceProgress.class),
+          createCommand(
+              "/v1/nodes/maintenance/progress", AdminRequest.GetMaintenanceProgress.class),
           createCommand("/v1/nodes/reinstate", AdminRequest.ReinstateNodes.class),
           createCommand("/v1/nodes/scrub", AdminRequest.ScrubNode.class).withRandomRequestId(),
 

@@ -42,7 +42,8 @@ final class CatalogDivergenceScenarioTest {
     cluster.getNetwork().heal();
     cluster.runFor(CHECKPOINT_DURATION);
     assertThat(cluster.findLeader(CATALOG)).isNull();
-    cluster.executeAdminRequest(new AdminRequest.RecoverGroup(CATALOG, true, false), AdminResponse.RecoveryPlan.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.RecoverGroup(CATALOG, true, false), AdminResponse.RecoveryPlan.class);
     cluster.runFor(CHECKPOINT_DURATION);
 
     assertThat(

@@ -1,8 +1,5 @@
 package io.flotilla.simulator.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import io.flotilla.simulated.SimulatedDisk;
-
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,12 +9,17 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.security.Role;
+import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two voters of the catalog return to a backup, while the source and the destination do not. The catalog stops until it is recovered. */
+/**
+ * Two voters of the catalog return to a backup, while the source and the destination do not. The
+ * catalog stops until it is recovered.
+ */
 final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
   private MemorySnapshots snapshots;
   private List<SimulatedDisk> dataDisks;
@@ -146,7 +148,7 @@ final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
     restoreBackupsInIsolation();
 
     recoverCatalog();
-assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     assertThat(describeTopic("other").retentionBytes()).isEqualTo(1L << 40);
   }
 
@@ -204,7 +206,11 @@ assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     cluster.runFor(ofSeconds(5));
 
     movePartition(DESTINATION);
-    restoredNodes.getFirst().findNode().getAdminClient().execute(new AdminRequest.CreateTopics("r", List.of("later"), 4), _ -> {});
+    restoredNodes
+        .getFirst()
+        .findNode()
+        .getAdminClient()
+        .execute(new AdminRequest.CreateTopics("r", List.of("later"), 4), _ -> {});
     cluster.runFor(ofSeconds(2));
     assertThat(listTopicNames()).contains("later");
   }
@@ -235,7 +241,7 @@ assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     restoreBackupsInIsolation();
 
     recoverCatalog();
-assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
   }
 
   @Test
@@ -264,7 +270,7 @@ assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     resumeSnapshots();
     requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
     cluster.runFor(ofSeconds(5));
-    assertThat(getRecovery().awaitedGroups()).containsExactly(4);
+    assertThat(getRecovery().running()).isTrue();
     assertThat(recoverGroups(4)).isEmpty();
     cluster.getNetwork().heal();
     resizeCluster(3);
@@ -292,7 +298,7 @@ assertStatusMatchesGroups(1, SOURCE, DESTINATION);
     restoreDataDisks();
     cluster.startNode(outdatedNode);
     cluster.runFor(ofSeconds(15));
-recoverCatalog();
+    recoverCatalog();
 
     assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4);
   }
@@ -306,7 +312,8 @@ recoverCatalog();
     }
     spares.forEach(node -> node.getMachine().crashProcess());
     resumeSnapshots();
-assertChangeIsRefused(new AdminRequest.SubmitOperation("early", new OperationSpec.Resize(5, List.of()), false));
+    assertChangeIsRefused(
+        new AdminRequest.SubmitOperation("early", new OperationSpec.Resize(5, List.of()), false));
     cluster.runFor(ofSeconds(5));
     for (SimulatedNode spare : spares) {
       cluster.startNode(spare);
@@ -314,8 +321,8 @@ assertChangeIsRefused(new AdminRequest.SubmitOperation("early", new OperationSpe
     }
 
     recoverCatalog();
-long operationId = cluster.submitOperation(new OperationSpec.Resize(5, List.of()));
-cluster.waitForSuccess(operationId);
+    long operationId = cluster.submitOperation(new OperationSpec.Resize(5, List.of()));
+    cluster.waitForSuccess(operationId);
     assertThat(cluster.listVoters(SOURCE)).containsExactlyInAnyOrderElementsOf(spares);
     assertStatusMatchesGroups(1, SOURCE, DESTINATION, 4, 5);
   }
@@ -391,14 +398,21 @@ cluster.waitForSuccess(operationId);
     cluster.getNetwork().heal();
     cluster.runFor(ofSeconds(10));
     var adopted = requestRecovery(CATALOG, true, AdminResponse.RecoveryPlan.class).adopted();
-    // Only a topic whose deletion was lost can lack records.
-    assertThat(recoverGroups(CATALOG)).allMatch(name -> name.startsWith("recreated.lost-"));
     if (cluster.getNode(3).findNode() == null) {
+      // Group 1 has no records, and is on the same disks.
+      recoverGroups(CATALOG, 1);
+      resumePartitions();
       cluster.startNode(cluster.getNode(3));
+    } else {
+      // Only a topic whose deletion was lost can lack records.
+      assertThat(recoverGroups(CATALOG)).allMatch(name -> name.startsWith("recreated.lost-"));
     }
     assertThat(listUsers()).isEqualTo(adopted.users());
     assertThat(listTopicNames().stream().map(this::describeTopic))
-        .map(topic -> new AdminResponse.TopicLimits(topic.name(), topic.retentionMs(), topic.retentionBytes()))
+        .map(
+            topic ->
+                new AdminResponse.TopicLimits(
+                    topic.name(), topic.retentionMs(), topic.retentionBytes()))
         .isEqualTo(adopted.topics());
   }
 

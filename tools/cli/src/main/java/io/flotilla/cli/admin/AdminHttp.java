@@ -1,7 +1,5 @@
 package io.flotilla.cli.admin;
 
-import org.jspecify.annotations.Nullable;
-
 import io.flotilla.server.admin.AdminCall;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One blocking HTTP exchange. It uses {@link HttpURLConnection}, which starts faster than {@code
@@ -48,7 +47,13 @@ public final class AdminHttp {
       connection.setRequestMethod(call.method());
       if (call.method().equals("POST")) {
         connection.setRequestProperty("Content-Type", "application/json");
-        String nodeTime = sendCall(address, AdminCall.createGet(AdminCall.LIVENESS_PATH), AdminCredentials.NONE, timeout).nodeTime();
+        String nodeTime =
+            sendCall(
+                    address,
+                    AdminCall.createGet(AdminCall.LIVENESS_PATH),
+                    AdminCredentials.NONE,
+                    timeout)
+                .nodeTime();
         if (nodeTime != null) {
           connection.setRequestProperty(AdminCall.TIME_HEADER, nodeTime);
         }
@@ -62,7 +67,10 @@ public final class AdminHttp {
           statusCode < HttpURLConnection.HTTP_BAD_REQUEST
               ? connection.getInputStream()
               : connection.getErrorStream()) {
-        return new Reply(statusCode, input == null ? new byte[0] : input.readAllBytes(), connection.getHeaderField(AdminCall.TIME_HEADER));
+        return new Reply(
+            statusCode,
+            input == null ? new byte[0] : input.readAllBytes(),
+            connection.getHeaderField(AdminCall.TIME_HEADER));
       }
     } finally {
       connection.disconnect();

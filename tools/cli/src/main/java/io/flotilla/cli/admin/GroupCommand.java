@@ -1,7 +1,5 @@
 package io.flotilla.cli.admin;
 
-import io.flotilla.cli.console.Table;
-
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -12,6 +10,7 @@ import io.flotilla.catalog.planner.NameFormatter;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
+import io.flotilla.cli.console.Table;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,9 @@ public final class GroupCommand {
                 current.running() && current.awaitedGroups().isEmpty()
                     ? "the groups are reconciling their ownership"
                     : null);
-    output.printResult(new Outcome(adopted == null ? plan : plan.withAdopted(adopted), status), formatPlan(plan) + adoptedText + formatStatus(status));
+    output.printResult(
+        new Outcome(adopted == null ? plan : plan.withAdopted(adopted), status),
+        formatPlan(plan) + adoptedText + formatStatus(status));
   }
 
   private static int parseGroup(String group) {
@@ -109,7 +110,9 @@ public final class GroupCommand {
 
   private static String formatAdoptedState(AdminResponse.AdoptedState adopted) {
     var topics = new Table().addRow("TOPIC", "RETENTION_MS", "RETENTION_BYTES");
-    adopted.topics().forEach(topic -> topics.addRow(topic.name(), topic.retentionMs(), topic.retentionBytes()));
+    adopted
+        .topics()
+        .forEach(topic -> topics.addRow(topic.name(), topic.retentionMs(), topic.retentionBytes()));
     return "\nThe catalog adopts these users and retention limits (-1 is unlimited). A change that no running node has is lost, so check them.\n%s\n%s"
         .formatted(UserCommand.formatUsers(adopted.users()), topics);
   }

@@ -59,10 +59,18 @@ final class MaintenanceCommand {
     var request = new AdminRequest.SetMaintenance(selection.nodeIds, selection.zone, enabled);
     AdminResponse.Maintenance result = connection.execute(request, AdminResponse.Maintenance.class);
     if (selection.waitRequested && result.pendingReason() != null) {
-      Integer formatVersion = connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class).formatVersion();
+      Integer formatVersion =
+          connection
+              .execute(new AdminRequest.GetStatus(), AdminResponse.Status.class)
+              .formatVersion();
       // Release 0.3 reports the progress only to a repetition, which undoes a concurrent command.
-      AdminRequest poll = formatVersion != null && formatVersion >= 4 ? new AdminRequest.GetMaintenanceProgress(result.nodes(), enabled) : request;
-      result = connection.executeUntilSettled(poll, AdminResponse.Maintenance.class, AdminResponse.Maintenance::pendingReason);
+      AdminRequest poll =
+          formatVersion != null && formatVersion >= 4
+              ? new AdminRequest.GetMaintenanceProgress(result.nodes(), enabled)
+              : request;
+      result =
+          connection.executeUntilSettled(
+              poll, AdminResponse.Maintenance.class, AdminResponse.Maintenance::pendingReason);
     }
     selection.output.printResult(
         result,

@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code flotilla tls revoke}. */
-@Command(name = "revoke", description = "Make the cluster refuse certificates of users, operators or nodes permanently.")
+@Command(
+    name = "revoke",
+    description = "Make the cluster refuse certificates of users, operators or nodes permanently.")
 public final class RevokeCommand implements Callable<Integer> {
   private record Result(List<String> serialNumbers) {}
 
@@ -41,25 +43,32 @@ public final class RevokeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<String> serialNumbers =
-        Stream.concat(files.stream().map(RevokeCommand::readSerialNumber), serialTexts.stream().map(RevokeCommand::parseSerialNumber))
+        Stream.concat(
+                files.stream().map(RevokeCommand::readSerialNumber),
+                serialTexts.stream().map(RevokeCommand::parseSerialNumber))
             .map(number -> number.toString(16))
             .toList();
     if (serialNumbers.isEmpty()) {
       throw CommandException.createUsageError("give at least one certificate file or --serial");
     }
     if (confirmation.isRequired()) {
-      ConfirmationOptions.requestConfirmation("Every client and node that still uses one of these certificates will be disconnected.");
+      ConfirmationOptions.requestConfirmation(
+          "Every client and node that still uses one of these certificates will be disconnected.");
     }
-    UserCommand.applyChange(admin.createConnection(), new AccessChange.RevokeCertificates(new Revocations(serialNumbers, Map.of())));
+    UserCommand.applyChange(
+        admin.createConnection(),
+        new AccessChange.RevokeCertificates(new Revocations(serialNumbers, Map.of())));
     output.printResult(new Result(serialNumbers), "Revoked " + String.join(", ", serialNumbers));
     return ExitCode.OK;
   }
 
   private static BigInteger readSerialNumber(Path file) {
     try (InputStream input = Files.newInputStream(file)) {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input)).getSerialNumber();
+      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
+          .getSerialNumber();
     } catch (IOException | CertificateException e) {
-      throw CommandException.createUsageError("cannot read a certificate from %s: %s".formatted(file, e));
+      throw CommandException.createUsageError(
+          "cannot read a certificate from %s: %s".formatted(file, e));
     }
   }
 
@@ -67,7 +76,8 @@ public final class RevokeCommand implements Callable<Integer> {
     try {
       return new BigInteger(text.replace(":", ""), 16);
     } catch (NumberFormatException _) {
-      throw CommandException.createUsageError("--serial must be hexadecimal, but is '%s'".formatted(text));
+      throw CommandException.createUsageError(
+          "--serial must be hexadecimal, but is '%s'".formatted(text));
     }
   }
 }

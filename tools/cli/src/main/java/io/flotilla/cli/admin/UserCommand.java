@@ -1,14 +1,12 @@
 package io.flotilla.cli.admin;
 
-import io.flotilla.catalog.admin.AdminResponse.Status;
-
-import io.flotilla.catalog.admin.AdminResponse.UserSummary;
-
 import io.flotilla.bench.CredentialFlags;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse.AccessChanged;
+import io.flotilla.catalog.admin.AdminResponse.Status;
 import io.flotilla.catalog.admin.AdminResponse.UserList;
+import io.flotilla.catalog.admin.AdminResponse.UserSummary;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
@@ -136,7 +134,10 @@ public final class UserCommand {
     user.printResult(output, "Altered", password);
   }
 
-  @Command(name = "delete", description = "Delete a user and its ACLs, revoke its certificates, and close its connections.")
+  @Command(
+      name = "delete",
+      description =
+          "Delete a user and its ACLs, revoke its certificates, and close its connections.")
   void deleteUser(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin ConfirmationOptions confirmation,
@@ -145,15 +146,18 @@ public final class UserCommand {
       throws IOException, InterruptedException {
     if (confirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
-          "The clients of user '%s' will be disconnected, and all certificates of that name revoked, also an operator's.".formatted(name));
+          "The clients of user '%s' will be disconnected, and all certificates of that name revoked, also an operator's."
+              .formatted(name));
     }
     AdminConnection connection = admin.createConnection();
     // Asked first, because the deletion can revoke the caller's certificate.
-    Integer formatVersion = connection.execute(new AdminRequest.GetStatus(), Status.class).formatVersion();
+    Integer formatVersion =
+        connection.execute(new AdminRequest.GetStatus(), Status.class).formatVersion();
     applyChange(connection, new AccessChange.DeleteUser(name));
-    System.err.println(formatVersion != null && formatVersion >= 4
-        ? "The user and operator certificates of this name are revoked."
-        : "warning: the certificates of this name are not revoked; run 'flotilla upgrade finish', and then 'flotilla tls revoke'");
+    System.err.println(
+        formatVersion != null && formatVersion >= 4
+            ? "The user and operator certificates of this name are revoked."
+            : "warning: the certificates of this name are not revoked; run 'flotilla upgrade finish', and then 'flotilla tls revoke'");
     output.printResult(new Result(name, null), "Deleted user " + name);
   }
 
@@ -166,14 +170,10 @@ public final class UserCommand {
 
   static Table formatUsers(List<UserSummary> users) {
     var table = new Table().addRow("USER", "ROLE", "PASSWORD", "GRANTS");
-    users
-        .forEach(
-            user ->
-                table.addRow(
-                    user.name(),
-                    user.role(),
-                    user.hasPassword() ? "yes" : "no",
-                    user.grants().size()));
+    users.forEach(
+        user ->
+            table.addRow(
+                user.name(), user.role(), user.hasPassword() ? "yes" : "no", user.grants().size()));
     return table;
   }
 

@@ -1,7 +1,6 @@
 package io.flotilla.cli.tls;
 
 import io.flotilla.cli.admin.RevokeCommand;
-
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
@@ -18,7 +17,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code flotilla tls}. Only {@code revoke} needs a running cluster. */
-@Command(name = "tls", description = "Create a certificate authority, and issue or revoke certificates.", subcommands = RevokeCommand.class)
+@Command(
+    name = "tls",
+    description = "Create a certificate authority, and issue or revoke certificates.",
+    subcommands = RevokeCommand.class)
 public final class TlsCommand {
   /** The name of the operator certificate of a new authority. */
   public static final String FIRST_OPERATOR = "admin";

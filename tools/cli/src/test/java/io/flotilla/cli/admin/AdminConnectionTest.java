@@ -82,12 +82,12 @@ class AdminConnectionTest {
         new FutureTask<>(
             () -> {
               // The liveness probe, and the request for the node's time.
- for (int index = 0; index < 2; index++) {
- try (Socket probe = freezingSocket.accept()) {
-                assertThat(probe.getInputStream().read(new byte[4096])).isPositive();
-                probe.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n".getBytes(UTF_8));
+              for (int index = 0; index < 2; index++) {
+                try (Socket probe = freezingSocket.accept()) {
+                  assertThat(probe.getInputStream().read(new byte[4096])).isPositive();
+                  probe.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n".getBytes(UTF_8));
+                }
               }
-}
               return freezingSocket.accept();
             });
     Thread.ofPlatform().daemon().start(abandonedConnection);

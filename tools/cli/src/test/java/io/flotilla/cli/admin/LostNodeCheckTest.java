@@ -35,7 +35,8 @@ class LostNodeCheckTest {
             null,
             /* running= */ null);
     LostNodeCheck.checkLostNodes(
-        new AdminResponse.RecoveryPlan(2, 1, false, List.of(4), List.of(), null, null, null, null, null),
+        new AdminResponse.RecoveryPlan(
+            2, 1, false, List.of(4), List.of(), null, null, null, null, null),
         new AdminResponse.Status(
             false,
             false,

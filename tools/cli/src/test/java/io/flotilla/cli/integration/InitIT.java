@@ -36,6 +36,11 @@ class InitIT {
     cluster.startCommand(serverArguments);
 
     assertThat(init.assertExitCode(0).readJson().get("already_initialized").asBoolean()).isFalse();
-    assertThat(cluster.startCommand("init --groups 1 --expected-nodes 1 --replication-factor 1").assertExitCode(0).readOutput()).contains("already initialized");
+    assertThat(
+            cluster
+                .startCommand("init --groups 1 --expected-nodes 1 --replication-factor 1")
+                .assertExitCode(0)
+                .readOutput())
+        .contains("already initialized");
   }
 }
