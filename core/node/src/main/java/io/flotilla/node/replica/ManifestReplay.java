@@ -31,6 +31,14 @@ final class ManifestReplay implements Wal.RecordConsumer {
       }
     }
 
+    /** A backup can mix a manifest with the WAL of another history, from across a restore. */
+    void checkFollowsSnapshot(long index) throws LostWritesException {
+      long snapshotIndex = manifest.raftState().snapshotIndex();
+      if (index <= snapshotIndex) {
+        throw new LostWritesException("The WAL replaces an entry of a manifest's snapshot: groupId=%d snapshotIndex=%d walIndex=%d".formatted(manifest.groupId(), snapshotIndex, index));
+      }
+    }
+
     Manifest buildManifest(Map<Long, Long> commitIndexes) {
       long commitIndex = getCommitIndex(commitIndexes);
       return new Manifest(
@@ -69,6 +77,7 @@ final class ManifestReplay implements Wal.RecordConsumer {
         case WalRecord.Vote vote -> replay.builder.setHardState(vote.hardState());
         case WalRecord.LogEntry entry -> {
           replay.checkLogReaches(entry.entry().index() - 1);
+replay.checkFollowsSnapshot(entry.entry().index());
           addEntry(replay.builder, entry.entry());
         }
         case WalRecord.Commit commit ->

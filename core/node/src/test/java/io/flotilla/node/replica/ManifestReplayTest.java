@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -57,15 +58,9 @@ class ManifestReplayTest {
         .allSatisfy(ManifestReplayTest::assertCommand);
   }
 
-  /** Expected failure: asserts the failed start of a known issue in the README. */
   @Test
-  void failsOnEntryThatSnapshotCovers() {
-    Throwable thrown = catchThrowable(() -> addEntries(1, 1, 1));
-
-    assumeFalse(thrown instanceof LostWritesException, "Unexpected pass of a known issue");
-    assertThat(thrown)
-        .isInstanceOf(RaftInvariantError.class)
-        .hasMessageContaining("does not connect");
+  void reportsEntryThatSnapshotCoversAsLostWrites() {
+    assertThatThrownBy(() -> addEntries(1, 1, 1)).isInstanceOf(LostWritesException.class).hasMessageContaining("snapshotIndex=1 walIndex=1");
   }
 
   private void addEntries(long term, long firstIndex, long lastIndex) throws LostWritesException {
