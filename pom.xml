@@ -32,6 +32,7 @@
     <module>service/server</module>
     <module>tools/client</module>
     <module>tools/bench</module>
+    <module>tools/backup</module>
     <module>tools/cli</module>
     <module>testing/simulated-runtime</module>
     <module>testing/simulator</module>

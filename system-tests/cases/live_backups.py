@@ -1,4 +1,4 @@
-"""A backup that follows the manual has everything that its node had when it began."""
+"""A backup of a running cluster has everything that was acknowledged when it began."""
 
 import concurrent.futures
 import os
@@ -12,20 +12,25 @@ from confluent_kafka import TopicPartition
 
 from cases.restores import NODE_IDS, restore_nodes
 from harness import wire
+from harness.backups import finish_command, replace_cluster, restore_backup, start_paused_backup
 from harness.librdkafka import RecordingProducer, create_consumer
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import RepeatingTask, check_condition, poll_until
 
 PARTITION_COUNT = 100
 # "Aa" and "BB" have one Java hash code, so both groups are in one partition of __consumer_offsets.
 IDLE_GROUP, BUSY_GROUP = "settlement-Aa", "settlement-BB"
-
-
-def read_backup_script():
-    """Returns the manual's commands, with the archive on standard output."""
-    manual = (Path(__file__).parents[2] / "docs/operations.md").read_text()
-    script = manual.split("## Restore from backups")[1].split("```")[1]
-    return script.split("# the data directory")[1].replace("/backup/node-4.tar", "-")
+# How users of release 0.3 have copied a data directory. The archive goes to standard output.
+DIRECTORY_COPY_SCRIPT = """
+mkdir backup
+chown --reference=. backup && chmod --reference=. backup
+cp --archive wal backup
+cp --archive --link segments backup
+cp --archive replicas $(ls | grep -vxE 'backup|wal|segments|replicas|reserve') backup
+cp --archive --link --force segments backup
+tar --create --file - --directory backup .
+rm --recursive backup
+"""
 
 
 def back_up_slowly(node, script, resume_event):
@@ -59,8 +64,11 @@ def list_offsets_segments(node):
     return [path for path in paths if int(path.name.split("-")[0]) == last_id]
 
 
-def check_committed_offsets(cluster, script):
-    """One group commits before the backups, and another during them, except in a control run."""
+def back_up_during_compaction(cluster, back_up):
+    """One group commits before the backups, and another during them, except in a control run.
+
+    back_up takes an executor and an event that it must wait for, and returns its futures.
+    """
     cluster.initialize(3, 1)
     cluster.create_topic("auth", PARTITION_COUNT)
     producer = RecordingProducer(cluster, "auth", range(PARTITION_COUNT), 1000)
@@ -74,8 +82,7 @@ def check_committed_offsets(cluster, script):
     paths = [path for node in cluster.nodes.values() for path in list_offsets_segments(node)]
     resume_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        nodes = cluster.nodes.values()
-        backups = [executor.submit(back_up_slowly, node, script, resume_event) for node in nodes]
+        backups = back_up(executor, resume_event)
         time.sleep(5)
         load = RecordingProducer(cluster, "auth", [1], 100_000).start_load(30)
         task = RepeatingTask(
@@ -92,10 +99,10 @@ def check_committed_offsets(cluster, script):
             backup.result()
     check_condition(is_deleted or cluster.is_control, f"no compaction has deleted {paths}")
     cluster.create_topic("after-backups")
-    restore_nodes(cluster, NODE_IDS)
-    for group in ("catalog", 1):
-        time.sleep(5)
-        cluster.recover_group(group)
+    return producer
+
+
+def check_committed_offsets(cluster, producer):
     cluster.run_command("partition resume --all")
     cluster.wait_until_healthy()
     check_equal(producer.find_violations(15), [])
@@ -105,14 +112,33 @@ def check_committed_offsets(cluster, script):
 
 @mark_slow
 def test_committed_offsets_in_slow_backup(cluster):
-    check_committed_offsets(cluster, read_backup_script())
+    producer = back_up_during_compaction(
+        cluster,
+        lambda executor, resume_event: [
+            executor.submit(back_up_slowly, node, DIRECTORY_COPY_SCRIPT, resume_event)
+            for node in cluster.nodes.values()
+        ],
+    )
+    restore_nodes(cluster, NODE_IDS)
+    for group in ("catalog", 1):
+        time.sleep(5)
+        cluster.recover_group(group)
+    check_committed_offsets(cluster, producer)
 
 
 @mark_slow
-@mark_expected_failure
 def test_committed_offsets_in_direct_backup(cluster):
-    script = "tar --create --hard-dereference wal replicas $(ls | grep -vxE 'wal|replicas|reserve')"
-    check_committed_offsets(cluster, script)
+    def run_paused_backup(resume_event):
+        process = start_paused_backup(cluster)
+        resume_event.wait()
+        finish_command(process)
+
+    producer = back_up_during_compaction(
+        cluster, lambda executor, resume_event: [executor.submit(run_paused_backup, resume_event)]
+    )
+    replace_cluster(cluster, 3, 1)
+    restore_backup(cluster)
+    check_committed_offsets(cluster, producer)
 
 
 def test_owner_of_restored_directory(cluster):
@@ -124,6 +150,6 @@ def test_owner_of_restored_directory(cluster):
         node.data_directory.chmod(0o700)
     resume_event = threading.Event()
     resume_event.set()
-    back_up_slowly(node, read_backup_script(), resume_event)
+    back_up_slowly(node, DIRECTORY_COPY_SCRIPT, resume_event)
     restored, original = (node.directory / "backup").stat(), node.data_directory.stat()
     check_equal((restored.st_uid, restored.st_mode), (original.st_uid, original.st_mode))

@@ -9,6 +9,7 @@ import tarfile
 import time
 
 from harness import wire
+from harness.backups import finish_command, replace_cluster, restore_backup, start_paused_backup
 from harness.file_systems import copy_directory
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure, mark_slow
@@ -247,17 +248,7 @@ def back_up_idle_nodes(cluster, node_ids):
         back_up_with_tar(node, ("wal", "replicas", "segments"), lambda _: None)
 
 
-def restore_backups_around_move(cluster, awaits_checkpoint):
-    """Partitions move to group 2 after the backups of its nodes, and before those of group 1.
-
-    A control run takes all backups after the move.
-    """
-    destination_ids = [4, 5, 6]
-    cluster.initialize(6, 2)
-    cluster.create_topic("auth", len(PARTITIONS))
-    producer = append_records(cluster, 2000)
-    time.sleep(1)
-    back_up_idle_nodes(cluster, [] if cluster.is_control else destination_ids)
+def move_partitions(cluster, awaits_checkpoint):
     names = " ".join(f"auth:{index}" for index in PARTITIONS)
     cluster.run_command(f"move {names} --to-group 2 --wait")
     append_records(cluster, 400)
@@ -271,6 +262,20 @@ def restore_backups_around_move(cluster, awaits_checkpoint):
             lambda: not any(node.list_segment_files() for node in sources),
             180,
         )
+
+
+def restore_backups_around_move(cluster, awaits_checkpoint):
+    """Partitions move to group 2 after the backups of its nodes, and before those of group 1.
+
+    A control run takes all backups after the move.
+    """
+    destination_ids = [4, 5, 6]
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", len(PARTITIONS))
+    producer = append_records(cluster, 2000)
+    time.sleep(1)
+    back_up_idle_nodes(cluster, [] if cluster.is_control else destination_ids)
+    move_partitions(cluster, awaits_checkpoint)
     back_up_idle_nodes(cluster, NODE_IDS + (destination_ids if cluster.is_control else []))
     cluster.create_topic("after-backups", len(PARTITIONS))
     RecordingProducer(cluster, "after-backups", PARTITIONS).append_records(400)
@@ -286,9 +291,17 @@ def test_destination_backup_before_move(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_history_in_no_backup(cluster):
-    check_recovery(cluster, restore_backups_around_move(cluster, awaits_checkpoint=True), 1, 2)
+    """Partitions move during a backup, and their source deletes its copies of the history."""
+    cluster.initialize(6, 2)
+    cluster.create_topic("auth", len(PARTITIONS))
+    producer = append_records(cluster, 50_000)
+    process = start_paused_backup(cluster)
+    move_partitions(cluster, awaits_checkpoint=True)
+    finish_command(process)
+    replace_cluster(cluster, 6, 2)
+    restore_backup(cluster)
+    check_equal(producer.find_violations(15), [])
 
 
 @mark_slow

@@ -21,6 +21,7 @@ import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
@@ -140,6 +141,11 @@ public final class AdminClient implements TopicService {
     } else {
       forwardRequest(request, callback);
     }
+  }
+
+  @Override
+  public boolean supportsImports() {
+    return messenger.getFormatVersion() >= TopicImport.MIN_FORMAT_VERSION;
   }
 
   @Override

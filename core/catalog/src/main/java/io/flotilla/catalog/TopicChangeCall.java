@@ -113,7 +113,10 @@ final class TopicChangeCall {
 
   /** Returns the result that stands unless the catalog gives another. */
   private Result resolveChange(TopicChange change) {
-    Topic topic = cluster.getView().getTopics().get(change.name());
+    ClusterView view = cluster.getView();
+    Topic topic =
+        view.getTopics()
+            .getOrDefault(change.name(), view.getUnpublishedTopics().get(change.name()));
     if (change.action() instanceof TopicChange.Extend && !validateOnly) {
       extensionIndexes.add(results.size());
     }

@@ -120,7 +120,8 @@ final class TopicClient {
                         topic.name(),
                         deriveTopicId(requestId, topic.name()),
                         topic.partitionCount(),
-                        topic.retention()))
+                        topic.retention(),
+                        topic.importId()))
             .toList();
     var request =
         new TopicCreation.Request(

@@ -137,6 +137,7 @@ final class FakeGroup {
             .forEach(this::setLeader);
         yield new GroupResponse.Accepted();
       }
+      case GroupRequest.EndImports _ -> throw new UnsupportedOperationException();
       case GroupRequest.CreatePartitions create -> {
         Arrays.stream(create.partitionIds())
             .forEach(id -> acquirePartition(id, new Owned(1, new ArrayList<>())));

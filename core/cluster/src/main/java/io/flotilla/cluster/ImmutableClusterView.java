@@ -27,15 +27,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A view whose parts are shared with its predecessor unless they have changed. */
 final class ImmutableClusterView implements ClusterView {
-  private record TopicIndex(long version, Map<String, Topic> byName, Map<UUID, Topic> byId) {
+  private record TopicIndex(
+      long version,
+      Map<String, Topic> byName,
+      Map<String, Topic> unpublishedByName,
+      Map<UUID, Topic> byId) {
     static TopicIndex create(Topology topology) {
       Map<String, Topic> byName = LinkedHashMap.newLinkedHashMap(topology.topics().size());
+      Map<String, Topic> unpublishedByName = new LinkedHashMap<>();
       Map<UUID, Topic> byId = HashMap.newHashMap(topology.topics().size());
       for (Topic topic : topology.topics()) {
-        byName.put(topic.name(), topic);
+        (topic.isPublished() ? byName : unpublishedByName).put(topic.name(), topic);
         byId.put(topic.topicId(), topic);
       }
-      return new TopicIndex(topology.topicsVersion(), Collections.unmodifiableMap(byName), byId);
+      return new TopicIndex(
+          topology.topicsVersion(),
+          Collections.unmodifiableMap(byName),
+          Collections.unmodifiableMap(unpublishedByName),
+          byId);
     }
   }
 
@@ -174,6 +183,11 @@ final class ImmutableClusterView implements ClusterView {
   @Override
   public Map<String, Topic> getTopics() {
     return topics.byName;
+  }
+
+  @Override
+  public Map<String, Topic> getUnpublishedTopics() {
+    return topics.unpublishedByName;
   }
 
   @Override

@@ -203,6 +203,29 @@ public final class Coordinator implements ConsumerGroupService {
     listing.listGroups(duplicatesAllowed, callback);
   }
 
+  @Override
+  public void listGroupIds(int partitionIndex, Consumer<GroupResult<List<String>>> callback) {
+    if (getPartitions().isEmpty()) {
+      callback.accept(GroupResult.createFailure(GroupError.NOT_COORDINATOR));
+      return;
+    }
+    partitions
+        .get(partitionIndex)
+        .executeRequest(
+            (partition, responder) ->
+                responder.accept(
+                    GroupResult.createSuccess(
+                        List.copyOf(partition.store().getTable().getGroupIds()))),
+            callback);
+  }
+
+  @Override
+  public void importOffsets(
+      String groupId, Map<PartitionKey, CommittedOffset> offsets, Consumer<GroupError> callback) {
+    executeCommand(
+        groupId, partition -> partition.offsets().importOffsets(groupId, offsets), callback);
+  }
+
   /** Lets this node and its peers list the groups of the partitions that they have handed over. */
   public void connectPeers(Messenger messenger) {
     listing.connectPeers(messenger);

@@ -1,5 +1,6 @@
 package io.flotilla.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
@@ -61,9 +62,25 @@ final class OffsetRequests {
       var _ = members.leaveGroup(groupId, identity);
       return GroupError.UNKNOWN_MEMBER_ID;
     }
+    return storeOffsets(group, offsets, withoutMembership);
+  }
+
+  GroupError importOffsets(String groupId, Map<PartitionKey, CommittedOffset> offsets) {
+    StoredGroup group = requireNonNullElse(table.findGroup(groupId), new StoredGroup(groupId));
+    // A delayed import must not replace what a consumer has committed since.
+    Map<PartitionKey, CommittedOffset> absentOffsets = new LinkedHashMap<>(offsets);
+    absentOffsets.keySet().removeIf(key -> group.getOffsets().findOffset(key) != null);
+    return absentOffsets.isEmpty()
+        ? GroupError.NONE
+        : storeOffsets(group, absentOffsets, group.isEmpty());
+  }
+
+  private GroupError storeOffsets(
+      StoredGroup group, Map<PartitionKey, CommittedOffset> offsets, boolean withoutMembership) {
+    String groupId = group.getSummary().groupId();
     // Consumers commit periodically, also for idle partitions.
     Map<PartitionKey, CommittedOffset> changes = new LinkedHashMap<>();
-    long growthBytes = existing == null ? StoredGroup.GROUP_BYTES : 0;
+    long growthBytes = table.findGroup(groupId) == null ? StoredGroup.GROUP_BYTES : 0;
     for (Map.Entry<PartitionKey, CommittedOffset> entry : offsets.entrySet()) {
       CommittedOffset previous = group.getOffsets().findOffset(entry.getKey());
       if (!entry.getValue().equals(previous)) {

@@ -19,6 +19,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.coordinator.Coordinator;
 import io.flotilla.coordinator.CoordinatorContext;
 import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
@@ -94,6 +95,7 @@ public final class Node {
             context,
             host,
             appends,
+            new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
             reads,
             new ProducerIdAllocator(context),
             new Forwarder(forwarding, cluster.getProcessId()));

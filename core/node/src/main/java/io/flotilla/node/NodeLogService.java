@@ -1,11 +1,13 @@
 package io.flotilla.node;
 
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.node.append.AppendService;
+import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.forward.Forwarder;
@@ -14,6 +16,7 @@ import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,6 +26,7 @@ record NodeLogService(
     NodeContext context,
     ReplicaHost host,
     AppendService appends,
+    BatchImporter importer,
     ReadService reads,
     ProducerIdAllocator producerIds,
     Forwarder forwarder)
@@ -61,6 +65,12 @@ record NodeLogService(
   public void findEpochEnd(
       int partitionId, int expectedLeaderEpoch, int leaderEpoch, Consumer<Offsets> callback) {
     reads.findEpochEnd(partitionId, expectedLeaderEpoch, leaderEpoch, callback);
+  }
+
+  @Override
+  public void importBatches(
+      List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback) {
+    importer.importBatches(imports, callback);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.flotilla.partition;
 
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.nio.ByteBuffer;
@@ -14,9 +15,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GroupCommand {
   Codec<GroupCommand> CODEC = Codec.create(GroupCommand.class);
 
-  /** Returns the log entry payload: a zero byte, then the command. */
+  /** The first byte of an {@link ImportBatches}. That of the other commands is 0. */
+  byte IMPORT_TYPE = 2;
+
+  /** Returns the log entry payload: a type byte, then the command. */
   default byte[] encode() {
-    return CODEC.encode(this, 1);
+    byte[] payload = CODEC.encode(this, 1);
+    payload[0] = this instanceof ImportBatches ? IMPORT_TYPE : 0;
+    return payload;
+  }
+
+  /** Returns whether {@code payload} is an append or an import. */
+  static boolean hasRecords(byte[] payload) {
+    return payload[0] != 0;
   }
 
   static GroupCommand decode(byte[] payload) {
@@ -28,13 +39,17 @@ public sealed interface GroupCommand {
    * topic's consumers find their position truncated to offset 0.
    *
    * @param timestampsValidated no node can run the release of format version 1 any more
+   * @param importingIds those of the partitions that take imports instead of appends
    */
   @Tag(0x3cfd0105)
   record CreatePartitions(
-      int[] partitionIds, @Since(2) int firstLeaderEpoch, @Since(2) boolean timestampsValidated)
+      int[] partitionIds,
+      @Since(2) int firstLeaderEpoch,
+      @Since(2) boolean timestampsValidated,
+      @Since(4) List<Integer> importingIds)
       implements GroupCommand {
     public CreatePartitions(int[] partitionIds) {
-      this(partitionIds, 0, false);
+      this(partitionIds, 0, false, List.of());
     }
   }
 
@@ -42,6 +57,16 @@ public sealed interface GroupCommand {
   @Tag(0x758716f4)
   record DeletePartitions(int[] partitionIds, @Since(2) boolean recordsLeaderEpoch)
       implements GroupCommand {}
+
+  /** In the owner: stores batches at their own offsets. Segments roll at {@code segmentBytes}. */
+  @Tag(4400)
+  @Since(4)
+  record ImportBatches(int segmentBytes, List<BatchImport> imports) implements GroupCommand {}
+
+  /** In the owner: makes importing partitions writable. They never take an import again. */
+  @Tag(4401)
+  @Since(4)
+  record EndImports(List<Integer> partitionIds) implements GroupCommand {}
 
   /** Reserves a block of producer IDs. The time only makes later IDs tend to be higher. */
   @Tag(0x76cab629)

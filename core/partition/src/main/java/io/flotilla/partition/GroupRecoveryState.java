@@ -375,7 +375,8 @@ public final class GroupRecoveryState {
             /* branchId= */ 0,
             fenceEpoch,
             /* ages= */ null,
-            /* unvalidatedEndOffset= */ null),
+            /* unvalidatedEndOffset= */ null,
+            /* importing= */ false),
         target);
     if (skipsOffsets) {
       skipLostOffsets(target.partitions.get(restored.partitionId()), target.store);

@@ -2,16 +2,20 @@ package io.flotilla.partition;
 
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -159,12 +163,16 @@ public final class GroupState {
     }
     switch (GroupCommand.decode(payload)) {
       case GroupCommand.CreatePartitions create -> {
+        IntSet importingIds = new IntOpenHashSet(create.importingIds());
         for (int partitionId : create.partitionIds()) {
           PartitionEpoch ownership = new PartitionEpoch(partitionId, 1);
           if (moveTable.isOpen(ownership)) {
             addPartition(
                 OwnedPartition.createEmpty(
-                    ownership, create.firstLeaderEpoch() - term, create.timestampsValidated()),
+                    ownership,
+                    create.firstLeaderEpoch() - term,
+                    create.timestampsValidated(),
+                    importingIds.contains(partitionId)),
                 listener);
           }
         }
@@ -178,6 +186,12 @@ public final class GroupState {
           deletePartition(partitionId, listener);
         }
       }
+      case GroupCommand.ImportBatches command -> importBatches(command, term, listener);
+      case GroupCommand.EndImports end ->
+          end.partitionIds().stream()
+              .map(this::findPartition)
+              .filter(Objects::nonNull)
+              .forEach(OwnedPartition::endImports);
       case GroupCommand.AllocateProducerIds allocate ->
           nextProducerNumber =
               PRODUCER_ID_BLOCK_SIZE
@@ -272,10 +286,28 @@ public final class GroupState {
       source.get(batchCopy, 0, sizeBytes);
       if (partition == null) {
         listener.handleAppend(batchIndex, LogError.NOT_LEADER, -1, null);
-      } else if (recovery.isReadOnly(partition.getPartitionId())) {
+      } else if (partition.isImporting() || recovery.isReadOnly(partition.getPartitionId())) {
         listener.handleAppend(batchIndex, LogError.UNAVAILABLE, -1, partition);
       } else {
         partition.appendBatch(batchCopy, context, batchIndex);
+      }
+    }
+  }
+
+  /** Returns false after a recovery too, which can have given up imported batches. */
+  public boolean acceptsImports(OwnedPartition partition) {
+    return partition.isImporting()
+        && !recovery.isSuspended()
+        && !recovery.isReadOnly(partition.getPartitionId());
+  }
+
+  private void importBatches(
+      GroupCommand.ImportBatches command, long term, GroupListener listener) {
+    var context = new AppendContext(term, clockMillis, command.segmentBytes(), store, listener);
+    for (BatchImport batchImport : command.imports()) {
+      OwnedPartition partition = partitions.get(batchImport.partitionId());
+      if (partition != null && acceptsImports(partition)) {
+        partition.importBatches(batchImport, context);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.flotilla.partition;
 
 import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
@@ -43,7 +44,8 @@ public final class OwnedPartition {
       ProducerRows producers,
       @Since(2) long branchId,
       @Since(2) @Nullable AppendAges ages,
-      @Since(2) @Nullable Long unvalidatedEndOffset) {}
+      @Since(2) @Nullable Long unvalidatedEndOffset,
+      @Since(4) boolean importing) {}
 
   private final PartitionEpoch ownership;
   private final long clockBaseMillis;
@@ -59,6 +61,7 @@ public final class OwnedPartition {
   private long activeFirstTimestamp;
   private @Nullable AppendAges ages;
   private @Nullable Long unvalidatedEndOffset;
+  private boolean importing;
 
   /** The {@link SegmentId#branchId} of the next segment. */
   private long branchId;
@@ -82,11 +85,15 @@ public final class OwnedPartition {
     activeFirstTimestamp = state.activeFirstTimestamp;
     ages = state.ages;
     unvalidatedEndOffset = state.unvalidatedEndOffset;
+    importing = state.importing;
     producers = new ProducerTable(state.producers);
   }
 
   static OwnedPartition createEmpty(
-      PartitionEpoch ownership, long leaderEpochBase, boolean timestampsValidated) {
+      PartitionEpoch ownership,
+      long leaderEpochBase,
+      boolean timestampsValidated,
+      boolean importing) {
     return new OwnedPartition(
         new State(
             ownership,
@@ -101,7 +108,8 @@ public final class OwnedPartition {
             ProducerRows.EMPTY,
             /* branchId= */ 0,
             /* ages= */ null,
-            /* unvalidatedEndOffset= */ timestampsValidated ? 0L : null));
+            /* unvalidatedEndOffset= */ timestampsValidated ? 0L : null,
+            importing));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -125,7 +133,8 @@ public final class OwnedPartition {
                 base.producers(),
                 handoff.branchId(),
                 handoff.ages(),
-                handoff.unvalidatedEndOffset()));
+                handoff.unvalidatedEndOffset(),
+                handoff.importing()));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
   }
@@ -153,6 +162,15 @@ public final class OwnedPartition {
 
   public long getEndOffset() {
     return endOffset;
+  }
+
+  /** Returns whether the partition takes imports instead of appends. */
+  public boolean isImporting() {
+    return importing;
+  }
+
+  void endImports() {
+    importing = false;
   }
 
   public List<HistoryRange> getRemoteHistory() {
@@ -412,17 +430,50 @@ public final class OwnedPartition {
       producers.recordBatch(row, epoch, sequence, recordCount, endOffset, nowMillis);
     }
     long baseOffset = endOffset;
+    storeBatch(batch, context);
+    context.listener().handleAppend(batchIndex, LogError.NONE, baseOffset, this);
+  }
+
+  /** Has no effect unless the partition ends at the import's expected offset. */
+  void importBatches(BatchImport batchImport, AppendContext context) {
+    if (endOffset != batchImport.expectedEndOffset()) {
+      return;
+    }
+    if (endOffset == 0) {
+      startOffset = batchImport.startOffset();
+    }
+    byte[] batches = batchImport.batches();
+    for (int position = 0; position < batches.length; ) {
+      int sizeBytes = RecordBatches.getSizeBytes(batches, position);
+      leaveGapBelow(RecordBatches.getBaseOffset(batches, position), context.store());
+      byte[] batchCopy = context.store().getScratchArray(sizeBytes);
+      System.arraycopy(batches, position, batchCopy, 0, sizeBytes);
+      storeBatch(batchCopy, context);
+      position += sizeBytes;
+    }
+    leaveGapBelow(batchImport.endOffset(), context.store());
+  }
+
+  /** Leaves a gap up to {@code offset}, if that is above the end offset. */
+  private void leaveGapBelow(long offset, SegmentStore store) {
+    if (offset > endOffset) {
+      skipToOffset(offset, store);
+    }
+  }
+
+  /** Writes the end offset and the leader epoch into {@code batch}, and stores it. */
+  private void storeBatch(byte[] batch, AppendContext context) {
+    long baseOffset = endOffset;
     RecordBatches.setOffsetAndEpoch(batch, 0, baseOffset, getLeaderEpoch(context.term()));
     if (activeSegment == null) {
       activeSegment = new ActiveSegment(new SegmentId(getPartitionId(), baseOffset, branchId));
       activeFirstTimestamp = RecordBatches.getMaxTimestamp(batch, 0);
     }
     activeSegment.append(batch, 0, context.store());
-    endOffset += recordCount;
+    endOffset += RecordBatches.getRecordCount(batch, 0);
     if (branchPrefixBytes + activeSegment.getSizeBytes() >= context.segmentBytes()) {
       closeActiveSegment(context.store());
     }
-    context.listener().handleAppend(batchIndex, LogError.NONE, baseOffset, this);
   }
 
   private void reportUsedSequence(
@@ -465,7 +516,8 @@ public final class OwnedPartition {
         branchId,
         fenceEpoch,
         ages == null ? null : ages.skipNextStep(),
-        unvalidatedEndOffset);
+        unvalidatedEndOffset,
+        importing);
   }
 
   /**
@@ -570,6 +622,7 @@ public final class OwnedPartition {
     long firstTimestamp = activeFirstTimestamp;
     AppendAges capturedAges = ages;
     Long unvalidatedEnd = unvalidatedEndOffset;
+    boolean capturedImporting = importing;
     long start = startOffset;
     long end = endOffset;
     long branch = branchId;
@@ -591,7 +644,8 @@ public final class OwnedPartition {
             rows.get(),
             branch,
             capturedAges,
-            unvalidatedEnd);
+            unvalidatedEnd,
+            capturedImporting);
   }
 
   private static List<SegmentInfo> listSegments(List<HistoryRange> history) {

@@ -5,10 +5,12 @@ import static io.flotilla.common.security.Permission.MANAGE;
 import static io.flotilla.common.security.Permission.READ;
 import static io.flotilla.common.security.Permission.WRITE;
 
+import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.kafka.protocol.Api;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.EnvelopeRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -78,6 +81,8 @@ final class AuthorizationCases {
       case OFFSET_FETCH -> List.of(grantGroup(DESCRIBE), grantTopic(DESCRIBE));
       case FIND_COORDINATOR, LIST_GROUPS, DESCRIBE_GROUPS -> List.of(grantGroup(DESCRIBE));
       case DELETE_GROUPS, OFFSET_DELETE -> List.of(grantGroup(MANAGE));
+      // No grant suffices, but only the operator role.
+      case BACKUP -> List.of();
       // These name no topic and no group.
       case INIT_PRODUCER_ID, DESCRIBE_CLUSTER, API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
           List.of();
@@ -110,6 +115,10 @@ final class AuthorizationCases {
 
   static ApiMessage createBody(Api api) {
     return switch (api) {
+      case BACKUP ->
+          new EnvelopeRequestData()
+              .setRequestData(
+                  ByteBuffer.wrap(BackupRequest.CODEC.encode(new BackupRequest.ReadCatalog())));
       case PRODUCE -> TestRequests.createProduce(TOPIC, 0, createBatch());
       case FETCH ->
           new FetchRequestData()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
@@ -30,12 +31,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.EnvelopeResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -132,6 +135,22 @@ class AuthorizationTest {
       } else {
         assertThat(client.receiveResponse(ApiMessage.class).toString()).matches(DENIAL_PATTERN);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void backupRequiresOperatorRole(Role role) throws IOException {
+    List<Grant> grants =
+        Stream.of(Permission.values()).map(permission -> createGrant("*", permission)).toList();
+    servers.cluster.setAccessPolicy(
+        new AccessPolicy(Map.of("alice", new User("alice", role, List.of(), grants))));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      var response =
+          client.call(AuthorizationCases.createBody(Api.BACKUP), 0, EnvelopeResponseData.class);
+      Class<?> expectedType =
+          role == Role.OPERATOR ? BackupResponse.Catalog.class : BackupResponse.Failure.class;
+      assertThat(BackupResponse.CODEC.decode(response.responseData())).isInstanceOf(expectedType);
     }
   }
 

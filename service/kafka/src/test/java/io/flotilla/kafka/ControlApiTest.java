@@ -14,6 +14,7 @@ import io.flotilla.kafka.protocol.Api;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -72,7 +73,7 @@ class ControlApiTest {
   void everyServedVersionOfEveryApiIsAnswered() throws IOException {
     var apis =
         client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class).apiKeys();
-    assertThat(apis).hasSize(Api.values().length);
+    assertThat(apis).hasSize(EnumSet.complementOf(EnumSet.of(Api.BACKUP)).size());
     assertThat(apis.find(ApiKeys.PRODUCE.id).minVersion()).isZero();
     for (ApiVersion api : apis) {
       ApiMessage request = ApiMessageType.fromApiKey(api.apiKey()).newRequest();

@@ -1,5 +1,6 @@
 package io.flotilla.kafka;
 
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.Connectivity;
@@ -371,6 +372,8 @@ final class InMemoryCluster implements TopicService {
   /** Returns null for a deleted topic. */
   private Topic applyAction(Topic topic, TopicChange.Action action) {
     return switch (action) {
+      case TopicChange.Publish _, TopicChange.EndImports _ ->
+          throw new UnsupportedOperationException();
       case TopicChange.Delete _ -> null;
       case TopicChange.Extend(int count) -> {
         int[] addedIds = addPartitions(validatingOnly ? 0 : count - topic.partitionIds().length);
@@ -421,6 +424,12 @@ final class InMemoryCluster implements TopicService {
 
   LogService createLogService(int nodeId) {
     return new LogService() {
+      @Override
+      public void importBatches(
+          List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback) {
+        throw new UnsupportedOperationException();
+      }
+
       @Override
       public void append(int partitionId, byte[] batch, AppendCallback callback) {
         if (holdAppends) {

@@ -19,7 +19,9 @@ import io.flotilla.simulator.fault.ClockFaults;
 import io.flotilla.simulator.fault.FaultInjector;
 import io.flotilla.simulator.invariant.InvariantMonitor;
 import io.flotilla.simulator.workload.AdminCaller;
+import io.flotilla.simulator.workload.ImportWorkload;
 import io.flotilla.simulator.workload.LateRequestWorkload;
+import io.flotilla.simulator.workload.OperatorWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
 import io.flotilla.simulator.workload.UpgradeWorkload;
 import java.util.List;
@@ -109,7 +111,11 @@ public final class ClusterRun {
     } else if (cluster.getRandom().nextBoolean()) {
       workloads.startProducerExpiry();
     }
-    workloads.startAdminWorkloads();
+    OperatorWorkload operator = workloads.startAdminWorkloads();
+    // An import needs the latest format version, and ends before any recovery.
+    if (!upgraded && random.nextBoolean()) {
+      workloads.startWorkload(new ImportWorkload(cluster, operator));
+    }
     // A recovery can undo these changes, and an unfinished upgrade fences no request.
     if (!upgraded && random.nextBoolean()) {
       workloads.startWorkload(new LateRequestWorkload(cluster));

@@ -60,8 +60,8 @@ final class Workloads {
     lastDataLossNanos = timeNanos;
   }
 
-  /** Starts the workloads that change the catalog. */
-  void startAdminWorkloads() {
+  /** Starts the workloads that change the catalog, and returns the one that submits operations. */
+  OperatorWorkload startAdminWorkloads() {
     var operator = new OperatorWorkload(cluster, topic);
     startWorkload(operator);
     if (!topicWorkloadStarted && random.nextBoolean()) {
@@ -72,6 +72,7 @@ final class Workloads {
       consumerGroupsStarted = true;
       startWorkload(new ConsumerGroupWorkload(cluster, topic, () -> lastDataLossNanos));
     }
+    return operator;
   }
 
   void startProducerExpiry() {

@@ -4,6 +4,7 @@ import io.flotilla.bench.BenchCommand;
 import io.flotilla.bench.DurationConverter;
 import io.flotilla.bench.VerifyCommand;
 import io.flotilla.cli.admin.AclCommand;
+import io.flotilla.cli.admin.BackupCommand;
 import io.flotilla.cli.admin.ConfigCommand;
 import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
@@ -13,6 +14,7 @@ import io.flotilla.cli.admin.OperationCommand;
 import io.flotilla.cli.admin.PartitionCommand;
 import io.flotilla.cli.admin.RebalanceCommand;
 import io.flotilla.cli.admin.ResizeCommand;
+import io.flotilla.cli.admin.RestoreCommand;
 import io.flotilla.cli.admin.StatusCommand;
 import io.flotilla.cli.admin.TopicCommand;
 import io.flotilla.cli.admin.UpgradeCommand;
@@ -66,6 +68,8 @@ public final class Main {
           OperationCommand.class,
           PartitionCommand.class,
           GroupCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           ConfigCommand.class,
           UpgradeCommand.class,
           UserCommand.class,

@@ -52,6 +52,7 @@ final class ArchitectureTest {
           "server",
           "client",
           "bench",
+          "backup",
           "cli");
 
   private static final JavaClasses CLASSES =

@@ -4,10 +4,12 @@ import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.OpenMove;
 import io.flotilla.catalog.state.Plan;
+import io.flotilla.catalog.state.TopicImports;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +63,7 @@ final class PartitionReconciler {
   }
 
   private void createPartitions(int groupId, IntList ids) {
+    IntSet importingIds = TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
     int[] partitionIds = ids.toIntArray();
     steps.callLeader(
         List.of("create-partitions", partitionIds[0]),
@@ -69,7 +72,8 @@ final class PartitionReconciler {
             partitionIds,
             context.state().getFirstLeaderEpoch(),
             steps.getGeneration(groupId),
-            steps.getFenceEpoch()),
+            steps.getFenceEpoch(),
+            ids.intStream().filter(importingIds::contains).boxed().toList()),
         response ->
             response instanceof GroupResponse.Accepted
                 ? new CatalogCommand.ConfirmPartitions(groupId, partitionIds)

@@ -103,6 +103,7 @@ final class ProblemReporter {
           problems.selectPartitionsOfNode(nodeId),
           "flotilla node retire " + nodeId);
     }
+    new ImportRequests(context).addProblems(problems);
     if (partitions.streamPartitionIds().anyMatch(recovery::isReadOnly)) {
       problems.addProblem(
           AdminResponse.ProblemKind.READ_ONLY,

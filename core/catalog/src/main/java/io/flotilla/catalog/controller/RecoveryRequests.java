@@ -175,21 +175,33 @@ final class RecoveryRequests {
       namedIds.add(SpecChecks.resolvePartition(context.state(), name));
     }
     PartitionTable partitions = context.getPartitions();
-    resumeInGroups(
-        partitions
-            .streamPartitionIds()
-            .filter(id -> recovery.isReadOnly(id) && (request.all() || namedIds.contains(id)))
-            .boxed()
-            .collect(
-                Collectors.groupingBy(partitions::getOwner, TreeMap::new, Collectors.toList())),
-        callback);
+    var imports = new ImportRequests(context);
+    imports.checkPublished(namedIds);
+    IntSet unpublishedIds = imports.collectUnpublishedIds();
+    IntPredicate isSelected =
+        id -> request.all() ? !unpublishedIds.contains(id) : namedIds.contains(id);
+    imports.endImports(
+        isSelected,
+        callback,
+        () ->
+            resumeInGroups(
+                partitions
+                    .streamPartitionIds()
+                    .filter(isSelected.and(recovery::isReadOnly))
+                    .boxed()
+                    .collect(
+                        Collectors.groupingBy(
+                            partitions::getOwner, TreeMap::new, Collectors.toList())),
+                callback));
   }
 
   private void resumeInGroups(
       SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
     Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
     if (next == null) {
-      callback.handleResponse(createStatus(listNames(recovery::isReadOnly)));
+      IntSet importingIds = new ImportRequests(context).collectImportingIds();
+      callback.handleResponse(
+          createStatus(listNames(id -> recovery.isReadOnly(id) || importingIds.contains(id))));
       return;
     }
     context

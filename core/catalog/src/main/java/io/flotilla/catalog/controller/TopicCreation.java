@@ -83,7 +83,7 @@ public final class TopicCreation {
               topic.topicId().getLeastSignificantBits() ^ topicsVersion);
       topics.add(
           new CatalogCommand.TopicDefinition(
-              topic.name(), topicId, topic.partitionCount(), topic.retention()));
+              topic.name(), topicId, topic.partitionCount(), topic.retention(), topic.importId()));
     }
     return new CatalogCommand.CreateTopics(topics, command.atomic());
   }

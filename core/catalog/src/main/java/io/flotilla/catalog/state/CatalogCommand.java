@@ -73,7 +73,16 @@ public sealed interface CatalogCommand {
   record CreateTopics(List<TopicDefinition> topics, boolean atomic) implements CatalogCommand {}
 
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
-  record TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {}
+  record TopicDefinition(
+      String name,
+      UUID topicId,
+      int partitionCount,
+      Retention retention,
+      @Since(4) @Nullable UUID importId) {
+    public TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {
+      this(name, topicId, partitionCount, retention, null);
+    }
+  }
 
   /**
    * A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership.

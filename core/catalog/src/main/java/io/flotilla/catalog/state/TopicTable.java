@@ -77,7 +77,10 @@ public final class TopicTable {
     }
     int currentCount = topic.partitionIds().length;
     return switch (action) {
-      case TopicChange.Delete _ -> null;
+      case TopicChange.Delete _, TopicChange.Publish _, TopicChange.EndImports _ -> null;
+      case TopicChange.Extend _ when topic.importState() != null ->
+          "Topic '%s' has read-only partitions from a restore; finish it, and run 'flotilla partition resume' first"
+              .formatted(topic.name());
       case TopicChange.Extend(int count) when count < currentCount ->
           "Partitions cannot be removed from topic '%s': partitions=%d current=%d"
               .formatted(topic.name(), count, currentCount);
@@ -105,7 +108,9 @@ public final class TopicTable {
       if (canCreate(definition)) {
         Topic empty =
             new Topic(definition.name(), definition.topicId(), new int[0], definition.retention());
-        putTopic(addPartitions(empty, definition.partitionCount(), groupIds));
+        Topic topic = addPartitions(empty, definition.partitionCount(), groupIds);
+        UUID importId = definition.importId();
+        putTopic(importId == null ? topic : TopicImports.beginImport(topic, importId));
       }
     }
     return topics.size() > previousCount;
@@ -125,12 +130,21 @@ public final class TopicTable {
       }
       case TopicChange.Extend(int count) ->
           putTopic(groupIds.isEmpty() ? topic : addPartitions(topic, count, groupIds));
+      case TopicChange.Publish _ -> putTopic(TopicImports.publishTopic(topic));
+      case TopicChange.EndImports end ->
+          putTopic(TopicImports.endImports(topic, end.partitionIds()));
       case TopicChange.SetRetention limits -> {
         Retention retention =
             new Retention(
                 Objects.requireNonNullElse(limits.maxAgeMillis(), topic.retention().maxAgeMillis()),
                 Objects.requireNonNullElse(limits.maxBytes(), topic.retention().maxBytes()));
-        putTopic(new Topic(topic.name(), topic.topicId(), topic.partitionIds(), retention));
+        putTopic(
+            new Topic(
+                topic.name(),
+                topic.topicId(),
+                topic.partitionIds(),
+                retention,
+                topic.importState()));
       }
     }
   }
@@ -174,7 +188,8 @@ public final class TopicTable {
                   later.name(),
                   later.topicId(),
                   later.partitionIds(),
-                  selectLongerRetention(own, later)));
+                  selectLongerRetention(own, later),
+                  later.importState()));
     }
     for (Topic own : topics.values()) {
       if (Arrays.stream(own.partitionIds()).noneMatch(laterIds::get)) {
@@ -262,7 +277,7 @@ public final class TopicTable {
     UUID topicId =
         UUID.nameUUIDFromBytes(
             (lost.topicId() + "/" + partitionIds[0]).getBytes(StandardCharsets.UTF_8));
-    return new Topic(prefix + number, topicId, partitionIds, lost.retention());
+    return new Topic(prefix + number, topicId, partitionIds, lost.retention(), lost.importState());
   }
 
   private boolean isNameFree(String name) {

@@ -64,7 +64,8 @@ public sealed interface GroupRequest {
       int[] partitionIds,
       @Since(2) int firstLeaderEpoch,
       @Since(2) long generation,
-      @Since(2) int fenceEpoch)
+      @Since(2) int fenceEpoch,
+      @Since(4) List<Integer> importingIds)
       implements FencedRequest {}
 
   /** Deletes partitions that have no open move, with their history. Answered after the commit. */
@@ -112,6 +113,12 @@ public sealed interface GroupRequest {
   @Tag(0xaae69ef6)
   record ResumePartitions(
       int groupId, List<Integer> partitionIds, @Since(2) long generation, @Since(2) int fenceEpoch)
+      implements FencedRequest {}
+
+  /** Makes importing partitions writable. Refused unless the group owns all of them. */
+  @Tag(4400)
+  @Since(4)
+  record EndImports(int groupId, List<Integer> partitionIds, long generation, int fenceEpoch)
       implements FencedRequest {}
 
   /** Answered with {@link GroupResponse.Partitions}, after a ReadIndex check. */

@@ -132,4 +132,11 @@ public interface ConsumerGroupService {
    * @param duplicatesAllowed whether the client removes the groups that several nodes list
    */
   void listGroups(boolean duplicatesAllowed, Consumer<GroupResult<List<GroupSummary>>> callback);
+
+  /** Returns all groups of one partition of {@link OffsetsTopic}. */
+  void listGroupIds(int partitionIndex, Consumer<GroupResult<List<String>>> callback);
+
+  /** Commits those of {@code offsets} that the group lacks, even if it has members. */
+  void importOffsets(
+      String groupId, Map<PartitionKey, CommittedOffset> offsets, Consumer<GroupError> callback);
 }

@@ -24,6 +24,12 @@ public interface ClusterView {
   /** Returns the topics by name. The instance changes only when a topic changes. */
   Map<String, Topic> getTopics();
 
+  /** Returns, by name, the topics that {@link #getTopics} omits until their import is complete. */
+  default Map<String, Topic> getUnpublishedTopics() {
+    return Map.of();
+  }
+
+  /** Finds unpublished topics too. */
   @Nullable Topic findTopic(UUID topicId);
 
   /** Returns the users and ACLs, or null until the node has received them from the catalog. */

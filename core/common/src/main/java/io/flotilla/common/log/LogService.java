@@ -1,6 +1,7 @@
 package io.flotilla.common.log;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -83,6 +84,9 @@ public interface LogService extends PartitionService {
    */
   void findEpochEnd(
       int partitionId, int expectedLeaderEpoch, int leaderEpoch, Consumer<Offsets> callback);
+
+  /** Commits valid imports in their order, and reports their results in the same order. */
+  void importBatches(List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback);
 
   DiskUsage getDiskUsage();
 

@@ -123,6 +123,12 @@ public final class RecordBatches {
     INT.set(batch, CRC_POSITION, computeCrc(batch, 0, batch.length));
   }
 
+  /** Removes the producer's ID, epoch and sequence from the whole {@code batch}. */
+  public static void clearProducer(byte[] batch) {
+    Arrays.fill(batch, PRODUCER_ID_POSITION, RECORD_COUNT_POSITION, (byte) -1);
+    INT.set(batch, CRC_POSITION, computeCrc(batch, 0, batch.length));
+  }
+
   /** Returns whether a whole batch with a correct CRC starts at {@code position}. */
   public static boolean isIntact(byte[] bytes, int position, int limit) {
     if (limit - position < HEADER_BYTES || bytes[position + MAGIC_POSITION] != 2) {

@@ -1,6 +1,8 @@
 package io.flotilla.common.log;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,16 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   @Tag(0x12cd64fc)
   public record SetRetention(@Nullable Long maxAgeMillis, @Nullable Long maxBytes)
       implements Action {}
+
+  /** Shows an imported topic to clients. */
+  @Tag(4400)
+  @Since(4)
+  public record Publish() implements Action {}
+
+  /** Records that the owners of these imported partitions have made them writable. */
+  @Tag(4401)
+  @Since(4)
+  public record EndImports(List<Integer> partitionIds) implements Action {}
 
   /** The outcome of one change. */
   public enum Outcome {

@@ -3,6 +3,7 @@ package io.flotilla.common.log;
 import io.flotilla.schema.Tag;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,12 @@ public interface TopicService {
     UNAVAILABLE
   }
 
-  /** A topic to create. */
-  record NewTopic(String name, int partitionCount, Retention retention) {
+  /** A topic to create. With an {@code importId}, it is an unpublished {@link TopicImport}. */
+  record NewTopic(String name, int partitionCount, Retention retention, @Nullable UUID importId) {
+    public NewTopic(String name, int partitionCount, Retention retention) {
+      this(name, partitionCount, retention, null);
+    }
+
     public NewTopic(String name, int partitionCount) {
       this(name, partitionCount, Retention.FOREVER);
     }
@@ -39,6 +44,11 @@ public interface TopicService {
    */
   default TopicService bindSender(RequestSender sender) {
     return this;
+  }
+
+  /** Returns whether the cluster's format version has {@link TopicImport}s. */
+  default boolean supportsImports() {
+    return false;
   }
 
   /** Completes, in request order, when the partitions of the created topics take appends. */

@@ -75,7 +75,8 @@ public final class DataRequestHandler {
               new GroupCommand.CreatePartitions(
                   create.partitionIds(),
                   chooseFirstLeaderEpoch(group.getContext(), create),
-                  /* timestampsValidated= */ true),
+                  /* timestampsValidated= */ true,
+                  create.importingIds()),
               GroupResponse.Accepted::new,
               responder);
       case GroupRequest.DeletePartitions delete ->
@@ -111,6 +112,17 @@ public final class DataRequestHandler {
           commitRecoveryStep(group, drivers.adoption(), reconcile, responder);
       case GroupRequest.ResumePartitions resume ->
           resumePartitions(group, resume.partitionIds(), responder);
+      case GroupRequest.EndImports end ->
+          commitCommand(
+              group,
+              new GroupCommand.EndImports(end.partitionIds()),
+              () ->
+                  end.partitionIds().stream()
+                          .allMatch(id -> group.getState().findPartition(id) != null)
+                      ? new GroupResponse.Accepted()
+                      : new GroupResponse.Refused(
+                          "A partition has moved: groupId=" + end.groupId()),
+              responder);
       case GroupRequest.DescribePartitions _ ->
           group
               .getReplica()

@@ -35,7 +35,9 @@ final class ManifestReplay implements Wal.RecordConsumer {
     void checkFollowsSnapshot(long index) throws LostWritesException {
       long snapshotIndex = manifest.raftState().snapshotIndex();
       if (index <= snapshotIndex) {
-        throw new LostWritesException("The WAL replaces an entry of a manifest's snapshot: groupId=%d snapshotIndex=%d walIndex=%d".formatted(manifest.groupId(), snapshotIndex, index));
+        throw new LostWritesException(
+            "The WAL replaces an entry of a manifest's snapshot: groupId=%d snapshotIndex=%d walIndex=%d"
+                .formatted(manifest.groupId(), snapshotIndex, index));
       }
     }
 
@@ -77,7 +79,7 @@ final class ManifestReplay implements Wal.RecordConsumer {
         case WalRecord.Vote vote -> replay.builder.setHardState(vote.hardState());
         case WalRecord.LogEntry entry -> {
           replay.checkLogReaches(entry.entry().index() - 1);
-replay.checkFollowsSnapshot(entry.entry().index());
+          replay.checkFollowsSnapshot(entry.entry().index());
           addEntry(replay.builder, entry.entry());
         }
         case WalRecord.Commit commit ->

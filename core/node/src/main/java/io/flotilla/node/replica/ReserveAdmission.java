@@ -3,7 +3,7 @@ package io.flotilla.node.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftMessage.AppendRequest;
@@ -63,6 +63,6 @@ final class ReserveAdmission {
 
   private static boolean isAppend(Entry entry) {
     return entry.payload() instanceof Payload.Command command
-        && AppendCommand.isAppendCommand(command.data());
+        && GroupCommand.hasRecords(command.data());
   }
 }

@@ -1,6 +1,6 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.partition.AppendCommand;
+import io.flotilla.partition.GroupCommand;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Payload;
@@ -96,7 +96,7 @@ final class SegmentReferences {
     List<byte[]> commands = new ArrayList<>();
     for (Entry entry : entries) {
       if (entry.payload() instanceof Payload.Command command
-          && !AppendCommand.isAppendCommand(command.data())) {
+          && !GroupCommand.hasRecords(command.data())) {
         commands.add(command.data());
       }
     }

@@ -1,15 +1,12 @@
 package io.flotilla.node.replica;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
-import io.flotilla.raft.RaftInvariantError;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.wal.LostWritesException;
 import java.lang.ref.WeakReference;
@@ -60,7 +57,9 @@ class ManifestReplayTest {
 
   @Test
   void reportsEntryThatSnapshotCoversAsLostWrites() {
-    assertThatThrownBy(() -> addEntries(1, 1, 1)).isInstanceOf(LostWritesException.class).hasMessageContaining("snapshotIndex=1 walIndex=1");
+    assertThatThrownBy(() -> addEntries(1, 1, 1))
+        .isInstanceOf(LostWritesException.class)
+        .hasMessageContaining("snapshotIndex=1 walIndex=1");
   }
 
   private void addEntries(long term, long firstIndex, long lastIndex) throws LostWritesException {

@@ -19,6 +19,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Readable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request of a client.
@@ -51,6 +52,11 @@ public record Request(
     boolean forwarded = client.profile.needsSingleLeader(this);
     ConnectionPolicy policy = client.policy;
     return () -> policy.selectService(forwarded);
+  }
+
+  /** See {@link Authorizer#isOperatorCallAllowed}. */
+  public boolean isOperatorCallAllowed(@Nullable String call) {
+    return client.authorizer.isOperatorCallAllowed(call);
   }
 
   /** Returns a reader that is positioned at the body. */

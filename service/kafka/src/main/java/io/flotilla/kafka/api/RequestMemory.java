@@ -52,6 +52,8 @@ public final class RequestMemory {
   private static int getExpansionFactor(Api api) {
     return switch (api) {
       case PRODUCE -> 0;
+      // The decoded batches, and their log entry.
+      case BACKUP -> 2;
       case OFFSET_FETCH,
           OFFSET_DELETE,
           DESCRIBE_GROUPS,
@@ -68,7 +70,8 @@ public final class RequestMemory {
     SharedBudgets budgets = connection.getSharedBudgets();
     return switch (api) {
       case FETCH -> budgets.fetchRequests();
-      case CREATE_TOPICS,
+      case BACKUP,
+          CREATE_TOPICS,
           DELETE_TOPICS,
           CREATE_PARTITIONS,
           ALTER_CONFIGS,

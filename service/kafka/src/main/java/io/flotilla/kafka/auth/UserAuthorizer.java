@@ -2,11 +2,13 @@ package io.flotilla.kafka.auth;
 
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
+import io.flotilla.common.security.Role;
 import io.flotilla.common.security.User;
 import io.flotilla.kafka.api.Authorizer;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.security.AuditLog;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /** Decides for one connection and one version of its user, and audits the decisions. */
 final class UserAuthorizer implements Authorizer {
@@ -17,6 +19,7 @@ final class UserAuthorizer implements Authorizer {
   private final Runnable denialListener;
   private Api api = Api.API_VERSIONS;
   private boolean denialRecorded;
+  private boolean operatorCallRecorded;
 
   UserAuthorizer(User user, Channel channel, AuthorizationCache cache, Runnable denialListener) {
     this.denialListener = denialListener;
@@ -67,6 +70,24 @@ final class UserAuthorizer implements Authorizer {
   public boolean hasPermission(
       Permission permission, ResourceType resourceType, String resourceName) {
     return user.isAllowed(permission, resourceType, resourceName);
+  }
+
+  @Override
+  public boolean isOperatorCallAllowed(@Nullable String call) {
+    if (!user.role().includes(Role.OPERATOR)) {
+      AuditLog.recordDenial(AuditLog.Port.CLIENT, channel, user.name(), api.toString());
+      denialListener.run();
+      return false;
+    }
+    if (call != null || !operatorCallRecorded) {
+      operatorCallRecorded = true;
+      AuditLog.recordAdminCall(
+          AuditLog.Port.CLIENT,
+          channel,
+          user.name(),
+          call == null ? api.toString() : api + ": " + call);
+    }
+    return true;
   }
 
   private String formatAccess(Permission permission, ResourceType resourceType, String name) {

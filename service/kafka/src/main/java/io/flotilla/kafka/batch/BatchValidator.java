@@ -1,5 +1,6 @@
 package io.flotilla.kafka.batch;
 
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,6 +51,33 @@ public final class BatchValidator {
       RecordBatches.setMaxTimestamp(batch, maxTimestamp);
     }
     return decompressedBytes;
+  }
+
+  /**
+   * Validates the batches and offsets of an import, and removes the producer from each batch. This
+   * cluster can issue the same producer ID, and would take such a batch for one of that producer.
+   */
+  public void prepareImport(BatchImport batchImport) throws InvalidBatchException {
+    byte[] batches = batchImport.batches();
+    for (int position = 0; position < batches.length; ) {
+      if (!RecordBatches.isIntact(batches, position, batches.length)) {
+        throw new InvalidBatchException(
+            "An imported batch is damaged: partitionId=%d position=%d"
+                .formatted(batchImport.partitionId(), position));
+      }
+      byte[] batch =
+          Arrays.copyOfRange(
+              batches, position, position + RecordBatches.getSizeBytes(batches, position));
+      // The source can have stored the batch under a higher limit than this node's.
+      var _ = validateBatch(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE);
+      RecordBatches.clearProducer(batch);
+      System.arraycopy(batch, 0, batches, position, batch.length);
+      position += batch.length;
+    }
+    String error = batchImport.findOffsetError();
+    if (error != null) {
+      throw new InvalidBatchException(error);
+    }
   }
 
   /** Returns the highest timestamp of the records of a stored batch. */

@@ -2,6 +2,7 @@ package io.flotilla.kafka.dispatch;
 
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.admin.AlterConfigsHandler;
+import io.flotilla.kafka.admin.BackupHandler;
 import io.flotilla.kafka.admin.CreatePartitionsHandler;
 import io.flotilla.kafka.admin.CreateTopicsHandler;
 import io.flotilla.kafka.admin.DeleteTopicsHandler;
@@ -134,6 +135,7 @@ public final class ApiHandlers {
       case CREATE_TOPICS -> new CreateTopicsHandler(backend);
       case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend, topicResolver);
+      case BACKUP -> new BackupHandler(backend, validationExecutor);
       case DESCRIBE_CLUSTER -> new DescribeClusterHandler(backend);
     };
   }

@@ -51,7 +51,7 @@ final class RequestDispatcher implements RequestProcessor {
   @Override
   public boolean reserveMemory(Api api, int requestBytes) {
     // A larger request closes the connection before it is parsed.
-    return requestBytes <= maxControlRequestBytes
+    return (api == Api.BACKUP || requestBytes <= maxControlRequestBytes)
         && client.memory.reserveParsedRequest(api, requestBytes);
   }
 
@@ -75,7 +75,10 @@ final class RequestDispatcher implements RequestProcessor {
           "Unsupported request: apiKey=%d apiVersion=%d".formatted(apiKey, version));
     }
     if (api != Api.PRODUCE) {
-      InvalidRequestException.checkRange("requestBytes", requestBytes, maxControlRequestBytes);
+      // Imports have batches, and the size limit of Produce.
+      if (api != Api.BACKUP) {
+        InvalidRequestException.checkRange("requestBytes", requestBytes, maxControlRequestBytes);
+      }
       client.connection.suspendProcessing();
     }
     var request = new Request(client, api, version, correlationId, frame);

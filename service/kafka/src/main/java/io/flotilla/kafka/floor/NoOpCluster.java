@@ -1,5 +1,6 @@
 package io.flotilla.kafka.floor;
 
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
@@ -166,5 +167,13 @@ public final class NoOpCluster implements LogService, TopicService, AutoCloseabl
   @Override
   public void close() {
     servers.forEach(KafkaServer::close);
+  }
+
+  @Override
+  public void importBatches(
+      List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback) {
+    callback.accept(
+        Collections.nCopies(
+            imports.size(), BatchImport.Result.createFailure(BatchImport.Outcome.CLOSED)));
   }
 }

@@ -3,6 +3,7 @@ package io.flotilla.kafka.metadata;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.protocol.Api;
+import java.util.EnumSet;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -18,7 +19,7 @@ public final class ApiVersionsHandler implements ApiHandler {
         served ? request.parseBody(ApiVersionsRequestData::new).clientSoftwareName() : "";
     request.client().profile.recordApiVersionsRequest(request.version(), softwareName);
     var response = new ApiVersionsResponseData();
-    for (Api api : Api.values()) {
+    for (Api api : EnumSet.complementOf(EnumSet.of(Api.BACKUP))) {
       response
           .apiKeys()
           .add(

@@ -36,7 +36,12 @@ public enum Api {
   INCREMENTAL_ALTER_CONFIGS(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1),
   DESCRIBE_LOG_DIRS(ApiKeys.DESCRIBE_LOG_DIRS, 1, 4),
   DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 1, 4),
-  DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2);
+  DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2),
+  /**
+   * Carries the requests of backups and restores. No Kafka client uses its key, which is not
+   * advertised.
+   */
+  BACKUP(ApiKeys.ENVELOPE, 0, 0);
 
   private static final Api[] ALL = values();
 

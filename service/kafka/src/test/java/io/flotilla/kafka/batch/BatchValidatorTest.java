@@ -5,6 +5,7 @@ import static io.flotilla.kafka.TestBatches.modifyBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.kafka.TestBatches;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xerial.snappy.Snappy;
@@ -233,5 +235,42 @@ class BatchValidatorTest {
         .hasMessageContaining(expectedMessagePart)
         .isInstanceOfSatisfying(
             InvalidBatchException.class, e -> assertThat(e.getError()).isEqualTo(expectedError));
+  }
+
+  @Test
+  void importRemovesProducersAndKeepsRecords() throws InvalidBatchException {
+    byte[] original = TestBatches.createIdempotentBatch(7, 3);
+    byte[] batch = original.clone();
+    validator.prepareImport(new BatchImport(0, 0, 0, 100, batch));
+    assertThat(RecordBatches.getProducerId(batch, 0)).isEqualTo(RecordBatches.NO_PRODUCER_ID);
+    assertThat(RecordBatches.isIntact(batch, 0, batch.length)).isTrue();
+    assertThat(RecordBatches.haveEqualRecordBytes(batch, original)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "11, 0, 20",
+    "0, 11, 20",
+    "0, 0, 10",
+    "-1, 0, 20",
+    "0, -1, 20",
+    "0, 0, 9223372036854775807"
+  })
+  void importRefusesBatchOutsideItsOffsets(
+      long expectedEndOffset, long startOffset, long endOffset) {
+    byte[] batch = createBatch(10);
+    RecordBatches.setOffsetAndEpoch(batch, 0, 10, 0);
+    assertThatThrownBy(
+            () ->
+                validator.prepareImport(
+                    new BatchImport(0, expectedEndOffset, startOffset, endOffset, batch)))
+        .hasMessageContaining("must ascend");
+  }
+
+  @Test
+  void importRefusesTruncatedBatch() {
+    byte[] batch = Arrays.copyOf(createBatch(100), 100);
+    assertThatThrownBy(() -> validator.prepareImport(new BatchImport(0, 0, 0, 1, batch)))
+        .hasMessageContaining("damaged");
   }
 }

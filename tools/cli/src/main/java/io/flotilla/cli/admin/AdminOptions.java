@@ -2,6 +2,7 @@ package io.flotilla.cli.admin;
 
 import io.flotilla.bench.CredentialFlags;
 import io.flotilla.cli.console.CommandException;
+import io.flotilla.client.EnvelopeClient;
 import io.flotilla.server.transport.HostAndPort;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,10 @@ final class AdminOptions {
 
   AdminConnection createConnection(List<HostAndPort> nodeAddresses) {
     return new AdminConnection(nodeAddresses, credentialFlags.createCredentials());
+  }
+
+  EnvelopeClient createEnvelopeClient() {
+    return new EnvelopeClient(credentialFlags.createCredentials());
   }
 
   private static HostAndPort parseAddress(String address) {

@@ -54,7 +54,7 @@ public final class PartitionCommand {
 
   @Command(
       name = "resume",
-      description = "Make partitions writable that a recovery has left read-only.")
+      description = "Make partitions writable that a recovery or a restore has left read-only.")
   void resumePartitions(
       @Parameters(paramLabel = "PARTITION", arity = "0..*") @Nullable List<String> partitions,
       @Option(names = "--all", description = "Resume all read-only partitions.") boolean all,

@@ -1,0 +1,119 @@
+package io.flotilla.catalog.controller;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.planner.RefusalException;
+import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.catalog.state.TopicImports;
+import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.messaging.Messenger;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Makes imported partitions writable, and reports those that are not. */
+record ImportRequests(ControllerContext context) {
+  IntSet collectUnpublishedIds() {
+    return TopicImports.collectPartitionIds(
+        context.state().listTopics(), topic -> !topic.isPublished());
+  }
+
+  IntSet collectImportingIds() {
+    return TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
+  }
+
+  private IntSet collectPublishedIds() {
+    return TopicImports.collectPartitionIds(context.state().listTopics(), Topic::isPublished);
+  }
+
+  void checkPublished(IntSet partitionIds) throws RefusalException {
+    for (Topic topic : context.state().listTopics()) {
+      if (!topic.isPublished()
+          && Arrays.stream(topic.partitionIds()).anyMatch(partitionIds::contains)) {
+        throw new RefusalException(
+            AdminResponse.FailureKind.REFUSED,
+            "The restore of topic '%s' is not complete; run 'flotilla restore' again, or delete the topic"
+                .formatted(topic.name()));
+      }
+    }
+  }
+
+  /**
+   * Ends the imports of the selected partitions of published topics, one group at a time, and then
+   * runs {@code continuation}. {@code callback} gets only a failure.
+   */
+  void endImports(
+      IntPredicate isSelected, Messenger.Callback<AdminResponse> callback, Runnable continuation) {
+    PartitionTable partitions = context.getPartitions();
+    int[] pendingIds = collectPublishedIds().intStream().filter(isSelected).sorted().toArray();
+    if (pendingIds.length == 0) {
+      continuation.run();
+      return;
+    }
+    int groupId = partitions.getOwner(pendingIds[0]);
+    List<Integer> partitionIds =
+        Arrays.stream(pendingIds).filter(id -> partitions.getOwner(id) == groupId).boxed().toList();
+    StepExecutor steps = context.steps();
+    steps.sendToLeader(
+        new GroupRequest.EndImports(
+            groupId, partitionIds, steps.getGeneration(groupId), steps.getFenceEpoch()),
+        response -> {
+          if (!(response instanceof GroupResponse.Accepted)) {
+            callback.handleResponse(
+                new AdminResponse.Failure(
+                    AdminResponse.FailureKind.UNAVAILABLE,
+                    "Group %d did not answer, or is moving the partitions; 'flotilla status --problems' shows why"
+                        .formatted(groupId)));
+            return;
+          }
+          steps.commitCommand(
+              createCommand(new IntOpenHashSet(partitionIds)),
+              applied -> {
+                if (applied) {
+                  endImports(isSelected, callback, continuation);
+                } else {
+                  callback.handleResponse(null);
+                }
+              });
+        });
+  }
+
+  private CatalogCommand createCommand(IntSet endedIds) {
+    List<TopicChange> changes = new ArrayList<>();
+    for (Topic topic : context.state().listTopics()) {
+      List<Integer> partitionIds =
+          Arrays.stream(topic.partitionIds()).filter(endedIds::contains).boxed().toList();
+      if (!partitionIds.isEmpty()) {
+        changes.add(
+            new TopicChange(
+                topic.name(), topic.topicId(), new TopicChange.EndImports(partitionIds)));
+      }
+    }
+    return new CatalogCommand.ChangeTopics(changes);
+  }
+
+  void addProblems(ProblemCollector problems) {
+    IntSet unpublishedIds = collectUnpublishedIds();
+    if (!unpublishedIds.isEmpty()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.READ_ONLY,
+          "A restore is running or was interrupted, and clients do not see its topics yet",
+          unpublishedIds::contains,
+          "flotilla restore TARGET");
+    }
+    IntSet publishedIds = collectPublishedIds();
+    if (!publishedIds.isEmpty()) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.READ_ONLY,
+          "A restore has left partitions read-only, because they lack the appends since the backup",
+          publishedIds::contains,
+          "flotilla partition resume --all");
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.flotilla.common.log;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The state of a topic that takes {@link BatchImport}s instead of appends.
+ *
+ * @param importId names the source, so that an importer recognizes the topics that it has created
+ * @param published whether clients see the topic
+ * @param partitionIds the partitions that are not resumed yet
+ */
+public record TopicImport(UUID importId, boolean published, List<Integer> partitionIds) {
+  public static final int MIN_FORMAT_VERSION = 4;
+}

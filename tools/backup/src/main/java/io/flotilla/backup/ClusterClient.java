@@ -1,0 +1,192 @@
+package io.flotilla.backup;
+
+import io.flotilla.backup.store.BackupException;
+import io.flotilla.client.EnvelopeClient;
+import io.flotilla.common.backup.BackupRequest;
+import io.flotilla.common.backup.BackupResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Routes {@link BackupRequest}s to the nodes of a cluster. Thread-safe. */
+public final class ClusterClient {
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_WORKERS_PER_LEADER = 8;
+  private static final int TARGET_WORKER_COUNT = 64;
+
+  /** Makes one attempt at a request. */
+  public interface NodeTransport {
+    /** Throws {@link IOException} if the node at the Kafka {@code address} does not answer. */
+    BackupResponse sendRequest(String address, BackupRequest request)
+        throws IOException, InterruptedException;
+  }
+
+  private final NodeTransport transport;
+  private final CopyOnWriteArrayList<String> addresses;
+  private final AtomicInteger nextAddressIndex = new AtomicInteger();
+  private final Map<Integer, String> leaderAddresses = new ConcurrentHashMap<>();
+  private long nextRefreshNanos = System.nanoTime();
+
+  public ClusterClient(NodeTransport transport, List<String> kafkaAddresses) {
+    this.transport = transport;
+    addresses = new CopyOnWriteArrayList<>(kafkaAddresses);
+  }
+
+  public static NodeTransport createTransport(EnvelopeClient client) {
+    return (address, request) ->
+        client.sendRequest(
+            address,
+            BackupRequest.CODEC.encode(request),
+            getServerWait(request),
+            BackupResponse.CODEC::decode);
+  }
+
+  private static Duration getServerWait(BackupRequest request) {
+    return switch (request) {
+      case BackupRequest.ListRoutes _, BackupRequest.ReadCatalog _ -> Duration.ofSeconds(1);
+      case BackupRequest.CreateTopics _, BackupRequest.PublishTopics _ -> Duration.ofSeconds(30);
+      default -> Duration.ofSeconds(8);
+    };
+  }
+
+  BackupResponse.Catalog readCatalog() throws BackupException, InterruptedException {
+    return callAnyNode(new BackupRequest.ReadCatalog(), BackupResponse.Catalog.class);
+  }
+
+  /**
+   * Returns those of {@code partitionIds} whose topic is deleted, or none if the catalog does not
+   * answer.
+   */
+  Set<Integer> findDeletedPartitions(Collection<Integer> partitionIds)
+      throws BackupException, InterruptedException {
+    Set<Integer> deletedIds = new HashSet<>();
+    if (tryRequest(selectAddress(), new BackupRequest.ReadCatalog())
+        instanceof BackupResponse.Catalog catalog) {
+      deletedIds.addAll(partitionIds);
+      catalog
+          .topics()
+          .forEach(topic -> Arrays.stream(topic.partitionIds()).forEach(deletedIds::remove));
+    }
+    return deletedIds;
+  }
+
+  <T extends BackupResponse> T callAnyNode(BackupRequest request, Class<T> responseType)
+      throws BackupException, InterruptedException {
+    var timer = new RetryTimer();
+    while (true) {
+      BackupResponse response = tryRequest(selectAddress(), request);
+      if (!(response instanceof BackupResponse.Failure failure)) {
+        return responseType.cast(response);
+      }
+      timer.waitForRetry(failure.message());
+    }
+  }
+
+  <T extends BackupResponse> T callLeader(
+      int partitionId, BackupRequest request, Class<T> responseType)
+      throws BackupException, InterruptedException {
+    var timer = new RetryTimer();
+    while (true) {
+      BackupResponse response = tryLeader(partitionId, request);
+      if (!(response instanceof BackupResponse.Failure failure)) {
+        return responseType.cast(response);
+      }
+      timer.waitForRetry(failure.message());
+      refreshRoutes();
+    }
+  }
+
+  /** Makes one attempt. A returned failure is retriable. */
+  BackupResponse tryLeader(int partitionId, BackupRequest request)
+      throws BackupException, InterruptedException {
+    String address = getLeaderAddress(partitionId);
+    return address.isEmpty()
+        ? new BackupResponse.Failure(/* retriable= */ true, "no leader is known")
+        : tryRequest(address, request);
+  }
+
+  /** Returns an empty string if no leader is known. */
+  String getLeaderAddress(int partitionId) {
+    return leaderAddresses.getOrDefault(partitionId, "");
+  }
+
+  /** Asks another node each time, because one can have outdated routes. */
+  synchronized void refreshRoutes() throws BackupException, InterruptedException {
+    if (System.nanoTime() - nextRefreshNanos >= 0) {
+      loadRoutes();
+    }
+  }
+
+  /** Divides {@code partitions} among workers, so that those of one worker have the same leader. */
+  <T> List<List<T>> assignWorkers(List<T> partitions, ToIntFunction<T> getPartitionId)
+      throws BackupException, InterruptedException {
+    loadRoutes();
+    Map<String, List<T>> partitionsByLeader =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    partition -> getLeaderAddress(getPartitionId.applyAsInt(partition))));
+    List<List<T>> assignments = new ArrayList<>();
+    for (List<T> ledPartitions : partitionsByLeader.values()) {
+      int workerCount =
+          Math.clamp(TARGET_WORKER_COUNT / partitionsByLeader.size(), 1, MAX_WORKERS_PER_LEADER);
+      assignments.addAll(
+          IntStream.range(0, ledPartitions.size())
+              .boxed()
+              .collect(
+                  Collectors.groupingBy(
+                      index -> index % workerCount,
+                      Collectors.mapping(ledPartitions::get, Collectors.toList())))
+              .values());
+    }
+    return assignments;
+  }
+
+  private synchronized void loadRoutes() throws BackupException, InterruptedException {
+    var routes = callAnyNode(new BackupRequest.ListRoutes(), BackupResponse.Routes.class);
+    Map<Integer, String> addressesByNode = new HashMap<>();
+    routes
+        .brokers()
+        .forEach(
+            broker -> addressesByNode.put(broker.nodeId(), broker.host() + ":" + broker.port()));
+    addresses.addAllAbsent(addressesByNode.values());
+    routes
+        .leaderIdsByPartition()
+        .forEach(
+            (partitionId, nodeId) ->
+                leaderAddresses.put(partitionId, addressesByNode.getOrDefault(nodeId, "")));
+    nextRefreshNanos = System.nanoTime() + MIN_REFRESH_INTERVAL_NANOS;
+  }
+
+  private String selectAddress() {
+    return addresses.get(Math.floorMod(nextAddressIndex.getAndIncrement(), addresses.size()));
+  }
+
+  private BackupResponse tryRequest(String address, BackupRequest request)
+      throws BackupException, InterruptedException {
+    BackupResponse response;
+    try {
+      response = transport.sendRequest(address, request);
+    } catch (IOException e) {
+      return new BackupResponse.Failure(/* retriable= */ true, String.valueOf(e.getMessage()));
+    }
+    if (response instanceof BackupResponse.Failure failure && !failure.retriable()) {
+      throw new BackupException(failure.message());
+    }
+    return response;
+  }
+}

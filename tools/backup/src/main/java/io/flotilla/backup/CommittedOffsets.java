@@ -1,0 +1,127 @@
+package io.flotilla.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.backup.BackupRequest;
+import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Copies the committed offsets of consumer groups out of a cluster, and into one. */
+record CommittedOffsets(ClusterClient cluster) {
+  /** With the longest metadata, a request stays below the lowest default limit. */
+  private static final int MAX_OFFSETS_PER_REQUEST = 256;
+
+  /**
+   * Asks each partition of the offsets topic, because a listing by node can miss groups that move.
+   */
+  Map<String, Map<PartitionKey, CommittedOffset>> readOffsets(BackupResponse.Catalog catalog)
+      throws IOException, InterruptedException {
+    Map<String, Map<PartitionKey, CommittedOffset>> offsetsByGroup = new ConcurrentSkipListMap<>();
+    runForEachPartition(
+        catalog,
+        (index, partitionId) ->
+            () -> {
+              for (String groupId :
+                  cluster
+                      .callLeader(
+                          partitionId,
+                          new BackupRequest.ListGroups(index),
+                          BackupResponse.GroupIds.class)
+                      .groupIds()) {
+                offsetsByGroup.put(
+                    groupId,
+                    cluster
+                        .callLeader(
+                            partitionId,
+                            new BackupRequest.ReadOffsets(groupId),
+                            BackupResponse.Offsets.class)
+                        .offsets());
+              }
+            });
+    return offsetsByGroup;
+  }
+
+  /** Commits the offsets of the topics that {@code newTopicIds} maps to their restored ones. */
+  void importOffsets(
+      Map<String, Map<PartitionKey, CommittedOffset>> savedOffsets, Map<UUID, UUID> newTopicIds)
+      throws IOException, InterruptedException {
+    List<BackupRequest.ImportOffsets> requests = new ArrayList<>();
+    savedOffsets.forEach(
+        (groupId, offsets) ->
+            offsets.entrySet().stream()
+                .filter(entry -> newTopicIds.containsKey(entry.getKey().topicId()))
+                .gather(Gatherers.windowFixed(MAX_OFFSETS_PER_REQUEST))
+                .forEach(
+                    entries ->
+                        requests.add(
+                            new BackupRequest.ImportOffsets(
+                                groupId, convertOffsets(entries, newTopicIds)))));
+    if (requests.isEmpty()) {
+      return;
+    }
+    cluster.callAnyNode(
+        new BackupRequest.CreateTopics(
+            List.of(new TopicService.NewTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT))),
+        BackupResponse.Completed.class);
+    runForEachPartition(
+        cluster.readCatalog(),
+        (index, partitionId) ->
+            () -> {
+              for (BackupRequest.ImportOffsets request : requests) {
+                if (OffsetsTopic.getPartitionIndex(request.groupId()) == index) {
+                  cluster.callLeader(partitionId, request, BackupResponse.Completed.class);
+                }
+              }
+            });
+  }
+
+  /**
+   * Drops the leader epochs. A consumer would compare them with the unrelated ones of the new
+   * partitions.
+   */
+  private static Map<PartitionKey, CommittedOffset> convertOffsets(
+      List<Map.Entry<PartitionKey, CommittedOffset>> entries, Map<UUID, UUID> newTopicIds) {
+    return entries.stream()
+        .collect(
+            Collectors.toMap(
+                entry ->
+                    new PartitionKey(
+                        requireNonNull(newTopicIds.get(entry.getKey().topicId())),
+                        entry.getKey().partitionIndex()),
+                entry ->
+                    new CommittedOffset(
+                        entry.getValue().offset(),
+                        LogService.ANY_LEADER_EPOCH,
+                        entry.getValue().metadata())));
+  }
+
+  /** {@code createTask} takes the index and the ID of a partition of the offsets topic. */
+  private static void runForEachPartition(
+      BackupResponse.Catalog catalog, BiFunction<Integer, Integer, Workers.Task> createTask)
+      throws IOException, InterruptedException {
+    for (Topic topic : catalog.topics()) {
+      if (topic.name().equals(OffsetsTopic.NAME)) {
+        Workers.runTasks(
+            IntStream.range(0, topic.partitionIds().length)
+                .mapToObj(index -> createTask.apply(index, topic.partitionIds()[index]))
+                .toList(),
+            () -> {});
+      }
+    }
+  }
+}

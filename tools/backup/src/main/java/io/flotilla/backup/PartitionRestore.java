@@ -1,0 +1,81 @@
+package io.flotilla.backup;
+
+import io.flotilla.backup.store.BackupException;
+import io.flotilla.backup.store.BackupManifest;
+import io.flotilla.backup.store.Chunk;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.Topic;
+import java.util.Arrays;
+
+/** The progress of one partition in a restore. Confined to one worker. */
+final class PartitionRestore {
+  private final String name;
+  private final int partitionId;
+  private final PartitionKey savedKey;
+  private final BackupManifest.SavedPartition saved;
+
+  /** The end offset once the imports that were created so far are committed. */
+  private long endOffset;
+
+  PartitionRestore(BackupManifest.SavedTopic savedTopic, Topic topic, int index) {
+    name = topic.name() + ":" + index;
+    partitionId = topic.partitionIds()[index];
+    savedKey = new PartitionKey(savedTopic.topicId(), index);
+    saved = savedTopic.partitions().get(index);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  int getPartitionId() {
+    return partitionId;
+  }
+
+  PartitionKey getSavedKey() {
+    return savedKey;
+  }
+
+  /** Takes the end offset that the leader has reported after {@code batchImport}. */
+  void confirmImport(BatchImport batchImport, long committedEndOffset) throws BackupException {
+    if (committedEndOffset < batchImport.endOffset() || committedEndOffset > saved.endOffset()) {
+      throw new BackupException(
+          "partition %s ends at offset %d, but the restore expects %d to %d; delete the topic, and restore it again"
+              .formatted(name, committedEndOffset, batchImport.endOffset(), saved.endOffset()));
+    }
+    endOffset = Math.max(endOffset, committedEndOffset);
+  }
+
+  boolean isExpired(Chunk chunk) {
+    return chunk.tail().endOffset() <= saved.tail().startOffset();
+  }
+
+  boolean hasImported(Chunk chunk) {
+    return chunk.tail().endOffset() <= endOffset;
+  }
+
+  /** Omits the batches of {@code chunk} that retention had deleted at the time of the backup. */
+  BatchImport createImport(Chunk chunk, byte[] batches) {
+    int position = 0;
+    while (RecordBatches.getEndOffset(batches, position) <= saved.tail().startOffset()) {
+      position += RecordBatches.getSizeBytes(batches, position);
+    }
+    return advanceEndOffset(
+        chunk.tail().endOffset(),
+        position == 0 ? batches : Arrays.copyOfRange(batches, position, batches.length));
+  }
+
+  /** Sets the bounds of a log that is empty or ends with a gap. */
+  BatchImport createLastImport() {
+    return advanceEndOffset(saved.endOffset(), new byte[0]);
+  }
+
+  private BatchImport advanceEndOffset(long newEndOffset, byte[] batches) {
+    var batchImport =
+        new BatchImport(partitionId, endOffset, saved.tail().startOffset(), newEndOffset, batches);
+    endOffset = newEndOffset;
+    return batchImport;
+  }
+}

@@ -1,0 +1,198 @@
+package io.flotilla.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.backup.store.BackupException;
+import io.flotilla.backup.store.BackupManifest;
+import io.flotilla.backup.store.BackupReader;
+import io.flotilla.backup.store.Chunk;
+import io.flotilla.backup.store.Pack;
+import io.flotilla.common.backup.BackupRequest;
+import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicImport;
+import io.flotilla.common.log.TopicService;
+import io.flotilla.common.security.AccessPolicy;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * One run of a restore. It fills unpublished topics, commits their consumers' offsets, and only
+ * then shows them to clients. Its progress is the end offsets of the partitions, so it keeps no
+ * state.
+ */
+public final class Restore {
+  private static final int MAX_TOPICS_PER_CREATION = 1000;
+  private static final int MAX_TOPICS_PER_PUBLICATION = 10_000;
+
+  private final ClusterClient cluster;
+  private final BackupReader reader;
+  private final BackupManifest manifest;
+  private final List<BackupManifest.SavedTopic> savedTopics;
+  private final ProgressListener progress;
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private final AtomicLong remainingBytes = new AtomicLong();
+
+  /** What else must be in place before clients see the topics. */
+  public interface Prerequisite {
+    void restoreState(AccessPolicy currentPolicy) throws InterruptedException;
+  }
+
+  public Restore(
+      ClusterClient cluster,
+      BackupReader reader,
+      BackupSelection selection,
+      ProgressListener progress) {
+    this.cluster = cluster;
+    this.reader = reader;
+    this.progress = progress;
+    manifest = selection.manifest();
+    savedTopics = selection.topics();
+  }
+
+  /** Returns the size of the batches that this run has imported. */
+  public long runRestore(Prerequisite prerequisite) throws IOException, InterruptedException {
+    Map<String, Topic> existingTopics = readOwnTopics();
+    if (!savedTopics.isEmpty()
+        && existingTopics.size() == savedTopics.size()
+        && existingTopics.values().stream().allMatch(Topic::isPublished)) {
+      return 0;
+    }
+    Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest);
+    Map<String, Topic> topics = createTopics();
+    List<PartitionRestore> partitions = new ArrayList<>();
+    Map<UUID, UUID> newTopicIds = new HashMap<>();
+    for (BackupManifest.SavedTopic saved : savedTopics) {
+      Topic topic = requireNonNull(topics.get(saved.name()));
+      newTopicIds.put(saved.topicId(), topic.topicId());
+      for (int index = 0; index < saved.partitions().size(); index++) {
+        partitions.add(new PartitionRestore(saved, topic, index));
+        remainingBytes.addAndGet(sizes.getOrDefault(partitions.getLast().getSavedKey(), 0L));
+      }
+    }
+    List<List<PartitionRestore>> assignments =
+        cluster.assignWorkers(partitions, PartitionRestore::getPartitionId);
+    runWorkers(assignments, assigned -> () -> importPartitions(assigned));
+    new CommittedOffsets(cluster).importOffsets(manifest.offsetsByGroup(), newTopicIds);
+    prerequisite.restoreState(cluster.readCatalog().accessPolicy());
+    // This also detects a recovery of a partition whose worker had already finished.
+    runWorkers(
+        assignments,
+        assigned ->
+            () ->
+                new PartitionImporter(cluster, assigned)
+                    .commitForAllPartitions(PartitionRestore::createLastImport));
+    for (List<Topic> window :
+        topics.values().stream()
+            .gather(Gatherers.windowFixed(MAX_TOPICS_PER_PUBLICATION))
+            .toList()) {
+      cluster.callAnyNode(
+          new BackupRequest.PublishTopics(
+              window.stream().collect(Collectors.toMap(Topic::name, Topic::topicId))),
+          BackupResponse.Completed.class);
+    }
+    return copiedBytes.get();
+  }
+
+  /**
+   * Returns, by name, the topics that a restore of this backup has created. Throws if another has
+   * one of the names.
+   */
+  private Map<String, Topic> readOwnTopics() throws BackupException, InterruptedException {
+    Set<String> names =
+        savedTopics.stream().map(BackupManifest.SavedTopic::name).collect(Collectors.toSet());
+    Map<String, Topic> topics = new HashMap<>();
+    for (Topic topic : cluster.readCatalog().topics()) {
+      if (!names.contains(topic.name())) {
+        continue;
+      }
+      TopicImport state = topic.importState();
+      if (state == null || !state.importId().equals(manifest.backupId())) {
+        throw new BackupException(
+            topic.isPublished()
+                ? "topic '%s' already exists, and a restore never overwrites one; delete it, or select other topics with --topic"
+                    .formatted(topic.name())
+                : "topic '%s' has an incomplete restore of another backup than number %d; continue that one with --number, or delete the topic"
+                    .formatted(topic.name(), manifest.number()));
+      }
+      topics.put(topic.name(), topic);
+    }
+    return topics;
+  }
+
+  private Map<String, Topic> createTopics() throws BackupException, InterruptedException {
+    var timer = new RetryTimer();
+    for (int previousCount = -1; ; ) {
+      Map<String, Topic> topics = readOwnTopics();
+      if (topics.size() == savedTopics.size()) {
+        return topics;
+      }
+      List<TopicService.NewTopic> absentTopics =
+          savedTopics.stream()
+              .filter(saved -> !topics.containsKey(saved.name()))
+              .limit(MAX_TOPICS_PER_CREATION)
+              .map(
+                  saved ->
+                      new TopicService.NewTopic(
+                          saved.name(),
+                          saved.partitions().size(),
+                          saved.retention(),
+                          manifest.backupId()))
+              .toList();
+      if (topics.size() > previousCount) {
+        timer.recordSuccess();
+      } else {
+        timer.waitForRetry(
+            "topic '%s' is still being deleted".formatted(absentTopics.getFirst().name()));
+      }
+      previousCount = topics.size();
+      cluster.callAnyNode(
+          new BackupRequest.CreateTopics(absentTopics), BackupResponse.Completed.class);
+    }
+  }
+
+  private void runWorkers(
+      List<List<PartitionRestore>> assignments,
+      Function<List<PartitionRestore>, Workers.Task> createTask)
+      throws IOException, InterruptedException {
+    Workers.runTasks(
+        assignments.stream().map(createTask).toList(),
+        () -> progress.reportProgress(copiedBytes.get(), remainingBytes.get()));
+  }
+
+  /** Each worker reads all indexes again, so that memory does not grow with the backup's size. */
+  private void importPartitions(List<PartitionRestore> partitions)
+      throws IOException, InterruptedException {
+    var importer = new PartitionImporter(cluster, partitions);
+    importer.commitForAllPartitions(
+        partition -> BatchImport.createQuery(partition.getPartitionId()));
+    Map<PartitionKey, PartitionRestore> partitionsByKey =
+        partitions.stream()
+            .collect(Collectors.toMap(PartitionRestore::getSavedKey, Function.identity()));
+    for (Pack pack : manifest.packs()) {
+      for (Chunk chunk : reader.readIndex(pack)) {
+        PartitionRestore partition = partitionsByKey.get(chunk.partition());
+        if (partition == null || partition.isExpired(chunk)) {
+          continue;
+        }
+        if (!partition.hasImported(chunk)) {
+          importer.addImport(partition.createImport(chunk, reader.readChunk(pack, chunk)));
+          copiedBytes.addAndGet(chunk.sizeBytes());
+        }
+        remainingBytes.addAndGet(-chunk.sizeBytes());
+      }
+    }
+    importer.commitImports();
+  }
+}

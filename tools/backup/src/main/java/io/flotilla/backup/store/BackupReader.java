@@ -1,0 +1,134 @@
+package io.flotilla.backup.store;
+
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Reads a target. Everything that it returns has passed its checksum. Thread-safe. */
+public record BackupReader(ObjectStore store) {
+  static final String MANIFEST_DIRECTORY = "manifests";
+
+  /**
+   * An object here follows each manifest, so that a lost manifest is not taken for an interruption.
+   */
+  static final String COMPLETION_DIRECTORY = "completions";
+
+  /** Returns the numbers of the complete backups, in ascending order. */
+  public NavigableSet<Long> listBackupNumbers() throws IOException {
+    NavigableSet<Long> numbers =
+        new TreeSet<>(ObjectFormat.listSizes(store, COMPLETION_DIRECTORY).keySet());
+    numbers.addAll(ObjectFormat.listSizes(store, MANIFEST_DIRECTORY).keySet());
+    return numbers;
+  }
+
+  /** As {@link #listBackupNumbers}, but throws if there are none. */
+  public NavigableSet<Long> requireBackupNumbers() throws IOException {
+    NavigableSet<Long> numbers = listBackupNumbers();
+    if (numbers.isEmpty()) {
+      throw new BackupException(
+          "%s has no complete backup. Check the path or, if the first backup is incomplete, run 'flotilla backup' again"
+              .formatted(store.getLocation()));
+    }
+    return numbers;
+  }
+
+  public BackupManifest readManifest(long number) throws IOException {
+    String name = ObjectFormat.formatName(MANIFEST_DIRECTORY, number);
+    BackupManifest manifest =
+        ObjectFormat.readFooter(store, name, requireSize(name), BackupManifest.CODEC).value();
+    if (manifest.number() != number) {
+      throw BackupException.createForDamage(
+          store, "%s is the manifest of backup %d".formatted(name, manifest.number()));
+    }
+    return manifest;
+  }
+
+  /** Returns whether a backup after {@code latest} is running or was interrupted. */
+  public boolean hasIncompleteBackup(BackupManifest latest) throws IOException {
+    return !listLaterPacks(latest.packs()).isEmpty();
+  }
+
+  /** Returns the sizes, by number, of the packs that follow {@code packs}. */
+  NavigableMap<Long, Long> listLaterPacks(List<Pack> packs) throws IOException {
+    return ObjectFormat.listSizes(store, Pack.DIRECTORY)
+        .tailMap(packs.isEmpty() ? 0 : packs.getLast().number(), /* inclusive= */ false);
+  }
+
+  void checkPackSizes(List<Pack> packs) throws IOException {
+    Map<Long, Long> sizes = ObjectFormat.listSizes(store, Pack.DIRECTORY);
+    for (Pack pack : packs) {
+      Long sizeBytes = sizes.get(pack.number());
+      if (sizeBytes == null || sizeBytes != pack.sizeBytes()) {
+        throw BackupException.createForDamage(
+            store,
+            pack.getName()
+                + (sizeBytes == null
+                    ? " is missing"
+                    : " has %d bytes instead of %d".formatted(sizeBytes, pack.sizeBytes())));
+      }
+    }
+  }
+
+  /**
+   * Checks, without reading records, that the packs have every chunk of {@code manifest}. Returns
+   * the size of each partition's chunks that end above its start offset.
+   */
+  public Map<PartitionKey, Long> checkIndexes(BackupManifest manifest) throws IOException {
+    checkPackSizes(manifest.packs());
+    Map<PartitionKey, LogTail> tails = manifest.collectTails();
+    Map<PartitionKey, Long> endOffsets = new HashMap<>();
+    Map<PartitionKey, Long> sizes = new HashMap<>();
+    for (Pack pack : manifest.packs()) {
+      for (Chunk chunk : readIndex(pack)) {
+        checkEndOffset(endOffsets, chunk.partition(), chunk.previousEndOffset());
+        endOffsets.put(chunk.partition(), chunk.tail().endOffset());
+        LogTail tail = tails.get(chunk.partition());
+        if (tail != null && chunk.tail().endOffset() > tail.startOffset()) {
+          sizes.merge(chunk.partition(), (long) chunk.sizeBytes(), Long::sum);
+        }
+      }
+    }
+    for (Map.Entry<PartitionKey, LogTail> entry : tails.entrySet()) {
+      checkEndOffset(endOffsets, entry.getKey(), entry.getValue().endOffset());
+    }
+    return sizes;
+  }
+
+  public List<Chunk> readIndex(Pack pack) throws IOException {
+    ObjectFormat.Footer<Pack.Index> footer =
+        ObjectFormat.readFooter(store, pack.getName(), pack.sizeBytes(), Pack.Index.CODEC);
+    if (footer.crc() != pack.crc()) {
+      throw BackupException.createForDamage(
+          store, pack.getName() + " is not the pack that the manifest lists");
+    }
+    return footer.value().chunks();
+  }
+
+  public byte[] readChunk(Pack pack, Chunk chunk) throws IOException {
+    return ObjectFormat.readChecked(
+        store, pack.getName(), chunk.position(), chunk.sizeBytes(), chunk.crc());
+  }
+
+  private long requireSize(String name) throws IOException {
+    return store
+        .findSize(name)
+        .orElseThrow(() -> BackupException.createForDamage(store, name + " is missing"));
+  }
+
+  private void checkEndOffset(
+      Map<PartitionKey, Long> endOffsets, PartitionKey partition, long expectedOffset)
+      throws BackupException {
+    long endOffset = endOffsets.getOrDefault(partition, 0L);
+    if (endOffset != expectedOffset) {
+      throw BackupException.createForDamage(
+          store,
+          "the chunks of %s end at offset %d instead of %d"
+              .formatted(partition, endOffset, expectedOffset));
+    }
+  }
+}

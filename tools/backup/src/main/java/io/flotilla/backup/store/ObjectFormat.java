@@ -1,0 +1,109 @@
+package io.flotilla.backup.store;
+
+import io.flotilla.common.codec.Codec;
+import io.flotilla.common.codec.MalformedDataException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * Every object ends with an encoded value, its size (4 bytes) and its CRC-32C (4). Its name ends
+ * with a number.
+ */
+final class ObjectFormat {
+  private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  private static final int MIN_FORMAT_VERSION = 4;
+
+  /** Bounds the memory that a damaged size can take. */
+  private static final int MAX_VALUE_BYTES = 1 << 30;
+
+  /** The value at the end of an object. */
+  record Footer<T>(T value, int crc) {}
+
+  private ObjectFormat() {}
+
+  static String formatName(String directory, long number) {
+    return String.format(Locale.ROOT, "%s/%012d", directory, number);
+  }
+
+  /** Returns the sizes by number. Other names are no part of a backup. */
+  static NavigableMap<Long, Long> listSizes(ObjectStore store, String directory)
+      throws IOException {
+    Pattern pattern = Pattern.compile(directory + "/([0-9]{12})");
+    NavigableMap<Long, Long> sizes = new TreeMap<>();
+    store
+        .listObjects(directory)
+        .forEach(
+            (name, sizeBytes) -> {
+              Matcher matcher = pattern.matcher(name);
+              if (matcher.matches()) {
+                sizes.put(Long.valueOf(matcher.group(1)), sizeBytes);
+              }
+            });
+    return sizes;
+  }
+
+  static int computeCrc(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  static <T> ByteBuffer encodeFooter(Codec<T> codec, T value) throws BackupException {
+    byte[] bytes = codec.encode(value, 0, MIN_FORMAT_VERSION);
+    if (bytes.length > MAX_VALUE_BYTES) {
+      throw new BackupException(
+          "the backup's metadata has sizeBytes=%d, above the limit of %d"
+              .formatted(bytes.length, MAX_VALUE_BYTES));
+    }
+    return ByteBuffer.allocate(bytes.length + TRAILER_BYTES)
+        .put(bytes)
+        .putInt(bytes.length)
+        .putInt(computeCrc(ByteBuffer.wrap(bytes)))
+        .flip();
+  }
+
+  static int getCrc(ByteBuffer footer) {
+    return footer.getInt(footer.limit() - Integer.BYTES);
+  }
+
+  static <T> Footer<T> readFooter(ObjectStore store, String name, long sizeBytes, Codec<T> codec)
+      throws IOException {
+    long valueEnd = sizeBytes - TRAILER_BYTES;
+    if (valueEnd <= 0) {
+      throw BackupException.createForDamage(store, name + " is truncated");
+    }
+    ByteBuffer trailer = ByteBuffer.wrap(store.readRange(name, valueEnd, TRAILER_BYTES));
+    int valueBytes = trailer.getInt();
+    int crc = trailer.getInt();
+    if (valueBytes <= 0 || valueBytes > Math.min(valueEnd, MAX_VALUE_BYTES)) {
+      throw BackupException.createForDamage(store, name + " has no valid footer");
+    }
+    try {
+      return new Footer<>(
+          codec.decode(readChecked(store, name, valueEnd - valueBytes, valueBytes, crc)), crc);
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "this release cannot read %s in %s: %s"
+              .formatted(name, store.getLocation(), e.getMessage()),
+          e);
+    }
+  }
+
+  static byte[] readChecked(ObjectStore store, String name, long position, int sizeBytes, int crc)
+      throws IOException {
+    byte[] bytes = store.readRange(name, position, sizeBytes);
+    if (computeCrc(ByteBuffer.wrap(bytes)) != crc) {
+      throw BackupException.createForDamage(
+          store,
+          "%s fails the checksum of the %d bytes at position %d"
+              .formatted(name, sizeBytes, position));
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,36 @@
+package io.flotilla.backup.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Immutable objects with names of the form {@code DIRECTORY/NAME}. Thread-safe. */
+public interface ObjectStore {
+  /**
+   * A new object. It exists, whole and durably, after {@link #commitObject}, and otherwise not at
+   * all.
+   */
+  interface Upload extends Closeable {
+    void writeBytes(ByteBuffer bytes) throws IOException;
+
+    /** Fails if the name is taken. */
+    void commitObject() throws IOException;
+  }
+
+  /** Returns the target as the user has named it. */
+  String getLocation();
+
+  /** Excludes other writers until the result is closed or the process ends. Precedes any upload. */
+  Closeable acquireLock() throws IOException;
+
+  Upload startUpload(String name) throws IOException;
+
+  OptionalLong findSize(String name) throws IOException;
+
+  byte[] readRange(String name, long position, int sizeBytes) throws IOException;
+
+  /** Returns the sizes of the objects in {@code directory}, by their full names. */
+  Map<String, Long> listObjects(String directory) throws IOException;
+}

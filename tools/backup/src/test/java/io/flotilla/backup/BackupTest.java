@@ -1,0 +1,136 @@
+package io.flotilla.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flotilla.backup.store.BackupReader;
+import io.flotilla.backup.store.DirectoryStore;
+import io.flotilla.common.log.Topic;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupTest {
+  private static final ProgressListener NO_PROGRESS = (_, _) -> {};
+
+  private final InMemoryNode source = new InMemoryNode();
+  @TempDir Path target;
+
+  @BeforeEach
+  void createFirstBackup() throws Exception {
+    source.topic = new Topic("auth", UUID.randomUUID(), new int[] {0});
+    source.appendValues("a", "b", "c", "d", "e");
+    runBackup();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 3, 5, 6, 8})
+  void restoresLogAfterRetention(long startOffset) throws Exception {
+    source.appendValues("f", "g", "h");
+    source.expireBelow(startOffset);
+    runBackup();
+    assertRestoreEqualsSource();
+  }
+
+  @Test
+  void followsRetentionThatPassesTheEndOfTheCopy() throws Exception {
+    source.appendValues("f");
+    source.beforeRead =
+        () -> {
+          source.appendValues("g");
+          source.expireBelow(source.endOffset);
+        };
+    runBackup();
+    assertRestoreEqualsSource();
+  }
+
+  @Test
+  void keepsRecordsThatRecoveryHasReplacedByGap() throws Exception {
+    byte[] lostBatch = source.batches.remove(4L);
+    source.endOffset = 1L << 40;
+    source.appendValues("f");
+    runBackup();
+    source.batches.put(4L, lostBatch);
+    assertRestoreEqualsSource();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void refusesClusterThatWasRolledBack(int laterRecordCount) {
+    source.batches.remove(--source.endOffset);
+    source.appendValues(Collections.nCopies(laterRecordCount, "x").toArray(String[]::new));
+    assertThatThrownBy(this::runBackup).hasMessageContaining("auth:0 differs at offset 4");
+  }
+
+  @Test
+  void continuesInterruptedBackupOnlyForTheSameCluster() throws Exception {
+    Files.delete(target.resolve("manifests/000000000001"));
+    Files.delete(target.resolve("completions/000000000001"));
+    assertThatThrownBy(this::runRestore).hasMessageContaining("no complete backup");
+    source.clusterId++;
+    assertThatThrownBy(this::runBackup).hasMessageContaining("another cluster");
+    source.clusterId--;
+    assertThat(runBackup().copiedBytes()).isZero();
+    assertRestoreEqualsSource();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"packs/000000000001", "packs/000000000002", "manifests/000000000002"})
+  void detectsEveryChangedByteTruncationAndDeletion(String name) throws Exception {
+    source.appendValues("f");
+    runBackup();
+    Path path = target.resolve(name);
+    byte[] original = Files.readAllBytes(path);
+    for (int position = 0; position < original.length; position++) {
+      byte[] changed = original.clone();
+      changed[position] ^= 1;
+      Files.write(path, changed);
+      assertDamageIsReported(name);
+      Files.write(path, Arrays.copyOf(original, position));
+      assertDamageIsReported(name);
+    }
+    Files.delete(path);
+    assertDamageIsReported(name);
+    assertThatThrownBy(this::runBackup).hasMessageContaining("damaged: " + name);
+  }
+
+  private void assertDamageIsReported(String name) {
+    var verifier = new BackupVerifier(new BackupReader(new DirectoryStore(target)), NO_PROGRESS);
+    assertThatThrownBy(() -> verifier.verifyBackups(_ -> {}))
+        .hasMessageContaining("damaged: " + name);
+    assertThatThrownBy(this::runRestore).hasMessageContaining("damaged: " + name);
+  }
+
+  private void assertRestoreEqualsSource() throws Exception {
+    assertThat(runRestore())
+        .usingRecursiveComparison()
+        .comparingOnlyFields("startOffset", "endOffset", "batches")
+        .isEqualTo(source);
+  }
+
+  private Backup.Result runBackup() throws Exception {
+    return new Backup(source.createClient(), new DirectoryStore(target), NO_PROGRESS)
+        .runBackup(Map.of(), Set.of());
+  }
+
+  private InMemoryNode runRestore() throws Exception {
+    var destination = new InMemoryNode();
+    var reader = new BackupReader(new DirectoryStore(target));
+    new Restore(
+            destination.createClient(),
+            reader,
+            BackupSelection.selectBackup(reader, null, Set.of()),
+            NO_PROGRESS)
+        .runRestore(_ -> {});
+    return destination;
+  }
+}
