@@ -8,7 +8,7 @@ import time
 from harness import wire
 from harness.drivers import start_kafkajs, start_python
 from harness.packet_delay import delay_packets
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_ci, mark_slow
 from harness.support import log_event, wait_until
 
 
@@ -48,6 +48,14 @@ def test_order_at_metadata_refresh(cluster):
     check_equal(inversions, [])
 
 
+@mark_ci
+def test_move_fails_no_record_without_retries(cluster):
+    """All settings are defaults. The control moves nothing."""
+    numbers = produce_across_moves(cluster, 4, 1, {})
+    check_equal(sorted(set(range(numbers[-1])) - set(numbers)), [])
+    check_equal(f"ordered={numbers == sorted(set(numbers))}", "ordered=True")
+
+
 def check_kafkajs_duplicates(cluster, command):
     """Each call has one partition. The command names the leader, or in a control a follower."""
     cluster.initialize(3, 1)
@@ -67,5 +75,6 @@ def test_kafkajs_duplicates_in_maintenance(cluster):
     check_kafkajs_duplicates(cluster, "node maintenance start {} --wait")
 
 
+@mark_ci
 def test_kafkajs_duplicates_in_retirement(cluster):
     check_kafkajs_duplicates(cluster, "node replace {} --with 4 --yes --wait")

@@ -61,6 +61,17 @@ class ClientProfileTest {
   }
 
   @Test
+  void oldRequestsOfClientWithSingleLeaderAreForwarded() throws IOException {
+    assertThat(listLeaders(6)).containsExactly(1, 1);
+
+    servers
+        .connectClient()
+        .call(TestRequests.createListOffsets("auth", -1), 1, ListOffsetsResponseData.class);
+
+    assertThat(cluster.redirectPolicies).hasSize(1);
+  }
+
+  @Test
   void retiredNodeRedirectsAndNamesAnotherLeader() throws IOException {
     RedirectPolicy policy = sendForwardedRequest();
     assertThat(policy.shouldRedirect(0)).isFalse();

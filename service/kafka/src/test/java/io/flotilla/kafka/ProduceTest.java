@@ -137,8 +137,16 @@ class ProduceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 7, 0, 1", "2, 5, 0, 1", "2, 3, 0, 0", "2, 8, 0, 0", "3, 7, 0, 0", "2, 7, -1, 0"})
-  void onlyAppendsThatCanBeFromKafkajsAreForwarded(
+  @CsvSource({
+    "2, 7, 0, 1",
+    "2, 5, 0, 1",
+    "2, 3, 0, 0",
+    "2, 8, 0, 0",
+    "3, 7, 0, 0",
+    "2, 7, -1, 1",
+    "3, 7, -1, 0"
+  })
+  void onlyAppendsThatCanBeFromKafkajsOrKafkaPythonAreForwarded(
       int apiVersionsVersion, int produceVersion, int producerEpoch, int expectedCount)
       throws IOException {
     RawClient client = servers.connectClient();
@@ -149,7 +157,9 @@ class ProduceTest {
         produceVersion);
 
     assertThat(client.receiveAppendResult().baseOffset()).isZero();
-    assertThat(cluster.redirectPolicies).hasSize(expectedCount);
+    assertThat(cluster.redirectPolicies)
+        .hasSize(expectedCount)
+        .allMatch(policy -> policy.findSwitchingClientKey().isPresent() == (producerEpoch == -1));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.flotilla.node.forward;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
@@ -18,6 +20,9 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
   final int sizeBytes;
   final boolean idempotent;
 
+  /** Null unless the client needs the {@link SwitchFence}. */
+  final SwitchFence.@Nullable Origin origin;
+
   /** Identifies the attempt in the messages to another node. */
   long sequence = AppendProtocol.UNSENT_SEQUENCE;
 
@@ -30,7 +35,12 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
   private @Nullable LogError outcome;
 
   /** {@code predecessor} is the client's previous attempt for the partition, at the same node. */
-  AppendAttempt(int partitionId, byte[] batch, @Nullable AppendAttempt predecessor) {
+  AppendAttempt(
+      int partitionId,
+      byte[] batch,
+      @Nullable AppendAttempt predecessor,
+      SwitchFence.@Nullable Origin origin) {
+    this.origin = origin;
     this.partitionId = partitionId;
     this.batch = batch;
     this.predecessor = predecessor;
@@ -54,11 +64,16 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
    * Refuses an attempt that could overtake its predecessor. Only the appends that one leader takes
    * in one epoch are applied in the order of their submission.
    */
-  final void submitLocally(ForwardingContext context) {
+  final void submitLocally(ForwardingContext context, SwitchFence fence) {
     ServingGroup group = context.router().findServingGroup(partitionId);
     servingRoute = group == null ? null : group.getRoute(partitionId);
     AppendAttempt previous = findUnstoredPredecessor();
-    if (previous == null
+    if (origin != null && servingRoute == null) {
+      // A held append would be proposed without a check of the fence.
+      completeAppend(LogError.NOT_LEADER, -1, -1, context.router().findRemoteRoute(partitionId));
+    } else if (origin != null && !fence.tryAdmitAppend(origin, requireNonNull(servingRoute))) {
+      completeAppend(LogError.FENCED_LEADER_EPOCH, -1, -1, servingRoute);
+    } else if (previous == null
         || (previous.outcome == null
             && servingRoute != null
             && servingRoute.equals(previous.servingRoute))) {

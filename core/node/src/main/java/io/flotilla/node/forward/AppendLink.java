@@ -166,6 +166,7 @@ final class AppendLink {
               predecessor == null ? AppendProtocol.NO_SEQUENCE : predecessor.sequence,
               attempt.partitionId,
               attempt.getTimeoutNanos(),
+              attempt.origin,
               attempt.getBatch()));
     }
     return appends;

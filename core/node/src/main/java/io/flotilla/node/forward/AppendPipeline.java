@@ -10,6 +10,7 @@ import io.flotilla.node.data.PartitionRouter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class AppendPipeline {
     /** Whether an attempt has had an unknown outcome. */
     boolean possiblyStored;
 
+    /** Set by the first forwarding, so that a return of the partition does not make it current. */
+    SwitchFence.@Nullable Origin forwardedOrigin;
+
     Append(
         long index,
         byte[] batch,
@@ -56,9 +60,11 @@ final class AppendPipeline {
   }
 
   private final ForwardingContext context;
+  private final SwitchFence fence;
   private final Owner owner;
   private final RedirectPolicy policy;
   private final int partitionId;
+  private final OptionalLong switchingClientKey;
   private final PriorityQueue<Append> waitingAppends =
       new PriorityQueue<>(1, Comparator.comparingLong(append -> append.index));
 
@@ -71,21 +77,22 @@ final class AppendPipeline {
   /** The route with the highest epoch that a refusal has named. */
   private @Nullable Route routeHint;
 
-  AppendPipeline(ForwardingContext context, Owner owner, RedirectPolicy policy, int partitionId) {
+  AppendPipeline(
+      ForwardingContext context,
+      SwitchFence fence,
+      Owner owner,
+      RedirectPolicy policy,
+      int partitionId) {
     this.context = context;
+    this.fence = fence;
     this.owner = owner;
     this.policy = policy;
     this.partitionId = partitionId;
+    switchingClientKey = policy.findSwitchingClientKey();
   }
 
   void addAppend(byte[] batch, LogService.AppendCallback callback) {
-    var append =
-        new Append(
-            nextIndex++,
-            batch,
-            callback,
-            context.getNanoTime(),
-            policy.shouldRedirect(partitionId));
+    var append = new Append(nextIndex++, batch, callback, context.getNanoTime(), shouldRedirect());
     if (inFlightCount == 0 && waitingAppends.isEmpty()) {
       selectTarget(append);
     }
@@ -94,6 +101,20 @@ final class AppendPipeline {
     } else {
       waitingAppends.add(append);
     }
+  }
+
+  private SwitchFence.@Nullable Origin findOrigin() {
+    return switchingClientKey.isEmpty()
+        ? null
+        : fence.createOrigin(switchingClientKey.getAsLong(), partitionId);
+  }
+
+  /** Returns whether a new append gets only a local attempt. */
+  private boolean shouldRedirect() {
+    SwitchFence.Origin origin = findOrigin();
+    Route route = origin == null ? null : context.router().findRemoteRoute(partitionId);
+    return policy.shouldRedirect(partitionId)
+        || (origin != null && route != null && !origin.canBeForwarded(route));
   }
 
   private boolean canJoinRound(Append append) {
@@ -122,6 +143,9 @@ final class AppendPipeline {
 
   private void sendAppend(Append append) {
     var attempt = new Attempt(append);
+    if (targetNodeId != context.getNodeId()) {
+      append.forwardedOrigin = attempt.origin;
+    }
     latestAttempt = attempt;
     inFlightCount++;
     owner.sendAttempt(targetNodeId, attempt);
@@ -177,7 +201,11 @@ final class AppendPipeline {
     private final Append append;
 
     Attempt(Append append) {
-      super(AppendPipeline.this.partitionId, append.batch, latestAttempt);
+      super(
+          AppendPipeline.this.partitionId,
+          append.batch,
+          latestAttempt,
+          append.forwardedOrigin == null ? findOrigin() : append.forwardedOrigin);
       this.append = append;
     }
 

@@ -26,7 +26,12 @@ final class AppendProtocol {
 
   /** {@code timeoutNanos} is the client's timeout. */
   record Append(
-      long sequence, long predecessorSequence, int partitionId, long timeoutNanos, byte[] batch) {}
+      long sequence,
+      long predecessorSequence,
+      int partitionId,
+      long timeoutNanos,
+      SwitchFence.@Nullable Origin origin,
+      byte[] batch) {}
 
   /**
    * The appends of all connections that one burst has produced.

@@ -142,7 +142,12 @@ final class AppendServer {
       } else {
         entry.attempt =
             resources.submitAppend(
-                append.partitionId(), append.batch(), predecessor, append.timeoutNanos(), callback);
+                append.partitionId(),
+                append.batch(),
+                predecessor,
+                append.origin(),
+                append.timeoutNanos(),
+                callback);
       }
     }
 

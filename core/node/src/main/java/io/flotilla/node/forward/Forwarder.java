@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 public final class Forwarder {
   private final ForwardingContext context;
+  private final SwitchFence fence;
   private final ServerResources resources;
   private final Version3Forwarding version3;
   private final LookupForwarder lookups;
@@ -24,7 +25,8 @@ public final class Forwarder {
   /** {@code processId} differs between the starts of the node. */
   public Forwarder(ForwardingContext context, long processId) {
     this.context = context;
-    resources = new ServerResources(context);
+    fence = SwitchFence.create(context.router());
+    resources = new ServerResources(context, fence);
     version3 = new Version3Forwarding(context, resources, processId);
     lookups = new LookupForwarder(context);
     polls = new PollClient(context);
@@ -49,7 +51,7 @@ public final class Forwarder {
 
   private void sendAttempt(int nodeId, AppendAttempt attempt) {
     if (nodeId == context.getNodeId()) {
-      attempt.submitLocally(context);
+      attempt.submitLocally(context, fence);
     } else if (context.isUpgradePending()) {
       version3.sendAttempt(nodeId, attempt);
     } else {
@@ -74,7 +76,8 @@ public final class Forwarder {
     @Override
     public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
       pipelines
-          .computeIfAbsent(partitionId, _ -> new AppendPipeline(context, this, policy, partitionId))
+          .computeIfAbsent(
+              partitionId, _ -> new AppendPipeline(context, fence, this, policy, partitionId))
           .addAppend(batch, callback);
     }
 

@@ -15,10 +15,12 @@ final class ServerResources {
   private static final int APPEND_OVERHEAD_BYTES = 256;
 
   private final ForwardingContext context;
+  private final SwitchFence fence;
   private @Nullable RecordParser parser;
   private long appendBytes;
 
-  ServerResources(ForwardingContext context) {
+  ServerResources(ForwardingContext context, SwitchFence fence) {
+    this.fence = fence;
     this.context = context;
   }
 
@@ -40,10 +42,11 @@ final class ServerResources {
       int partitionId,
       byte[] batch,
       @Nullable AppendAttempt predecessor,
+      SwitchFence.@Nullable Origin origin,
       long timeoutNanos,
       LogService.AppendCallback callback) {
     var attempt =
-        new AppendAttempt(partitionId, batch, predecessor) {
+        new AppendAttempt(partitionId, batch, predecessor, origin) {
           @Override
           void handleOutcome(
               LogError error, long baseOffset, long startOffset, @Nullable Route route) {
@@ -71,7 +74,7 @@ final class ServerResources {
     boolean admitted = canAdmitAppend();
     appendBytes += attempt.sizeBytes + APPEND_OVERHEAD_BYTES;
     if (admitted) {
-      attempt.submitLocally(context);
+      attempt.submitLocally(context, fence);
     } else {
       attempt.failAttempt(LogError.NOT_LEADER);
     }

@@ -125,6 +125,7 @@ final class Version3Forwarding {
             request.partitionId,
             request.batch,
             latestAttemptsByRun.get(run),
+            /* origin= */ null,
             /* timeoutNanos= */ Long.MAX_VALUE,
             callback));
     if (latestAttemptsByRun.size() > MAX_RUN_COUNT) {

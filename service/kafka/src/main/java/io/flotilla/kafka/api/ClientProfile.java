@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
  * What the requests of a connection reveal about its client library, and the behavior that follows
  * from it. No other class identifies clients. Confined to the event loop.
  *
- * <p>Applications change the client ID, so it is not used. kafkajs and kafka-python send no
- * software name, and are known by their request versions.
+ * <p>Applications change the client ID, so it identifies no library. kafkajs and kafka-python send
+ * no software name, and are known by their request versions.
  */
 public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
@@ -52,10 +52,10 @@ public final class ClientProfile {
    * all partitions. kafkajs splits a call by leader, and its retry skips each node that has
    * answered, so only a call with one request is safe.
    *
-   * <p>The versions are those of all clients that send Metadata 6: Kafka 2.0's, up to those of
-   * kafkajs.
+   * <p>The versions range from those of Kafka 2.0, whose Java client also sends Metadata 6, to
+   * those of kafkajs.
    */
-  public boolean needsSingleLeader(Request request) {
+  boolean needsSingleLeader(Request request) {
     short version = request.version();
     return software == Software.POSSIBLY_KAFKAJS
         && switch (request.api()) {
@@ -67,14 +67,17 @@ public final class ClientProfile {
         };
   }
 
+  /** Some releases of Sarama send Metadata 6, and these requests in much older versions. */
+  boolean canHaveSingleLeader(Request request) {
+    return software == Software.POSSIBLY_KAFKAJS && !request.api().isFlexible(request.version());
+  }
+
   /**
-   * Refines {@link #needsSingleLeader(Request)} by the first, possibly malformed, {@code batch} of
-   * a Produce request. Without a producer ID, kafkajs sends the producer epoch 0, and the other
-   * clients of version 7 send -1.
+   * Returns whether a Produce request with the first batch {@code batch} can be from kafka-python
+   * 2.0, which by default fails the records of a redirected request.
    */
-  public boolean needsSingleLeader(Request request, byte[] batch) {
-    return needsSingleLeader(request)
-        && !(request.version() == 7 && hasEpochWithoutProducerId(batch, -1));
+  boolean failsAtRedirect(Request request, byte[] batch) {
+    return !isSoftwareNamed() && request.version() == 7 && hasEpochWithoutProducerId(batch, -1);
   }
 
   /** Returns whether the possibly malformed {@code batch} is from kafkajs without idempotence. */
@@ -82,6 +85,7 @@ public final class ClientProfile {
     return hasEpochWithoutProducerId(batch, 0);
   }
 
+  /** Without a producer ID, kafkajs sends the producer epoch 0, and other clients send -1. */
   private static boolean hasEpochWithoutProducerId(byte[] batch, int producerEpoch) {
     return batch.length >= RecordBatches.HEADER_BYTES
         && RecordBatches.getProducerId(batch, 0) == RecordBatches.NO_PRODUCER_ID

@@ -11,6 +11,7 @@ import io.flotilla.kafka.protocol.Api;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +26,18 @@ import org.jspecify.annotations.Nullable;
  * leader.
  */
 public final class ConnectionPolicy implements RedirectPolicy {
+  /** How a request for a partition of another leader is served. */
+  public enum Mode {
+    REDIRECT,
+    /** The client knows no other leader. */
+    FORWARD,
+    /**
+     * The client can turn to the real leader at any time. See {@link
+     * RedirectPolicy#findSwitchingClientKey}.
+     */
+    FORWARD_UNTIL_SWITCH
+  }
+
   private final Connection connection;
   private final Backend backend;
 
@@ -33,6 +46,15 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** Confined to the node thread. Set once per request, so that all its partitions agree. */
   private boolean redirecting;
+
+  /** Confined to the node thread. */
+  private Mode mode = Mode.REDIRECT;
+
+  /**
+   * Equal for all connections of a client, and for clients with one address and client ID. Set by
+   * the first request.
+   */
+  private volatile long clientKey;
 
   /** See {@link #hasSplitCalls}. */
   private volatile boolean splitCalls;
@@ -44,6 +66,11 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** Returns whether {@code request} goes to its handler. Otherwise the connection closes. */
   public boolean admitRequest(Request request) {
+    if (clientKey == 0) {
+      clientKey =
+          ((long) connection.getRemoteHost().hashCode() << Integer.SIZE)
+              + request.getClientId().hashCode();
+    }
     if (request.api() == Api.METADATA || !request.client().profile.needsSingleLeader(request)) {
       return true;
     }
@@ -67,9 +94,32 @@ public final class ConnectionPolicy implements RedirectPolicy {
     return splitCalls;
   }
 
+  /** Selects the mode of a Fetch or ListOffsets request. */
+  Mode selectMode(Request request) {
+    ClientProfile profile = request.client().profile;
+    return profile.needsSingleLeader(request) || wasShownSingleLeader(request)
+        ? Mode.FORWARD
+        : Mode.REDIRECT;
+  }
+
+  /** Selects the mode of a Produce request by its first, possibly malformed, {@code batch}. */
+  public Mode selectMode(Request request, byte[] batch) {
+    if (!request.client().profile.failsAtRedirect(request, batch)
+        || wasShownSingleLeader(request)) {
+      return selectMode(request);
+    }
+    return isUpgradePending(backend.getView()) ? Mode.REDIRECT : Mode.FORWARD_UNTIL_SWITCH;
+  }
+
+  private boolean wasShownSingleLeader(Request request) {
+    return request.client().profile.canHaveSingleLeader(request)
+        && backend.forwardingStatus().isSingleLeaderClient(clientKey);
+  }
+
   /** Called on the node thread, at the start of each request. */
-  public PartitionService selectService(boolean forwarded) {
-    if (!forwarded) {
+  public PartitionService selectService(Mode requestMode) {
+    mode = requestMode;
+    if (mode == Mode.REDIRECT) {
       return backend.logService();
     }
     redirecting = !splitCalls && isLeaving(backend.getView());
@@ -82,6 +132,11 @@ public final class ConnectionPolicy implements RedirectPolicy {
   @Override
   public boolean shouldRedirect(int partitionId) {
     return redirecting;
+  }
+
+  @Override
+  public OptionalLong findSwitchingClientKey() {
+    return mode == Mode.FORWARD_UNTIL_SWITCH ? OptionalLong.of(clientKey) : OptionalLong.empty();
   }
 
   @Override
@@ -99,6 +154,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
     }
     splitCalls = false;
     ForwardingStatus status = backend.forwardingStatus();
+    status.recordSingleLeaderClient(clientKey);
     List<Integer> leaderIds =
         topics
             .flatMap(topic -> Arrays.stream(topic.partitionIds()).boxed())

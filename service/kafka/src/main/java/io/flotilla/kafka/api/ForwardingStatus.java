@@ -2,15 +2,23 @@ package io.flotilla.kafka.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The conditions under which this node is no good single leader for a client. Thread-safe. */
+/** What the policies of all connections of a node share. Thread-safe. */
 public final class ForwardingStatus {
   /** Outlasts a client's backoff between a failure and its Metadata request. */
   private static final long FAILURE_RETENTION_NANOS = SECONDS.toNanos(10);
 
+  private static final int MAX_CLIENT_COUNT = 16_384;
+
   private final Map<Integer, Long> failureNanosByLeader = new ConcurrentHashMap<>();
+
+  /** The clients to which this node has named a single leader, the latest last. */
+  private final SequencedSet<Long> singleLeaderClientKeys = new LinkedHashSet<>();
+
   private volatile boolean stopping;
 
   public void recordStop() {
@@ -19,6 +27,17 @@ public final class ForwardingStatus {
 
   boolean isStopping() {
     return stopping;
+  }
+
+  synchronized void recordSingleLeaderClient(long clientKey) {
+    singleLeaderClientKeys.addLast(clientKey);
+    if (singleLeaderClientKeys.size() > MAX_CLIENT_COUNT) {
+      singleLeaderClientKeys.removeFirst();
+    }
+  }
+
+  synchronized boolean isSingleLeaderClient(long clientKey) {
+    return singleLeaderClientKeys.contains(clientKey);
   }
 
   void recordUnreachableLeader(int nodeId) {

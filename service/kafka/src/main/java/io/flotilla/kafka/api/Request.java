@@ -1,5 +1,7 @@
 package io.flotilla.kafka.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
@@ -30,6 +32,8 @@ public record Request(
     ClientSession client, Api api, short version, int correlationId, ByteBuf frame) {
   private static final int MAX_RESPONSE_HEADER_BYTES = 9;
 
+  private static final int MAX_STORED_CLIENT_ID_BYTES = 255;
+
   public Connection getConnection() {
     return client.connection;
   }
@@ -49,9 +53,23 @@ public record Request(
 
   /** Called on the event loop. The result gives the service for this read, on the node thread. */
   public Supplier<PartitionService> selectReadService() {
-    boolean forwarded = client.profile.needsSingleLeader(this);
     ConnectionPolicy policy = client.policy;
-    return () -> policy.selectService(forwarded);
+    ConnectionPolicy.Mode mode = policy.selectMode(this);
+    return () -> policy.selectService(mode);
+  }
+
+  /** Reads the header field without consuming it. The parser refuses an invalid length later. */
+  public String getClientId() {
+    int availableBytes = frame.readableBytes() - Short.BYTES;
+    if (availableBytes < 0) {
+      return "";
+    }
+    int length =
+        Math.clamp(
+            frame.getShort(frame.readerIndex()),
+            0,
+            Math.min(availableBytes, MAX_STORED_CLIENT_ID_BYTES));
+    return frame.toString(frame.readerIndex() + Short.BYTES, length, UTF_8);
   }
 
   /** See {@link Authorizer#isOperatorCallAllowed}. */

@@ -1,7 +1,6 @@
 package io.flotilla.kafka.group;
 
 import static io.flotilla.kafka.group.GroupDispatcher.getErrorCode;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.GroupDescription;
@@ -16,7 +15,6 @@ import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.Request;
-import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +34,9 @@ public record GroupMemberHandlers(GroupDispatcher dispatcher) {
   private static final int FIRST_VERSION_REQUIRING_MEMBER_ID = 4;
   private static final int FIRST_VERSION_SKIPPING_ASSIGNMENT = 9;
   private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
-  private static final int MAX_STORED_CLIENT_ID_BYTES = 255;
 
   public void joinGroup(Request request) {
-    String clientId = getClientId(request.frame());
+    String clientId = request.getClientId();
     JoinGroupRequestData body = request.parseBody(JoinGroupRequestData::new);
     var join =
         new JoinRequest(
@@ -171,19 +168,5 @@ public record GroupMemberHandlers(GroupDispatcher dispatcher) {
                   .setErrorCode(getErrorCode(errors.get(index))));
     }
     return response;
-  }
-
-  /** Reads the header field without consuming it. The parser refuses an invalid length later. */
-  private static String getClientId(ByteBuf frame) {
-    int availableBytes = frame.readableBytes() - Short.BYTES;
-    if (availableBytes < 0) {
-      return "";
-    }
-    int length =
-        Math.clamp(
-            frame.getShort(frame.readerIndex()),
-            0,
-            Math.min(availableBytes, MAX_STORED_CLIENT_ID_BYTES));
-    return frame.toString(frame.readerIndex() + Short.BYTES, length, UTF_8);
   }
 }

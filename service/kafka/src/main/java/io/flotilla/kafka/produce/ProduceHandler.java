@@ -59,7 +59,7 @@ public final class ProduceHandler implements ApiHandler {
     int frameBytes = request.frame().readableBytes();
     var operation = new ProduceOperation(request, backend, recordParser, errors);
     ProduceCodec.parseRequest(request.openBody(), operation);
-    operation.selectForwarding(request);
+    operation.selectMode(request);
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
         operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);

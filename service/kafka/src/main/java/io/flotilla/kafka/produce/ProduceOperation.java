@@ -4,6 +4,7 @@ import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ClientSession;
+import io.flotilla.kafka.api.ConnectionPolicy;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.network.ConnectionGroup;
 import io.flotilla.kafka.network.PipelinedResponse;
@@ -27,7 +28,7 @@ final class ProduceOperation extends PipelinedResponse {
   int timeoutMillis;
   boolean transactional;
 
-  private boolean forwarding;
+  private ConnectionPolicy.Mode mode = ConnectionPolicy.Mode.REDIRECT;
 
   private final long arrivalNanos = System.nanoTime();
   private final Backend backend;
@@ -61,10 +62,11 @@ final class ProduceOperation extends PipelinedResponse {
   }
 
   /** Called once the appends of {@code request} are parsed, and before their validation. */
-  void selectForwarding(Request request) {
-    forwarding =
-        !appends.isEmpty() && client.profile.needsSingleLeader(request, appends.getFirst().batch);
-    if (forwarding) {
+  void selectMode(Request request) {
+    if (!appends.isEmpty()) {
+      mode = client.policy.selectMode(request, appends.getFirst().batch);
+    }
+    if (mode != ConnectionPolicy.Mode.REDIRECT) {
       errors.recordRequest(appends);
       // A disconnection would leave outcomes unknown, so a stopping node waits for the client to
       // leave.
@@ -76,7 +78,7 @@ final class ProduceOperation extends PipelinedResponse {
   void submitAppends() {
     // Callbacks can run inside append(), so the loop itself counts as pending.
     pendingAppendCount = 1;
-    PartitionService service = client.policy.selectService(forwarding);
+    PartitionService service = client.policy.selectService(mode);
     for (int i = 0; i < appends.size(); i++) {
       PartitionAppend append = appends.get(i);
       if (!append.hasError()) {
@@ -114,7 +116,7 @@ final class ProduceOperation extends PipelinedResponse {
     for (int i = 0; i < appends.size(); i++) {
       errors.adaptError(
           appends.get(i),
-          /* deferringRefusals= */ !transactional && !forwarding,
+          /* deferringRefusals= */ !transactional && mode == ConnectionPolicy.Mode.REDIRECT,
           arrivalNanos,
           nowNanos);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -233,6 +235,48 @@ final class ForwardingScenarioTest extends ScenarioBase {
     assertThat(results.values()).allMatch(CompletableFuture::isDone);
     assertAppendsSucceed();
     client.appendBatch(batch);
+  }
+
+  @Test
+  void forwardedAppendIsRefusedAfterItsClientHasSwitched() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), SOURCE).getFirst();
+    SimulatedNode successor =
+        cluster.listVoters(SOURCE).stream()
+            .filter(voter -> voter != node)
+            .findFirst()
+            .orElseThrow();
+    cluster.transferLeadership(SOURCE, successor);
+    assertThat(cluster.waitForResult(sendAsSwitchingClient(other, node, 1)).baseOffset()).isZero();
+    frames.dropFrames(frame -> frame.hasEndpoint("forward-appends"));
+    CompletableFuture<AppendResult> overtaken = sendAsSwitchingClient(other, node, 1);
+    CompletableFuture<AppendResult> unrelated = sendAsSwitchingClient(other, node, 2);
+
+    assertThat(cluster.waitForResult(sendAsSwitchingClient(other, successor, 1)).error())
+        .isEqualTo(LogError.NONE);
+    frames.stopDropping();
+
+    assertThat(cluster.waitForResult(overtaken).error()).isEqualTo(LogError.FENCED_LEADER_EPOCH);
+    assertThat(cluster.waitForResult(unrelated).error()).isEqualTo(LogError.NONE);
+  }
+
+  private static CompletableFuture<AppendResult> sendAsSwitchingClient(
+      ScenarioClient partition, SimulatedNode target, long clientKey) {
+    var policy =
+        new RedirectPolicy() {
+          @Override
+          public boolean shouldRedirect(int partitionId) {
+            return false;
+          }
+
+          @Override
+          public OptionalLong findSwitchingClientKey() {
+            return OptionalLong.of(clientKey);
+          }
+        };
+    return partition.sendAppend(
+        target,
+        target.findNode().getLogService().createForwardingService(policy)::append,
+        partition.createFillerBatch());
   }
 
   private void openSessionWithDestination() {
