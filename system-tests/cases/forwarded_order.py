@@ -8,7 +8,7 @@ import time
 from harness import wire
 from harness.drivers import start_kafkajs, start_python
 from harness.packet_delay import delay_packets
-from harness.promise import check_equal, mark_ci, mark_slow
+from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_slow
 from harness.support import log_event, wait_until
 
 
@@ -48,12 +48,32 @@ def test_order_at_metadata_refresh(cluster):
     check_equal(inversions, [])
 
 
-@mark_ci
-def test_move_fails_no_record_without_retries(cluster):
+def check_no_record_fails(cluster, move_count):
     """All settings are defaults. The control moves nothing."""
-    numbers = produce_across_moves(cluster, 4, 1, {})
+    numbers = produce_across_moves(cluster, 4, move_count, {})
     check_equal(sorted(set(range(numbers[-1])) - set(numbers)), [])
     check_equal(f"ordered={numbers == sorted(set(numbers))}", "ordered=True")
+
+
+@mark_ci
+def test_move_fails_no_record_without_retries(cluster):
+    check_no_record_fails(cluster, 1)
+
+
+@mark_expected_failure
+def test_second_move_fails_no_record(cluster):
+    """The client has not refreshed its metadata when the partition moves to a third leader."""
+    cluster.initialize(3, 3)
+    cluster.create_topic("auth", 3)
+    cluster.wait_for_distinct_leaders()
+    arguments = "pipelining_producer.py", cluster.get_bootstrap(), "{}"
+    producer = start_python(*arguments, interpreter="/usr/bin/python3")
+    wait_until("the producer appends", lambda: cluster.count_records("auth") > 500, 30)
+    group_ids = sorted({1, 2, 3} - {cluster.list_partitions("auth")[0]["group"]})
+    for group_id in group_ids[: 1 if cluster.is_control else 2]:
+        cluster.run_command(f"move auth:0 --to-group {group_id} --wait")
+        time.sleep(2)
+    check_equal(set(producer.read_remaining_lines(60)), {"ok"})
 
 
 def check_kafkajs_duplicates(cluster, command):
