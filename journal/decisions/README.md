@@ -57,6 +57,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 ## Backups, old disks and recovery
 
+- [Back up partitions, not directories](backup-and-restore.md)
 - [Recovering a group that has lost its majority](group-recovery.md)
 - [Outdated disks](outdated-disks.md)
 - [Restored copies and changed addresses](restored-copies.md)

@@ -213,3 +213,28 @@ def test_retention_between_backups(cluster):
     replace_cluster(cluster, 1, 1)
     restore_backup(cluster)
     check_equal((list_bounds(cluster), read_records(cluster, [0]) == records), (bounds, True))
+
+
+@mark_slow
+def test_recovery_between_backups(cluster):
+    """The first backup has records that the recovery loses."""
+    partition = cluster.create_separate_partition()
+    RecordingProducer(cluster, "auth", [partition]).append_records(100)
+    cluster.stop_nodes([4])
+    RecordingProducer(cluster, "auth", [partition]).append_records(100)
+    records = read_records(cluster, [partition])
+    create_backup(cluster)
+    cluster.kill_nodes([5, 6])
+    cluster.start_nodes([4])
+    wait_until("group 2 has no leader", lambda: not cluster.get_group(2)["leader"], 60)
+    cluster.recover_group(2)
+    create_backup(cluster)
+    cluster.run_command("partition resume --all")
+    create_backup(cluster)
+    RecordingProducer(cluster, "auth", [partition]).append_records(150)
+    create_backup(cluster)
+    bounds, records = list_bounds(cluster), records | read_records(cluster, [partition])
+    replace_cluster(cluster, 3, 1)
+    restore_backup(cluster)
+    check_equal((len(records), list_bounds(cluster)), (350, bounds))
+    check_equal(read_records(cluster, [partition]) == records, True)

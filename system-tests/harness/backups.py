@@ -47,5 +47,5 @@ def start_paused_backup(cluster, directory_name="partial-objects"):
 
 def finish_command(process):
     process.send_signal(signal.SIGCONT)
-    _, errors = process.communicate(timeout=180)
-    check_promise(process.returncode == 0, "success", errors)
+    outputs = process.communicate(timeout=180)
+    check_promise(process.returncode == 0, "success", f"exit_status={process.returncode} {outputs}")

@@ -1,0 +1,3 @@
+# Bugs examined for release 0.4
+
+- [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
