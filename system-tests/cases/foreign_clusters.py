@@ -8,7 +8,7 @@ from harness.file_systems import copy_directory
 from harness.host_names import NameService
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure
-from harness.support import check_condition, wait_until
+from harness.support import check_condition, poll_until, wait_until
 
 FOREIGN_ID = 9
 INIT_COMMAND = "init --groups 1 --expected-nodes 1 --replication-factor 1"
@@ -120,7 +120,6 @@ def test_stock_client_at_reused_address(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_copy_with_original_seeds(cluster):
     """A copy of the stopped node 3 keeps its --join, and in a control run joins only itself."""
     cluster.initialize(3, 1)
@@ -131,10 +130,17 @@ def test_copy_with_original_seeds(cluster):
     copy.flags["node-id"] = 3
     if cluster.is_control:
         copy.flags["join"] = copy.get_address("peer")
-    cluster.start_nodes([FOREIGN_ID])
-    time.sleep(5)
+    for _ in range(2):
+        cluster.kill_nodes([FOREIGN_ID])
+        cluster.start_node(FOREIGN_ID)
+        poll_until(lambda: FOREIGN_ID in cluster.list_exited_ids(), 15)
     cluster.try_command("append auth", "test\n", timeout_seconds=15, node_ids=[FOREIGN_ID])
     check_equal(f"original_count={cluster.count_records('auth', [1, 2])}", "original_count=0")
+    if not cluster.is_control:
+        (copy.directory / "state" / "moved").touch()
+        cluster.start_nodes([FOREIGN_ID])
+        check_equal(list(wire.append_values(cluster, 0, [b"moved"], 40, [FOREIGN_ID, 1, 2])), [0])
+        check_equal(bool(poll_until(cluster.is_healthy, 30)), True)
 
 
 @mark_ci

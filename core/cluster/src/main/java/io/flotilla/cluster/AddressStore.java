@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class AddressStore {
   static final String ISOLATION_PATH = "isolation";
 
+  /** With this file in a new state directory, the operator states that the node is no copy. */
+  static final String MOVE_CONFIRMATION_PATH = "moved";
+
   private record LocalAddress(String peerAddress) {}
 
   private record Isolation(List<String> allowedAddresses, @Since(3) long copyId) {}

@@ -51,6 +51,7 @@ final class IdentityStore {
   private final IoExecutor executor;
   private long clusterId;
   private long directoryId;
+  private boolean stateFileMissing;
 
   /** 0 before the first join, and at version 1. */
   private int formatVersion;
@@ -181,7 +182,20 @@ final class IdentityStore {
     }
     if (state.clusterId != clusterId) {
       initState = InitAcceptor.State.INITIAL;
+      stateFileMissing = true;
+    }
+  }
+
+  /** Returns whether the state directory has never been used with this data directory. */
+  boolean isStateFileMissing() {
+    return stateFileMissing;
+  }
+
+  /** Blocks. */
+  void createMissingStateFile() throws IOException {
+    if (stateFileMissing) {
       stateFile.write(clusterId, STATE_CODEC.encode(new StateIdentity(nodeId, initState)));
+      stateFileMissing = false;
     }
   }
 
