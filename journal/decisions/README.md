@@ -12,8 +12,10 @@ Each entry has the problem, the options with their measurements, and what failed
 - [In-sync replicas and lost leaders in Metadata](metadata-health.md)
 - [Metrics, the status page and the archive](monitoring-and-packaging.md)
 - [Peer transport](peer-transport.md)
+- [A repeated or delayed request undoes nothing](repeated-admin-requests.md)
 - [Distributing routes and the topology](route-distribution.md)
 - [A new group gets its partitions in waves](slow-start.md)
+- [A catalog that has lost entries stops instead of merging](stopped-catalog.md)
 - [Reports that were wrong or revealed too much](true-status.md)
 - [Placement keeps its zone spread](zone-spread.md)
 
@@ -69,6 +71,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 ## Security
 
+- [Certificates end with their user, or by revocation](revoked-certificates.md)
 - [Security](security.md)
 
 ## Tests and documents

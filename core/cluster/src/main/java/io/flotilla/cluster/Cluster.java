@@ -105,7 +105,8 @@ public final class Cluster {
     AddressStore addresses =
         AddressStore.recover(
             options, topologies.getTopology(), runtime.getDataDisk(), fileExecutor);
-    if (addresses.findPreviousAddress() == null || runtime.getStateDisk().exists(AddressStore.MOVE_CONFIRMATION_PATH)) {
+    if (addresses.findPreviousAddress() == null
+        || runtime.getStateDisk().exists(AddressStore.MOVE_CONFIRMATION_PATH)) {
       identity.createMissingStateFile();
     }
     return new Cluster(context, identity, topologies, addresses);

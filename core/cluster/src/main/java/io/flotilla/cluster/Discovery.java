@@ -414,11 +414,14 @@ final class Discovery {
         mayProbe ? DUPLICATE_PROBE_COUNT : 0,
         () -> {
           if (identity.isStateFileMissing()
-              && (allowedAddresses.isEmpty() || allowedAddresses.contains(addresses.findPreviousAddress()))) {
-            fail("--data-directory was last used at %s, and --state-directory is new, so it can be a copy, but --join leads to the original cluster. To run a copy, list only nodes of the copy. To move the node, move its state directory too, or create the file '%s' in the new one."
-                    .formatted(addresses.findPreviousAddress(), AddressStore.MOVE_CONFIRMATION_PATH));
-return;
-}
+              && (allowedAddresses.isEmpty()
+                  || allowedAddresses.contains(addresses.findPreviousAddress()))) {
+            fail(
+                "--data-directory was last used at %s, and --state-directory is new, so it can be a copy, but --join leads to the original cluster. To run a copy, list only nodes of the copy. To move the node, move its state directory too, or create the file '%s' in the new one."
+                    .formatted(
+                        addresses.findPreviousAddress(), AddressStore.MOVE_CONFIRMATION_PATH));
+            return;
+          }
           addresses.recordJoin(allowedAddresses, copyId);
           identity.saveBootstrapRecord(bootstrapRecord, onDurable);
         });
