@@ -38,12 +38,14 @@ public final class FileDisk implements Disk, Closeable {
   private final Path root;
   private final FileStore fileStore;
   private final FileChannel lockChannel;
+private final FileSystemSyncer syncer;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
-  private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) {
+  private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) throws IOException {
     this.root = root;
     this.fileStore = fileStore;
     this.lockChannel = lockChannel;
+syncer = new FileSystemSyncer(root);
   }
 
   /**
@@ -100,9 +102,9 @@ public final class FileDisk implements Disk, Closeable {
   /** One syncfs writes each metadata block once, and flushes the device's cache once. */
   @Override
   public void syncFiles(String directory, List<String> names) throws IOException {
-    boolean usesSyncfs = names.size() >= MIN_SYNCFS_FILE_COUNT;
+    boolean usesSyncfs = names.size() >= MIN_SYNCFS_FILE_COUNT && Files.getAttribute(root.resolve(directory), "unix:dev").equals(Files.getAttribute(root, "unix:dev"));
     if (usesSyncfs) {
-      Libc.syncFileSystem(root.resolve(directory));
+      syncer.syncFileSystem();
     }
     // After a syncfs these have nothing to write, and only report its errors.
     if (!usesSyncfs || !reportsSyncfsErrors(System.getProperty("os.version", ""))) {
@@ -198,7 +200,7 @@ public final class FileDisk implements Disk, Closeable {
   /** Closes the files that are still open, and releases the lock. */
   @Override
   public void close() throws IOException {
-    try (lockChannel) {
+    try (lockChannel; syncer) {
       for (DiskFile file : openFiles) {
         file.close();
       }

@@ -70,10 +70,12 @@ final class Libc {
 
   private Libc() {}
 
-  /** Syncs the whole file system that contains {@code path}. */
-  static void syncFileSystem(Path path) throws IOException {
-    callWithFile(
-        path, O_RDONLY, "sync", (state, descriptor) -> (int) SYNCFS.invokeExact(state, descriptor));
+  /** Syncs the whole file system that contains {@code path}, which is open as {@code descriptor}. */
+  static void syncFileSystem(Path path, int descriptor) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+      callFunction(path, "sync", state, () -> (int) SYNCFS.invokeExact(state, descriptor));
+    }
   }
 
   static void allocateRange(Path path, long position, long lengthBytes) throws IOException {

@@ -1,5 +1,6 @@
 package io.flotilla.server.disk;
 
+import java.io.File;
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -55,8 +56,25 @@ class FileDiskTest {
     }
   }
 
+  /** Only a descriptor that precedes a writeback error is certain to report it. */
   @Test
-  void gradualRemovalKeepsContentsOfOtherHardLink() throws IOException {
+  void holdsOneDescriptorForSyncfsUntilClose() throws IOException {
+    assertThat(countRootDescriptors()).isOne();
+    disk.close();
+    assertThat(countRootDescriptors()).isZero();
+  }
+
+  private int countRootDescriptors() throws IOException {
+    int count = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      if (descriptor.getCanonicalFile().toPath().equals(root.toRealPath())) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  @Test void gradualRemovalKeepsContentsOfOtherHardLink() throws IOException {
     byte[] contents = createContents(5_000_000);
     Path backup =
         Files.createLink(
