@@ -1,5 +1,6 @@
 package io.flotilla.node;
 
+import io.flotilla.node.replica.SetAsideRetention;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -60,7 +61,10 @@ public final class Node {
   /** After the last leadership has left, held requests get this long for their redirects. */
   private static final long SHUTDOWN_REDIRECT_NANOS = MILLISECONDS.toNanos(100);
 
-  private final NodeContext context;
+  /** The retention intervals between two checks of the set-aside files. */
+private static final int SET_ASIDE_INTERVAL_COUNT = 24;
+
+private final NodeContext context;
   private final Cluster cluster;
   private final ReplicaHost host;
   private final PartitionRouter router;
@@ -206,7 +210,8 @@ public final class Node {
     QuarantinedReplicas quarantinedReplicas =
         QuarantinedReplicas.readReplicas(context, host, storage);
     new RebuildMonitor(context, host, cluster, getTopicService(), quarantinedReplicas).start();
-    ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
+    new SetAsideRetention(context.getRuntime(), cluster, getTopicService(), context.getAgeClock(), SET_ASIDE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos(), host::hasRetainedSegments).scheduleCheck();
+ ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
     cluster.start(
         new Cluster.Listener() {
           @Override

@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.storage.wal.WalPurger;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Topology;
@@ -45,6 +46,7 @@ final class Checkpointer {
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
   private final Map<Integer, Set<SegmentId>> pinnedIdsByGroup = new LinkedHashMap<>();
   private final CheckpointSchedule schedule;
+private final WalPurger purger;
   private Registry registry;
   private int pendingCheckpointCount;
   private boolean roundEscalated;
@@ -57,6 +59,9 @@ final class Checkpointer {
     this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
     schedule = new CheckpointSchedule(context, log.getWal().getRetainedBytes());
+purger = log.getWal().createPurger(context.getTuning().checkpointIntervalNanos(), log::writePadding);
+// The previous process can have ended between a deletion and its purge.
+if (log.getWal().getDurableSequence() > 0) { purger.requestPurge(log.getWal().getNextSequence()); }
   }
 
   void trackReplica(Replica replica, Manifest manifest) {
@@ -220,11 +225,18 @@ final class Checkpointer {
     }
     if (sweepNeeded) {
       sweepNeeded = false;
-      if (context.isReserveExhausted()) {
-        context.getStore().deleteUrgently(listUnreferencedSegments());
-      } else {
-        context.getStore().delete(listUnreferencedSegments());
-      }
+      deleteSegments(listUnreferencedSegments());
+    }
+  }
+
+  private void deleteSegments(List<SegmentId> ids) {
+    if (context.isReserveExhausted()) {
+      context.getStore().deleteUrgently(ids);
+    } else {
+      context.getStore().delete(ids);
+    }
+    if (!ids.isEmpty()) {
+      purger.requestPurge(log.getWal().getNextSequence());
     }
   }
 

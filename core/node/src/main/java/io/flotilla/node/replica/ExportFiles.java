@@ -1,5 +1,7 @@
 package io.flotilla.node.replica;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import io.flotilla.cluster.protocol.NodeReport.DivergedReplica;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;
@@ -71,6 +73,25 @@ final class ExportFiles {
       }
     }
     return exports;
+  }
+
+  /** Returns the partition IDs of each file of the complete exports, by its path. */
+  Map<String, List<Integer>> listRecordFiles() throws IOException {
+    Map<String, List<Integer>> partitionIds = new LinkedHashMap<>();
+    for (DivergedReplica replica : listExports()) {
+      String path = replica.directory() + COMPLETE_FILE;
+      if (new AtomicFile(disk, path, FORMAT).read() instanceof AtomicFile.Present present) {
+        List<Integer> exportedIds = new ArrayList<>();
+        for (LogFile logFile : CODEC.decode(present.contents()).logFiles) {
+          exportedIds.add(logFile.segmentId.partitionId());
+          if (disk.exists(logFile.getPath())) {
+            partitionIds.put(logFile.getPath(), List.of(logFile.segmentId.partitionId()));
+          }
+        }
+        partitionIds.put(path, exportedIds.stream().distinct().toList());
+      }
+    }
+    return partitionIds;
   }
 
   boolean isExportComplete(String directory) throws IOException {

@@ -186,7 +186,10 @@ public final class ReplicaHost {
     return diskVerifier;
   }
 
-  public DivergedReplicas getDivergedReplicas() {
+  /** Returns whether the node keeps the segments of a discarded replica for a recovery. */
+public boolean hasRetainedSegments() { return !checkpointer.getRegistry().retainedSegments().isEmpty(); }
+
+public DivergedReplicas getDivergedReplicas() {
     return divergedReplicas;
   }
 

@@ -47,6 +47,12 @@ final class SharedLog {
     wal.append(bytes);
   }
 
+  /** Writes a record that names no replica, so that a replay ignores it. */
+  public void writePadding() {
+    appendRecord(new WalRecord.Commit(-1, 0));
+    wal.flush();
+  }
+
   /** Runs {@code callback}, possibly at once, when all records appended so far are durable. */
   void awaitDurable(Runnable callback) {
     // On a node whose replicas are all frozen or deleted, nothing else flushes the WAL.

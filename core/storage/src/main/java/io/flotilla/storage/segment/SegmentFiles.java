@@ -30,7 +30,7 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   private static final FileFormat FORMAT = FileFormat.create("FLSG", 1);
 
-  private static final String SURPLUS_SUFFIX = ".surplus";
+  static final String SURPLUS_SUFFIX = ".surplus";
   private static final Pattern NAME_PATTERN =
       Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\d{1,18})\\" + SUFFIX);
   private static final int COPY_BYTES = 1 << 20;

@@ -26,6 +26,7 @@ final class BatchWriter {
   private long durablePosition;
 
   private long nextSequence;
+private boolean rollRequested;
 
   BatchWriter(ByteBuffer buffer, SpareFile firstFile, long nextSequence) {
     this.buffer = buffer;
@@ -43,12 +44,27 @@ final class BatchWriter {
     spareFiles.add(file);
   }
 
+  /** Closes the spare files with {@code numbers} that are still unused, and returns their numbers. */
+  List<Long> removeSpareFiles(List<Long> numbers) throws IOException {
+    List<SpareFile> removedFiles = spareFiles.stream().filter(file -> numbers.contains(file.number())).toList();
+    for (SpareFile file : removedFiles) {
+      spareFiles.remove(file);
+      file.file().close();
+    }
+    return removedFiles.stream().map(SpareFile::number).toList();
+  }
+
+  /** Makes the next batch the first one of its file, as soon as there is a spare file. */
+  void requestRoll() {
+    rollRequested = durablePosition > 0;
+  }
+
   /** Makes {@code records} durable, and returns the new extent of the file that holds them. */
   UsedFile writeBatch(WalIdentity identity, List<byte[]> records, int payloadBytes)
       throws IOException {
     position = durablePosition;
     buffer.clear();
-    rollIfFull(BatchHeader.getBatchBytes(payloadBytes));
+    rollIfDue(BatchHeader.getBatchBytes(payloadBytes));
     byte[] header =
         new BatchHeader(
                 identity.clusterId(),
@@ -75,13 +91,14 @@ final class BatchWriter {
   }
 
   /** Without a spare file the current one grows, which is slower but never waits. */
-  private void rollIfFull(long batchBytes) throws IOException {
-    if (position > 0 && position + batchBytes > currentFile.sizeBytes() && !spareFiles.isEmpty()) {
+  private void rollIfDue(long batchBytes) throws IOException {
+    if (position > 0 && (rollRequested || position + batchBytes > currentFile.sizeBytes()) && !spareFiles.isEmpty()) {
       currentFile.file().close();
       currentFile = spareFiles.remove();
       fileFirstSequence = nextSequence;
       position = 0;
       durablePosition = 0;
+rollRequested = false;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.flotilla.storage.wal;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.file.Blocks;
@@ -31,6 +33,9 @@ final class FilePool {
   /** Includes the files that the executor is still preparing. */
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
 
+  /** By number of a recycled file, the first record of its former content. */
+  private final Map<Long, Long> residueSequences = new HashMap<>();
+
   private long nextFileNumber;
   private long retainedBytes;
   private long lastRollNanos;
@@ -54,7 +59,9 @@ final class FilePool {
     usedFiles.addAll(recoveredFiles);
     retainedBytes = recoveredFiles.stream().mapToLong(UsedFile::endPosition).sum();
     spareFiles.forEach(file -> spares.add(new Spare(file.number(), file.sizeBytes())));
-    nextFileNumber = spareFiles.getLast().number() + 1;
+    spareFiles.forEach(file -> residueSequences.put(file.number(), 0L));
+recoveredFiles.forEach(file -> residueSequences.put(file.number(), 0L));
+nextFileNumber = spareFiles.getLast().number() + 1;
     allocateSpares(0);
   }
 
@@ -99,16 +106,54 @@ final class FilePool {
     }
   }
 
+  long getLastRollNanos() {
+    return lastRollNanos;
+  }
+
+  boolean isPreparingSpares() {
+    return !preparer.isIdle();
+  }
+
+  /** Returns whether any file can have bytes of a record below {@code sequence}. */
+  boolean hasBytesBelow(long sequence) {
+    return usedFiles.stream().anyMatch(file -> hasBytesBelow(file, sequence)) || !listSparesBelow(sequence).isEmpty();
+  }
+
+  private boolean hasBytesBelow(UsedFile file, long sequence) {
+    return residueSequences.getOrDefault(file.number(), file.firstSequence()) < sequence;
+  }
+
+  boolean hasLastFileBelow(long sequence) {
+    return !usedFiles.isEmpty() && hasBytesBelow(usedFiles.getLast(), sequence);
+  }
+
+  List<Long> listSparesBelow(long sequence) {
+    return spares.stream().map(Spare::number).filter(number -> residueSequences.getOrDefault(number, sequence) < sequence).toList();
+  }
+
+  /** Replaces spare files that the writer has given up by new ones. */
+  void replaceSpares(List<Long> numbers) {
+    spares.removeIf(spare -> numbers.contains(spare.number));
+    for (long number : numbers) {
+      residueSequences.remove(number);
+      IoActions.submitAction(executor, () -> directory.deleteFile(number));
+    }
+    allocateSpares(0);
+  }
+
   /** Keeps up to twice the released bytes as spares, since the next interval needs as many. */
   private void recycleFiles(List<UsedFile> releasedFiles) {
     long releasedBytes = releasedFiles.stream().mapToLong(UsedFile::sizeBytes).sum();
     long maxSpareBytes = Math.min(options.maxSpareBytes(), 2 * releasedBytes);
     long spareBytes = spares.stream().mapToLong(Spare::sizeBytes).sum();
     for (UsedFile file : releasedFiles) {
+// Otherwise the content after the last batch could outlast any number of uses.
+boolean hasResidue = residueSequences.remove(file.number()) != null;
       if (spareBytes < maxSpareBytes || spares.size() <= MIN_SPARE_COUNT) {
         spareBytes += file.sizeBytes();
         long number = addSpare(file.sizeBytes());
-        preparer.recycleFile(file.number(), number);
+        residueSequences.put(number, file.firstSequence());
+preparer.recycleFile(file.number(), number, hasResidue ? file.endPosition() : Long.MAX_VALUE);
       } else {
         IoActions.submitAction(executor, () -> directory.deleteFile(file.number()));
       }

@@ -12,6 +12,11 @@ public final class ReplacedLog {
 
   private ReplacedLog() {}
 
+  /** Deletes the files of all replaced logs. Blocks. */
+  public static void deleteLogs(Disk disk) throws IOException {
+    WalDirectory.deleteReplacedLogs(disk);
+  }
+
   /**
    * Replays the log of {@code directoryId} up to its end or its first damaged batch. Replays
    * nothing if that log is missing or no longer has {@code firstSequence}. Blocks.

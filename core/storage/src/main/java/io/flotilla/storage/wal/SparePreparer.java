@@ -50,11 +50,19 @@ final class SparePreparer {
                 spare -> writeStep(spare, 0, pauseNanos)));
   }
 
-  void recycleFile(long oldFileNumber, long newFileNumber) {
-    addRequest(
-        () ->
-            executor.submit(
-                () -> directory.recycleFile(oldFileNumber, newFileNumber), this::finishRequest));
+  void recycleFile(long oldFileNumber, long newFileNumber, long zeroedFromPosition) {
+    addRequest(() -> executor.submit(() -> directory.recycleFile(oldFileNumber, newFileNumber),
+        spare -> {
+          if (zeroedFromPosition < spare.sizeBytes()) {
+            writeStep(spare, zeroedFromPosition, /* pauseNanos= */ 0);
+          } else {
+            finishRequest(spare);
+          }
+        }));
+  }
+
+  boolean isIdle() {
+    return requests.isEmpty();
   }
 
   private void addRequest(Runnable request) {

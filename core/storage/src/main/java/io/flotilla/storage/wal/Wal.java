@@ -62,7 +62,8 @@ public final class Wal {
   private long nextSequence;
   private long flushedSequence;
   private long durableSequence;
-  private long pendingBytes;
+  private long releasedSequence;
+private long pendingBytes;
   private long commitStartNanos;
   private long lastCommitNanos;
   private long averageLatencyNanos;
@@ -192,7 +193,18 @@ public final class Wal {
 
   /** Declares that recovery no longer needs the records below {@code sequence}. */
   public void release(long sequence) {
+    releasedSequence = sequence;
     filePool.releaseFiles(identity, sequence);
+  }
+
+  /**
+   * Returns the purger of this log. Called once.
+   *
+   * @param releaseIntervalNanos the longest usual time between two calls of {@link #release}
+   * @param paddingWriter appends and flushes a record without effect
+   */
+  public WalPurger createPurger(long releaseIntervalNanos, Runnable paddingWriter) {
+    return new WalPurger(scheduler, filePool, writer, writeExecutor, releaseIntervalNanos, paddingWriter);
   }
 
   /** Declares the data directory current after a start at which the marker did not match. */
@@ -301,6 +313,8 @@ public final class Wal {
             : (latencyNanos - averageLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
     commitStartNanos = lastCommitNanos;
     filePool.updateFile(commit.file());
+// A release has kept the file that was the last one then.
+if (commit.file().firstSequence() == releasedSequence) { filePool.releaseFiles(identity, releasedSequence); }
     durableListener.accept(durableSequence);
   }
 

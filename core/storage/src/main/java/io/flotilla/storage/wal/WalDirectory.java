@@ -54,6 +54,14 @@ final class WalDirectory {
         .toList();
   }
 
+  static void deleteReplacedLogs(Disk disk) throws IOException {
+    for (String name : disk.list(DIRECTORY)) {
+      if (name.contains(REPLACED_INFIX)) {
+        GradualRemoval.deleteFile(disk, DIRECTORY + "/" + name);
+      }
+    }
+  }
+
   static String getPath(long fileNumber) {
     return String.format(Locale.ROOT, "%s/%018d%s", DIRECTORY, fileNumber, FILE_SUFFIX);
   }

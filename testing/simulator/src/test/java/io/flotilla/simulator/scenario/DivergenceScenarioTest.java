@@ -175,6 +175,38 @@ class DivergenceScenarioTest {
     assertExportWaitsForSpace();
   }
 
+  @Test
+  void exportIsDeletedWithItsTopic() {
+    exportLostAppends();
+
+    cluster.deleteTopic(TOPIC_NAME);
+
+    cluster.runFor(ofSeconds(30));
+    assertThat(listKeptFiles("")).isEmpty();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void exportExpiresAtAgeLimitAlsoAcrossRestart() throws IOException {
+    exportLostAppends();
+    cluster.executeAdminRequest(new AdminRequest.AlterTopic(TOPIC_NAME, 200_000L, null), AdminResponse.TopicDescription.class);
+    cluster.runFor(ofSeconds(150));
+    assertThat(readKeptChecksums()).containsSequence(lostChecksums);
+
+    cluster.restartAfterPowerLoss(List.of(intactNode));
+
+    cluster.runFor(ofSeconds(150));
+    assertThat(listKeptFiles("")).isEmpty();
+  }
+
+  private void exportLostAppends() {
+    cluster.isolateNode(intactNode);
+    restoreMajority();
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(30));
+    assertThat(listKeptFiles(".log")).isNotEmpty();
+  }
+
   private void assertExportWaitsForSpace() throws IOException {
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       cluster.runFor(CHECKPOINT_DURATION);

@@ -161,6 +161,11 @@ final class ScenarioCluster {
         .toList();
   }
 
+  void deleteTopic(String name) {
+    Topic topic = getNode(1).findNode().getClusterView().getTopics().get(name);
+    executeAdminRequest(new AdminRequest.DeleteTopic(name, topic.topicId()), AdminResponse.TopicDeleted.class);
+  }
+
   void setRetentionBytes(String topicName, long maxBytes) {
     executeAdminRequest(
         new AdminRequest.AlterTopic(topicName, null, maxBytes),
