@@ -25,6 +25,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Single damaged files, an allocated reserve, and unusual file systems](damaged-files-and-disk-reserve.md)
 - [The Raft log is read from memory only](log-tail-in-memory.md)
 - [Segments after lost writes, and full disks](lost-writes-and-full-disks.md)
+- [Deleted records leave the WAL and the set-aside files](removal-of-deleted-records.md)
 - [Limits on the elements of a request](request-limits.md)
 - [Segments are named by partition and base offset, and shared by a node's replicas](segment-identity.md)
 - [Segment store](segment-store.md)
@@ -68,6 +69,7 @@ Each entry has the problem, the options with their measurements, and what failed
 ## Upgrades and formats
 
 - [Formats that can change](formats.md)
+- [Formats 1 and 2 upgrade after a full stop](full-stop-for-early-formats.md)
 
 ## Security
 

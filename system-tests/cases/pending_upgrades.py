@@ -143,7 +143,6 @@ def test_return_of_group_majority(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_return_of_catalog_majority(cluster):
     check_return_of_lost_majority(cluster, 3, "catalog", 1)
 

@@ -1,6 +1,5 @@
 package io.flotilla.node;
 
-import io.flotilla.node.replica.SetAsideRetention;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -41,6 +40,7 @@ import io.flotilla.node.replica.RecoveredStorage;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.node.replica.ReplicaRecovery;
+import io.flotilla.node.replica.SetAsideRetention;
 import io.flotilla.node.retention.SegmentTrimmer;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.reserve.ReservingRuntime;
@@ -62,9 +62,9 @@ public final class Node {
   private static final long SHUTDOWN_REDIRECT_NANOS = MILLISECONDS.toNanos(100);
 
   /** The retention intervals between two checks of the set-aside files. */
-private static final int SET_ASIDE_INTERVAL_COUNT = 24;
+  private static final int SET_ASIDE_INTERVAL_COUNT = 24;
 
-private final NodeContext context;
+  private final NodeContext context;
   private final Cluster cluster;
   private final ReplicaHost host;
   private final PartitionRouter router;
@@ -210,8 +210,15 @@ private final NodeContext context;
     QuarantinedReplicas quarantinedReplicas =
         QuarantinedReplicas.readReplicas(context, host, storage);
     new RebuildMonitor(context, host, cluster, getTopicService(), quarantinedReplicas).start();
-    new SetAsideRetention(context.getRuntime(), cluster, getTopicService(), context.getAgeClock(), SET_ASIDE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos(), host::hasRetainedSegments).scheduleCheck();
- ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
+    new SetAsideRetention(
+            context.getRuntime(),
+            cluster,
+            getTopicService(),
+            context.getAgeClock(),
+            SET_ASIDE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos(),
+            host::hasRetainedSegments)
+        .scheduleCheck();
+    ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
     cluster.start(
         new Cluster.Listener() {
           @Override

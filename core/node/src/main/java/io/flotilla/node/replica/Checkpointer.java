@@ -1,6 +1,5 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.storage.wal.WalPurger;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Topology;
@@ -10,6 +9,7 @@ import io.flotilla.node.replica.SegmentReferences.Capture;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.wal.WalPurger;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,7 +46,7 @@ final class Checkpointer {
   private final Map<Replica, TrackedReplica> trackedReplicas = new LinkedHashMap<>();
   private final Map<Integer, Set<SegmentId>> pinnedIdsByGroup = new LinkedHashMap<>();
   private final CheckpointSchedule schedule;
-private final WalPurger purger;
+  private final WalPurger purger;
   private Registry registry;
   private int pendingCheckpointCount;
   private boolean roundEscalated;
@@ -59,9 +59,12 @@ private final WalPurger purger;
     this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
     schedule = new CheckpointSchedule(context, log.getWal().getRetainedBytes());
-purger = log.getWal().createPurger(context.getTuning().checkpointIntervalNanos(), log::writePadding);
-// The previous process can have ended between a deletion and its purge.
-if (log.getWal().getDurableSequence() > 0) { purger.requestPurge(log.getWal().getNextSequence()); }
+    purger =
+        log.getWal().createPurger(context.getTuning().checkpointIntervalNanos(), log::writePadding);
+    // The previous process can have ended between a deletion and its purge.
+    if (log.getWal().getDurableSequence() > 0) {
+      purger.requestPurge(log.getWal().getNextSequence());
+    }
   }
 
   void trackReplica(Replica replica, Manifest manifest) {

@@ -1,7 +1,5 @@
 package io.flotilla.node.replica;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import io.flotilla.cluster.protocol.NodeReport.DivergedReplica;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;
@@ -12,7 +10,9 @@ import io.flotilla.storage.segment.SegmentId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

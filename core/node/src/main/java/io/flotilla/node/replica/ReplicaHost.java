@@ -187,9 +187,11 @@ public final class ReplicaHost {
   }
 
   /** Returns whether the node keeps the segments of a discarded replica for a recovery. */
-public boolean hasRetainedSegments() { return !checkpointer.getRegistry().retainedSegments().isEmpty(); }
+  public boolean hasRetainedSegments() {
+    return !checkpointer.getRegistry().retainedSegments().isEmpty();
+  }
 
-public DivergedReplicas getDivergedReplicas() {
+  public DivergedReplicas getDivergedReplicas() {
     return divergedReplicas;
   }
 

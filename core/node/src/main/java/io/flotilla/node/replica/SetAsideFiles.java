@@ -1,13 +1,13 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Disk;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.file.GradualRemoval;
 import io.flotilla.storage.segment.SurplusFiles;
 import io.flotilla.storage.wal.ReplacedLog;
-import io.flotilla.common.messaging.Messenger;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
@@ -51,12 +51,16 @@ final class SetAsideFiles {
       LOGGER.debug("An operator is removing an export: path={}", e.getFile());
     }
     SurplusFiles.listFiles(disk).forEach((path, id) -> partitionIds.put(path, List.of(id)));
-    return partitionIds.entrySet().stream().flatMap(file -> file.getValue().stream().map(id -> new Content(file.getKey(), id))).toList();
+    return partitionIds.entrySet().stream()
+        .flatMap(file -> file.getValue().stream().map(id -> new Content(file.getKey(), id)))
+        .toList();
   }
 
   /** Without an intact file, all ages start again. */
   Map<Content, Observation> readObservations() throws IOException {
-    return observationFile.read() instanceof AtomicFile.Present present ? CODEC.decode(present.contents()).byContent : Map.of();
+    return observationFile.read() instanceof AtomicFile.Present present
+        ? CODEC.decode(present.contents()).byContent
+        : Map.of();
   }
 
   void writeObservations(Map<Content, Observation> observations) throws IOException {
@@ -75,7 +79,9 @@ final class SetAsideFiles {
   }
 
   /** A replaced log can have the records that follow a surplus file or a set-aside manifest. */
- void deleteUnneededLogs() throws IOException { if (SurplusFiles.listFiles(disk).isEmpty() && new ManifestFiles(disk).listSetAsideGroupIds().isEmpty()) {
+  void deleteUnneededLogs() throws IOException {
+    if (SurplusFiles.listFiles(disk).isEmpty()
+        && new ManifestFiles(disk).listSetAsideGroupIds().isEmpty()) {
       ReplacedLog.deleteLogs(disk);
     }
   }

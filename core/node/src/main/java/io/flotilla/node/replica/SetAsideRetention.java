@@ -1,15 +1,15 @@
 package io.flotilla.node.replica;
 
 import io.flotilla.cluster.Cluster;
-import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.Recovery;
-import io.flotilla.common.log.Topic;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
-import io.flotilla.common.time.AgeClock;
-import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.time.AgeClock;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,8 +21,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Applies the deletions and the age limits of topics to {@link SetAsideFiles}. Such a file can be
- * the last copy of its records, so it stays unless this node has seen its topic: a recovered catalog
- * can lack a topic that nobody has deleted. Ages count from the first such observation.
+ * the last copy of its records, so it stays unless this node has seen its topic: a recovered
+ * catalog can lack a topic that nobody has deleted. Ages count from the first such observation.
  */
 public final class SetAsideRetention {
   private final Scheduler scheduler;
@@ -37,7 +37,14 @@ public final class SetAsideRetention {
   private long observationStartMillis;
 
   /** Blocks. While {@code retainsDiscardedReplica} holds, a recovery can need a replaced WAL. */
-  public SetAsideRetention(NodeRuntime runtime, Cluster cluster, TopicService catalog, AgeClock clock, long intervalNanos, BooleanSupplier retainsDiscardedReplica) throws IOException {
+  public SetAsideRetention(
+      NodeRuntime runtime,
+      Cluster cluster,
+      TopicService catalog,
+      AgeClock clock,
+      long intervalNanos,
+      BooleanSupplier retainsDiscardedReplica)
+      throws IOException {
     scheduler = runtime.getScheduler();
     executor = runtime.createIoExecutor("set-aside-retention");
     files = new SetAsideFiles(runtime.getDataDisk());
@@ -72,7 +79,8 @@ public final class SetAsideRetention {
       scheduleCheck();
       return;
     }
-    catalog.refreshTopics(current -> {
+    catalog.refreshTopics(
+        current -> {
           if (current) {
             expireContents(contents, cluster.getTopology());
           } else {
@@ -91,17 +99,23 @@ public final class SetAsideRetention {
     long elapsedMillis = clock.getElapsedMillis(observationStartMillis);
     observationStartMillis = clock.getStartMillis();
     Map<SetAsideFiles.Content, SetAsideFiles.Observation> updated = new LinkedHashMap<>();
-    Set<String> expiredPaths = new LinkedHashSet<>(contents.stream().map(SetAsideFiles.Content::path).toList());
+    Set<String> expiredPaths =
+        new LinkedHashSet<>(contents.stream().map(SetAsideFiles.Content::path).toList());
     for (SetAsideFiles.Content content : contents) {
       SetAsideFiles.Observation last = observations.get(content);
       Topic topic = topicsByPartition.get(content.partitionId());
       boolean expired;
       if (topic != null && (last == null || last.topicId().equals(topic.topicId()))) {
-        last = new SetAsideFiles.Observation(topic.topicId(), topology.version(), last == null ? 0 : last.ageMillis() + elapsedMillis);
+        last =
+            new SetAsideFiles.Observation(
+                topic.topicId(),
+                topology.version(),
+                last == null ? 0 : last.ageMillis() + elapsedMillis);
         long maxAgeMillis = topic.retention().maxAgeMillis();
         expired = maxAgeMillis != Retention.UNLIMITED && last.ageMillis() > maxAgeMillis;
       } else {
-        expired = topic == null && last != null && continuesCatalog(topology, last.topologyVersion());
+        expired =
+            topic == null && last != null && continuesCatalog(topology, last.topologyVersion());
       }
       if (last != null) {
         updated.put(content, last);
@@ -124,6 +138,7 @@ public final class SetAsideRetention {
 
   /** Returns whether {@code topology} follows {@code version} without a recovery of the catalog. */
   private static boolean continuesCatalog(Topology topology, long version) {
-    return topology.version() > version && Recovery.getGeneration(topology.version()) == Recovery.getGeneration(version);
+    return topology.version() > version
+        && Recovery.getGeneration(topology.version()) == Recovery.getGeneration(version);
   }
 }

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /** The files with bytes that were taken out of the store, because no replica names them. */
 public final class SurplusFiles {
-  private static final Pattern NAME_PATTERN = Pattern.compile("(.*?)(\\.\\d+)?" + Pattern.quote(SegmentFiles.SURPLUS_SUFFIX));
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("(.*?)(\\.\\d+)?" + Pattern.quote(SegmentFiles.SURPLUS_SUFFIX));
 
   private SurplusFiles() {}
 

@@ -26,7 +26,7 @@ final class BatchWriter {
   private long durablePosition;
 
   private long nextSequence;
-private boolean rollRequested;
+  private boolean rollRequested;
 
   BatchWriter(ByteBuffer buffer, SpareFile firstFile, long nextSequence) {
     this.buffer = buffer;
@@ -44,9 +44,12 @@ private boolean rollRequested;
     spareFiles.add(file);
   }
 
-  /** Closes the spare files with {@code numbers} that are still unused, and returns their numbers. */
+  /**
+   * Closes the spare files with {@code numbers} that are still unused, and returns their numbers.
+   */
   List<Long> removeSpareFiles(List<Long> numbers) throws IOException {
-    List<SpareFile> removedFiles = spareFiles.stream().filter(file -> numbers.contains(file.number())).toList();
+    List<SpareFile> removedFiles =
+        spareFiles.stream().filter(file -> numbers.contains(file.number())).toList();
     for (SpareFile file : removedFiles) {
       spareFiles.remove(file);
       file.file().close();
@@ -92,13 +95,15 @@ private boolean rollRequested;
 
   /** Without a spare file the current one grows, which is slower but never waits. */
   private void rollIfDue(long batchBytes) throws IOException {
-    if (position > 0 && (rollRequested || position + batchBytes > currentFile.sizeBytes()) && !spareFiles.isEmpty()) {
+    if (position > 0
+        && (rollRequested || position + batchBytes > currentFile.sizeBytes())
+        && !spareFiles.isEmpty()) {
       currentFile.file().close();
       currentFile = spareFiles.remove();
       fileFirstSequence = nextSequence;
       position = 0;
       durablePosition = 0;
-rollRequested = false;
+      rollRequested = false;
     }
   }
 

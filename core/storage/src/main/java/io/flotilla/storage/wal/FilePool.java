@@ -1,14 +1,14 @@
 package io.flotilla.storage.wal;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.file.Blocks;
 import io.flotilla.storage.wal.WalDirectory.SpareFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -60,8 +60,8 @@ final class FilePool {
     retainedBytes = recoveredFiles.stream().mapToLong(UsedFile::endPosition).sum();
     spareFiles.forEach(file -> spares.add(new Spare(file.number(), file.sizeBytes())));
     spareFiles.forEach(file -> residueSequences.put(file.number(), 0L));
-recoveredFiles.forEach(file -> residueSequences.put(file.number(), 0L));
-nextFileNumber = spareFiles.getLast().number() + 1;
+    recoveredFiles.forEach(file -> residueSequences.put(file.number(), 0L));
+    nextFileNumber = spareFiles.getLast().number() + 1;
     allocateSpares(0);
   }
 
@@ -116,7 +116,8 @@ nextFileNumber = spareFiles.getLast().number() + 1;
 
   /** Returns whether any file can have bytes of a record below {@code sequence}. */
   boolean hasBytesBelow(long sequence) {
-    return usedFiles.stream().anyMatch(file -> hasBytesBelow(file, sequence)) || !listSparesBelow(sequence).isEmpty();
+    return usedFiles.stream().anyMatch(file -> hasBytesBelow(file, sequence))
+        || !listSparesBelow(sequence).isEmpty();
   }
 
   private boolean hasBytesBelow(UsedFile file, long sequence) {
@@ -128,7 +129,10 @@ nextFileNumber = spareFiles.getLast().number() + 1;
   }
 
   List<Long> listSparesBelow(long sequence) {
-    return spares.stream().map(Spare::number).filter(number -> residueSequences.getOrDefault(number, sequence) < sequence).toList();
+    return spares.stream()
+        .map(Spare::number)
+        .filter(number -> residueSequences.getOrDefault(number, sequence) < sequence)
+        .toList();
   }
 
   /** Replaces spare files that the writer has given up by new ones. */
@@ -147,13 +151,14 @@ nextFileNumber = spareFiles.getLast().number() + 1;
     long maxSpareBytes = Math.min(options.maxSpareBytes(), 2 * releasedBytes);
     long spareBytes = spares.stream().mapToLong(Spare::sizeBytes).sum();
     for (UsedFile file : releasedFiles) {
-// Otherwise the content after the last batch could outlast any number of uses.
-boolean hasResidue = residueSequences.remove(file.number()) != null;
+      // Otherwise the content after the last batch could outlast any number of uses.
+      boolean hasResidue = residueSequences.remove(file.number()) != null;
       if (spareBytes < maxSpareBytes || spares.size() <= MIN_SPARE_COUNT) {
         spareBytes += file.sizeBytes();
         long number = addSpare(file.sizeBytes());
         residueSequences.put(number, file.firstSequence());
-preparer.recycleFile(file.number(), number, hasResidue ? file.endPosition() : Long.MAX_VALUE);
+        preparer.recycleFile(
+            file.number(), number, hasResidue ? file.endPosition() : Long.MAX_VALUE);
       } else {
         IoActions.submitAction(executor, () -> directory.deleteFile(file.number()));
       }

@@ -51,14 +51,17 @@ final class SparePreparer {
   }
 
   void recycleFile(long oldFileNumber, long newFileNumber, long zeroedFromPosition) {
-    addRequest(() -> executor.submit(() -> directory.recycleFile(oldFileNumber, newFileNumber),
-        spare -> {
-          if (zeroedFromPosition < spare.sizeBytes()) {
-            writeStep(spare, zeroedFromPosition, /* pauseNanos= */ 0);
-          } else {
-            finishRequest(spare);
-          }
-        }));
+    addRequest(
+        () ->
+            executor.submit(
+                () -> directory.recycleFile(oldFileNumber, newFileNumber),
+                spare -> {
+                  if (zeroedFromPosition < spare.sizeBytes()) {
+                    writeStep(spare, zeroedFromPosition, /* pauseNanos= */ 0);
+                  } else {
+                    finishRequest(spare);
+                  }
+                }));
   }
 
   boolean isIdle() {

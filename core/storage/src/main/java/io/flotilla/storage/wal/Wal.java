@@ -63,7 +63,7 @@ public final class Wal {
   private long flushedSequence;
   private long durableSequence;
   private long releasedSequence;
-private long pendingBytes;
+  private long pendingBytes;
   private long commitStartNanos;
   private long lastCommitNanos;
   private long averageLatencyNanos;
@@ -204,7 +204,8 @@ private long pendingBytes;
    * @param paddingWriter appends and flushes a record without effect
    */
   public WalPurger createPurger(long releaseIntervalNanos, Runnable paddingWriter) {
-    return new WalPurger(scheduler, filePool, writer, writeExecutor, releaseIntervalNanos, paddingWriter);
+    return new WalPurger(
+        scheduler, filePool, writer, writeExecutor, releaseIntervalNanos, paddingWriter);
   }
 
   /** Declares the data directory current after a start at which the marker did not match. */
@@ -313,8 +314,10 @@ private long pendingBytes;
             : (latencyNanos - averageLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
     commitStartNanos = lastCommitNanos;
     filePool.updateFile(commit.file());
-// A release has kept the file that was the last one then.
-if (commit.file().firstSequence() == releasedSequence) { filePool.releaseFiles(identity, releasedSequence); }
+    // A release has kept the file that was the last one then.
+    if (commit.file().firstSequence() == releasedSequence) {
+      filePool.releaseFiles(identity, releasedSequence);
+    }
     durableListener.accept(durableSequence);
   }
 

@@ -26,7 +26,13 @@ public final class WalPurger {
   private long requestedSequence;
   private boolean running;
 
-  WalPurger(Scheduler scheduler, FilePool filePool, BatchWriter writer, IoExecutor writeExecutor, long intervalNanos, Runnable paddingWriter) {
+  WalPurger(
+      Scheduler scheduler,
+      FilePool filePool,
+      BatchWriter writer,
+      IoExecutor writeExecutor,
+      long intervalNanos,
+      Runnable paddingWriter) {
     this.scheduler = scheduler;
     this.filePool = filePool;
     this.writer = writer;
@@ -40,17 +46,21 @@ public final class WalPurger {
     requestedSequence = Math.max(requestedSequence, sequence);
     if (!running && filePool.hasBytesBelow(requestedSequence)) {
       running = true;
-      scheduleCheck(requestedSequence, scheduler.getNanoTime() + MAX_DELAY_INTERVAL_COUNT * intervalNanos);
+      scheduleCheck(
+          requestedSequence, scheduler.getNanoTime() + MAX_DELAY_INTERVAL_COUNT * intervalNanos);
     }
   }
 
   private void scheduleCheck(long sequence, long deadlineNanos) {
-    scheduler.schedule(intervalNanos / CHECKS_PER_INTERVAL, () -> checkFiles(sequence, deadlineNanos));
+    scheduler.schedule(
+        intervalNanos / CHECKS_PER_INTERVAL, () -> checkFiles(sequence, deadlineNanos));
   }
 
   private void checkFiles(long sequence, long deadlineNanos) {
     long nowNanos = scheduler.getNanoTime();
-    boolean due = nowNanos - deadlineNanos >= 0 || nowNanos - filePool.getLastRollNanos() >= intervalNanos / IDLE_DIVISOR;
+    boolean due =
+        nowNanos - deadlineNanos >= 0
+            || nowNanos - filePool.getLastRollNanos() >= intervalNanos / IDLE_DIVISOR;
     if (!filePool.hasBytesBelow(sequence)) {
       running = false;
       requestPurge(requestedSequence);
@@ -64,7 +74,8 @@ public final class WalPurger {
   /** The spare files go first, so that the log continues in a new file. */
   private void runStep(long sequence, Runnable callback) {
     List<Long> spareNumbers = filePool.listSparesBelow(sequence);
-    // After a start, the writer already holds the first spare file, and leaves it only after a batch.
+    // After a start, the writer already holds the first spare file, and leaves it only after a
+    // batch.
     boolean needsRoll = !spareNumbers.isEmpty() || filePool.hasLastFileBelow(sequence);
     writeExecutor.submit(
         () -> writer.removeSpareFiles(spareNumbers),

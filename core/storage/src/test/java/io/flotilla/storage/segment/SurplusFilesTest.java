@@ -13,10 +13,13 @@ final class SurplusFilesTest {
   void listsOnlySurplusFilesWithTheirPartitions() throws IOException {
     var disk = new SimulatedDisk(1);
     disk.createDirectory("segments");
-    for (String name : List.of("7-0-1.segment", "7-0-2.segment.surplus", "8-5-3.segment.2.surplus", "a.surplus")) {
+    for (String name :
+        List.of("7-0-1.segment", "7-0-2.segment.surplus", "8-5-3.segment.2.surplus", "a.surplus")) {
       disk.open("segments/" + name).close();
     }
 
-    assertThat(SurplusFiles.listFiles(disk)).isEqualTo(Map.of("segments/7-0-2.segment.surplus", 7, "segments/8-5-3.segment.2.surplus", 8));
+    assertThat(SurplusFiles.listFiles(disk))
+        .isEqualTo(
+            Map.of("segments/7-0-2.segment.surplus", 7, "segments/8-5-3.segment.2.surplus", 8));
   }
 }

@@ -38,14 +38,14 @@ public final class FileDisk implements Disk, Closeable {
   private final Path root;
   private final FileStore fileStore;
   private final FileChannel lockChannel;
-private final FileSystemSyncer syncer;
+  private final FileSystemSyncer syncer;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
   private FileDisk(Path root, FileStore fileStore, FileChannel lockChannel) throws IOException {
     this.root = root;
     this.fileStore = fileStore;
     this.lockChannel = lockChannel;
-syncer = new FileSystemSyncer(root);
+    syncer = new FileSystemSyncer(root);
   }
 
   /**
@@ -102,7 +102,10 @@ syncer = new FileSystemSyncer(root);
   /** One syncfs writes each metadata block once, and flushes the device's cache once. */
   @Override
   public void syncFiles(String directory, List<String> names) throws IOException {
-    boolean usesSyncfs = names.size() >= MIN_SYNCFS_FILE_COUNT && Files.getAttribute(root.resolve(directory), "unix:dev").equals(Files.getAttribute(root, "unix:dev"));
+    boolean usesSyncfs =
+        names.size() >= MIN_SYNCFS_FILE_COUNT
+            && Files.getAttribute(root.resolve(directory), "unix:dev")
+                .equals(Files.getAttribute(root, "unix:dev"));
     if (usesSyncfs) {
       syncer.syncFileSystem();
     }
@@ -200,7 +203,8 @@ syncer = new FileSystemSyncer(root);
   /** Closes the files that are still open, and releases the lock. */
   @Override
   public void close() throws IOException {
-    try (lockChannel; syncer) {
+    try (lockChannel;
+        syncer) {
       for (DiskFile file : openFiles) {
         file.close();
       }

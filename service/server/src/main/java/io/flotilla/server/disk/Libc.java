@@ -70,7 +70,9 @@ final class Libc {
 
   private Libc() {}
 
-  /** Syncs the whole file system that contains {@code path}, which is open as {@code descriptor}. */
+  /**
+   * Syncs the whole file system that contains {@code path}, which is open as {@code descriptor}.
+   */
   static void syncFileSystem(Path path, int descriptor) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());

@@ -1,6 +1,5 @@
 package io.flotilla.server.disk;
 
-import java.io.File;
 import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.flotilla.common.runtime.DiskFile;
 import io.flotilla.storage.file.GradualRemoval;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -74,7 +74,8 @@ class FileDiskTest {
     return count;
   }
 
-  @Test void gradualRemovalKeepsContentsOfOtherHardLink() throws IOException {
+  @Test
+  void gradualRemovalKeepsContentsOfOtherHardLink() throws IOException {
     byte[] contents = createContents(5_000_000);
     Path backup =
         Files.createLink(

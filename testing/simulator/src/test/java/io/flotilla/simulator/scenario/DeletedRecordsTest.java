@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
-import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.checker.ProducedBatch;
+import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,9 @@ final class DeletedRecordsTest {
 
   @Test
   void removesExpiredRecords() throws IOException {
-    cluster.executeAdminRequest(new AdminRequest.AlterTopic(ScenarioCluster.TOPIC_NAME, 5000L, null), AdminResponse.TopicDescription.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.AlterTopic(ScenarioCluster.TOPIC_NAME, 5000L, null),
+        AdminResponse.TopicDescription.class);
 
     assertNoFileHasRecords();
   }
@@ -63,7 +65,8 @@ final class DeletedRecordsTest {
   @Test
   void continuesAfterPowerLoss() throws IOException {
     cluster.deleteTopic(ScenarioCluster.TOPIC_NAME);
-    cluster.waitUntil(() -> cluster.getNode(1).findNode().getSegmentStore().listSegments().isEmpty());
+    cluster.waitUntil(
+        () -> cluster.getNode(1).findNode().getSegmentStore().listSegments().isEmpty());
 
     cluster.restartAfterPowerLoss(cluster.listNodes());
 
@@ -88,7 +91,6 @@ final class DeletedRecordsTest {
     assertNoFileHasRecords();
   }
 
-
   private void assertNoFileHasRecords() throws IOException {
     cluster.runFor(ofSeconds(60));
     assertThat(listFilesWithRecords()).isEmpty();
@@ -99,7 +101,8 @@ final class DeletedRecordsTest {
     for (SimulatedNode node : cluster.listNodes()) {
       SimulatedDisk disk = node.getMachine().getDataDisk();
       for (String path : disk.listAllFiles()) {
-        var contents = new String(disk.copyRange(path, 0, (int) disk.getFileSize(path)), ISO_8859_1);
+        var contents =
+            new String(disk.copyRange(path, 0, (int) disk.getFileSize(path)), ISO_8859_1);
         if (signatures.stream().anyMatch(contents::contains)) {
           paths.add(path);
         }

@@ -189,7 +189,9 @@ class DivergenceScenarioTest {
   @Test
   void exportExpiresAtAgeLimitAlsoAcrossRestart() throws IOException {
     exportLostAppends();
-    cluster.executeAdminRequest(new AdminRequest.AlterTopic(TOPIC_NAME, 200_000L, null), AdminResponse.TopicDescription.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.AlterTopic(TOPIC_NAME, 200_000L, null),
+        AdminResponse.TopicDescription.class);
     cluster.runFor(ofSeconds(150));
     assertThat(readKeptChecksums()).containsSequence(lostChecksums);
 

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HandoffScenarioTest extends ScenarioBase {
   @Test
   void cancellationBeforeSealWinsAlthoughDestinationHasPrepared() {
+    // A forwarded response would cause the seal before the replay.
+    frames.dropFrames(frame -> frame.hasEndpoint("forward-call"));
     List<PeerFrames.Frame> prepareResponses = dropResponsesOfDestinationLeader();
     long operationId = submitMove(DESTINATION);
     cluster.waitUntil(() -> !prepareResponses.isEmpty());

@@ -52,6 +52,8 @@ abstract class RecoveryScenarioBase extends ScenarioBase {
 
   /** Lets a recovery continue without {@code node}, until the returned operation is cancelled. */
   long submitPausedRetirement(SimulatedNode node) {
+    // The retirement could finish while the pause waits for a stopped node.
+    cluster.setAdminNode(cluster.waitForLeader(CATALOG));
     long operationId =
         cluster.submitOperation(new OperationSpec.RetireNodes(List.of(node.getNodeId())));
     cluster.executeAdminRequest(

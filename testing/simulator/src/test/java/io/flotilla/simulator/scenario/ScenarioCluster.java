@@ -163,7 +163,8 @@ final class ScenarioCluster {
 
   void deleteTopic(String name) {
     Topic topic = getNode(1).findNode().getClusterView().getTopics().get(name);
-    executeAdminRequest(new AdminRequest.DeleteTopic(name, topic.topicId()), AdminResponse.TopicDeleted.class);
+    executeAdminRequest(
+        new AdminRequest.DeleteTopic(name, topic.topicId()), AdminResponse.TopicDeleted.class);
   }
 
   void setRetentionBytes(String topicName, long maxBytes) {
