@@ -1,6 +1,6 @@
 # The figures of 0.1 against their goals
 
-The manual states what was measured ([performance](../../docs/performance.md), [scale](../../docs/scale.md)). This entry keeps the
+The manual states what was measured ([performance](../../docs/performance.md), [scale](../../docs/development/measurements.md)). This entry keeps the
 goals, and the comparisons with other builds. The commands and the hardware are those of the manual.
 
 ## Goals

@@ -17,7 +17,7 @@ operation was remembered for 10 s by one leader, so a later duplicate, or one at
 
 ## Fix
 
-[The architecture](../../../docs/architecture.md#an-administrative-request) has the three steps. Their order is the argument: the fence is
+[The architecture](../../../docs/development/control-plane.md#an-administrative-request) has the three steps. Their order is the argument: the fence is
 issued, then the sender is seen to wait, so its next request is proposed after the fence. The late request is either ahead of that one in
 the log, or refused. A deposed leader's proposal is ahead of every entry of its successor, or lost. Duplicates expire with their fence, so the
 10 s for which a refusal is kept are now enough.

@@ -23,7 +23,7 @@ the appends, the seal and then the release, which dropped the copy. That release
 
 Once the source has made a checkpoint after the release, no file of either backup has the records, and no recovery can return them. Only a source
 that kept released history until all nodes had been backed up again could prevent that. It does not know of backups, and a move would free no space.
-[The manual](../../../docs/operations.md#restore-from-backups) therefore takes all backups between two operations.
+[The manual](../../../docs/recovery.md#copies-of-data-directories) therefore takes all backups between two operations.
 
 By reading, and not attempted: if another node of the source has a backup from before the move, the recovery still continues from the later one. It names the
 offsets as lost, and the restored copy of the earlier backup is deleted once its node is rebuilt. The backup itself keeps the records.
