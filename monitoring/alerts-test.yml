@@ -41,6 +41,23 @@ tests:
               summary: Group 3 has no leader.
               runbook: docs/monitoring.md#flotillagroupleaderless
 
+  - name: A rebooted node alerts only if it keeps waiting
+    interval: 15s
+    input_series:
+      - series: 'flotilla_disk_unconfirmed_replicas{job="flotilla", instance="a"}'
+        values: 0x4 2x20
+      - series: 'flotilla_disk_unconfirmed_replicas{job="flotilla", instance="b"}'
+        values: 0x8 2x2 0x12
+    alert_rule_test:
+      - {alertname: FlotillaDiskUnconfirmed, eval_time: 2m, exp_alerts: []}
+      - alertname: FlotillaDiskUnconfirmed
+        eval_time: 150s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: flotilla, instance: a}
+            exp_annotations:
+              summary: a waits for other voters. If its disk was not restored, run 'flotilla node confirm-disk'.
+              runbook: docs/monitoring.md#flotilladiskunconfirmed
+
   - name: A learner is stalled only while its node copies nothing
     interval: 15s
     input_series:

@@ -12,6 +12,14 @@ groups:
           summary: "Group {{ $labels.group }} has no leader."
           runbook: docs/monitoring.md#flotillagroupleaderless
 
+      - alert: FlotillaDiskUnconfirmed
+        expr: flotilla_disk_unconfirmed_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for other voters. If its disk was not restored, run 'flotilla node confirm-disk'."
+          runbook: docs/monitoring.md#flotilladiskunconfirmed
+
       - alert: FlotillaCatalogUnavailable
         expr: |
           count by (job) (up{job=~"flotilla.*"})

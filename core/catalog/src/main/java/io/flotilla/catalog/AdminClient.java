@@ -5,6 +5,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.controller.DiskSurvey;
 import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
 import io.flotilla.catalog.controller.ReplicaSurvey;
@@ -29,8 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The admin interface of a node. Called, and calling back, on the node thread. */
@@ -119,11 +120,14 @@ public final class AdminClient implements TopicService {
     } else if (request instanceof AdminRequest.DeleteTopic(String name, UUID topicId)) {
       deleteTopic(name, topicId, callback);
     } else if (request instanceof AdminRequest.GetStatus) {
-      fetchView(request, status -> status, callback);
+      fetchView(request, (status, responder) -> responder.accept(status), callback);
     } else if (request instanceof AdminRequest.ListProblems) {
       fetchView(request, this::listStaleProblems, callback);
     } else if (request instanceof AdminRequest.RecoverGroup recover) {
       recoverGroup(recover, callback);
+    } else if (request instanceof AdminRequest.ConfirmDisks(List<Integer> nodeIds)) {
+      new DiskConfirmationClient(messenger, createCaller(), callback)
+          .confirmDisks(nodeIds, cluster.getTopology());
     } else if (request instanceof AdminRequest.SetSetting change
         && !change.key().isAvailableAt(messenger.getFormatVersion())) {
       callback.accept(
@@ -319,15 +323,20 @@ public final class AdminClient implements TopicService {
         });
   }
 
-  private AdminResponse listStaleProblems(AdminResponse.Status status) {
-    return new ProblemCollector(
-            status,
-            cluster.getTopology().topics(),
-            partitionId -> {
-              Route route = cluster.getRouteTable().findRoute(partitionId);
-              return route == null ? -1 : route.groupId();
-            })
-        .createList();
+  private void listStaleProblems(AdminResponse.Status status, Consumer<AdminResponse> callback) {
+    DiskSurvey.surveyVoters(
+        messenger,
+        status,
+        disks ->
+            callback.accept(
+                new ProblemCollector(
+                        status, disks, cluster.getTopology().topics(), this::getRoutedGroupId)
+                    .createList()));
+  }
+
+  private int getRoutedGroupId(int partitionId) {
+    Route route = cluster.getRouteTable().findRoute(partitionId);
+    return route == null ? -1 : route.groupId();
   }
 
   private void scrubNode(AdminRequest.ScrubNode request, Consumer<AdminResponse> callback) {
@@ -358,7 +367,7 @@ public final class AdminClient implements TopicService {
   /** Without the catalog, {@code fallback} derives the answer from a stale status. */
   private void fetchView(
       AdminRequest request,
-      Function<AdminResponse.Status, AdminResponse> fallback,
+      BiConsumer<AdminResponse.Status, Consumer<AdminResponse>> fallback,
       Consumer<AdminResponse> callback) {
     callLeader(
         request,
@@ -368,7 +377,7 @@ public final class AdminClient implements TopicService {
             StaleStatus.collectStatus(
                 cluster,
                 messenger,
-                status -> upgrades.addVersions(fallback.apply(status), callback));
+                status -> fallback.accept(status, view -> upgrades.addVersions(view, callback)));
           } else {
             upgrades.addVersions(response, callback);
           }

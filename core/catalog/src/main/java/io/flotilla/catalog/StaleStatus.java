@@ -14,6 +14,7 @@ import io.flotilla.common.messaging.Messenger;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class StaleStatus {
   private final Cluster cluster;
   private final Topology topology;
   private final Set<Integer> upNodeIds;
+  private final Set<Integer> listedNodeIds = new HashSet<>();
   private final Map<Integer, Integer> leaders = new HashMap<>();
 
   private StaleStatus(Cluster cluster, Topology topology, Set<Integer> upNodeIds) {
@@ -60,6 +62,7 @@ final class StaleStatus {
           responses.forEach(
               (nodeId, leaderships) ->
                   leaderships.groupIds().forEach(groupId -> leaders.put(groupId, nodeId)));
+          listedNodeIds.addAll(responses.keySet());
           leaders.remove(Topology.CATALOG_GROUP_ID);
           callback.accept(createStatus());
         });
@@ -112,7 +115,9 @@ final class StaleStatus {
         Route route = view.findRoute(partitionId);
         if (route != null) {
           partitionCounts.addTo(route.groupId(), 1);
-          if (upNodeIds.contains(route.leaderNodeId())) {
+          // A route outlives its leadership, so it counts only if its node has not listed those.
+          if (upNodeIds.contains(route.leaderNodeId())
+              && !listedNodeIds.contains(route.leaderNodeId())) {
             leaders.putIfAbsent(route.groupId(), route.leaderNodeId());
           }
         }

@@ -31,7 +31,6 @@ import io.flotilla.node.group.DataRequestHandler;
 import io.flotilla.node.monitoring.NodeObserver;
 import io.flotilla.node.read.OwnershipQueryHandler;
 import io.flotilla.node.read.ReadService;
-import io.flotilla.node.replica.DiskVerifier;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.MembershipHandler;
 import io.flotilla.node.replica.QuarantinedReplicas;
@@ -42,6 +41,7 @@ import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.node.replica.ReplicaRecovery;
 import io.flotilla.node.replica.SetAsideRetention;
 import io.flotilla.node.retention.SegmentTrimmer;
+import io.flotilla.node.rollback.DiskVerifier;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.reserve.ReservingRuntime;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -79,7 +79,14 @@ public final class Node {
   private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
     this.context = context;
     this.cluster = cluster;
-    host = new ReplicaHost(context, storage);
+    var diskVerifier =
+        new DiskVerifier(
+            context.getRuntime(),
+            context.getMessenger(),
+            cluster,
+            storage.getVerificationFiles(),
+            storage.getWal());
+    host = new ReplicaHost(context, storage, diskVerifier);
     router = new PartitionRouter(context, host::findReplica);
     appends = AppendService.create(context, router, host::findReplica);
     membership = new MembershipHandler(context, host);
@@ -206,7 +213,7 @@ public final class Node {
             routes -> routes.forEach(route -> router.handleRouteChange(route.partitionId())));
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
-    host.getDiskVerifier().start(cluster, getTopicService());
+    host.getDiskVerifier().start(host::listReplicas, getTopicService());
     QuarantinedReplicas quarantinedReplicas =
         QuarantinedReplicas.readReplicas(context, host, storage);
     new RebuildMonitor(context, host, cluster, getTopicService(), quarantinedReplicas).start();
@@ -224,7 +231,7 @@ public final class Node {
           @Override
           public void handleJoined(
               BootstrapRecord bootstrapRecord, @Nullable Member catalogMember) {
-            host.getDiskVerifier().handleJoin(cluster);
+            host.getDiskVerifier().handleJoin();
             if (catalogMember != null) {
               host.createReplica(
                   new ControlEndpoints.CreateReplica(

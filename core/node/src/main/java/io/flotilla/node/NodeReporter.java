@@ -170,6 +170,8 @@ final class NodeReporter {
               values.getOrDefault(
                   ClusterSetting.MAX_TRANSFER_RATE,
                   context.getTuning().transfer().maxBytesPerSecond()));
+      host.getDiskVerifier()
+          .setAutoConfirmReboots(values.getOrDefault(ClusterSetting.AUTO_CONFIRM_REBOOTS, 0L) == 1);
     }
   }
 

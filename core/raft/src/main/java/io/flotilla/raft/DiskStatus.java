@@ -6,12 +6,12 @@ public enum DiskStatus {
   CURRENT,
   /**
    * The evidence that the state is current predates a reboot, which can have rolled back both. The
-   * replica waits for each silent voter until that is reported as lost or as absent.
+   * replica waits for each silent voter until that is reported as lost.
    */
   REBOOTED,
   /**
-   * The state can be a backup. The replica waits for each silent voter, also for a lost one, until
-   * that is reported as absent.
+   * The state can be a backup. The replica waits for each silent voter, also for a lost one, and
+   * reports no position meanwhile. It never serves as an only voter.
    */
   UNKNOWN_AGE
 }

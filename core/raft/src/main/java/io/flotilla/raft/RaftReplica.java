@@ -89,9 +89,10 @@ public final class RaftReplica {
     roles.getGuard().handleVoterLoss(voter);
   }
 
-  /** Reports that {@code voter} cannot rely on any write that this replica's disk may have lost. */
-  public void handleVoterAbsence(Member voter) {
-    roles.getGuard().handleVoterAbsence(voter);
+  /** Continues as after a start with {@link DiskStatus#CURRENT}. */
+  public void handleDiskConfirmation() {
+    roles.getGuard().handleDiskConfirmation();
+    flushDue = true;
   }
 
   /** Continues as after a start with {@link DiskStatus#UNKNOWN_AGE}. */

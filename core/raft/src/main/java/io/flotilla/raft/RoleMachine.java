@@ -186,7 +186,8 @@ final class RoleMachine {
         && !context.log().containsEntry(heartbeat.acknowledgedEntry())) {
       stopReplica(Lifecycle.REGRESSED);
       context.outbox().addMessage(sender, new RegressionNotice());
-    } else if (acceptLeader(sender, heartbeat.term())) {
+    } else if (acceptLeader(sender, heartbeat.term()) && !guard.isOverdue()) {
+      // The responses of an overdue replica would keep a leader in office that can commit nothing.
       getFollower().handleHeartbeat(sender, heartbeat, guard.isActive());
     }
   }
@@ -207,7 +208,7 @@ final class RoleMachine {
   private void handleStateRequest(Member sender, StateRequest request) {
     guard.addRequester(sender);
     RaftLog log = context.log();
-    if (!log.isEmpty()) {
+    if (!log.isEmpty() && guard.canReportPosition()) {
       EntryId requiredEntry = findEntryRequiredForVote();
       context
           .outbox()
@@ -217,7 +218,7 @@ final class RoleMachine {
                   request.startId(),
                   context.getTerm(),
                   requiredEntry,
-                  log.getEntryId(log.getCommitIndex()),
+                  guard.getReportedCommit(log.getEntryId(log.getCommitIndex())),
                   log.getConfigurationAt(requiredEntry.index())));
     }
   }

@@ -27,7 +27,6 @@ final class StartupGuard {
   private record Answer(StateResponse response, EntryId requiredEntry, long arrivalNanos) {}
 
   private final ReplicaContext context;
-  private final DiskStatus diskStatus;
   private final long startId;
   private final Map<Member, Answer> answers = new LinkedHashMap<>();
 
@@ -37,6 +36,7 @@ final class StartupGuard {
   /** Candidates and starting replicas, which can be voters of a later configuration. */
   private final Set<Member> requesters = new LinkedHashSet<>();
 
+  private DiskStatus diskStatus;
   private long startNanos;
   private long nextRequestNanos;
   private long highestTerm;
@@ -62,6 +62,30 @@ final class StartupGuard {
 
   boolean isActive() {
     return active;
+  }
+
+  /** Restored disks must not verify each other, so each is silent until others have verified it. */
+  boolean canReportPosition() {
+    return active || diskStatus != DiskStatus.UNKNOWN_AGE;
+  }
+
+  /**
+   * Returns the committed entry to report. A restored replica that is still catching up passes on
+   * what it has heard, because the voter that it heard it from can be restored next.
+   */
+  EntryId getReportedCommit(EntryId localEntry) {
+    return !caughtUp
+            && diskStatus == DiskStatus.UNKNOWN_AGE
+            && localEntry.isBehind(highestCommittedEntry)
+        ? highestCommittedEntry
+        : localEntry;
+  }
+
+  /** Returns whether the replica is still passive after the timeout that ends a normal start. */
+  boolean isOverdue() {
+    return !active
+        && diskStatus != DiskStatus.CURRENT
+        && context.getNowNanos() - startNanos > context.options().maxElectionTimeoutNanos();
   }
 
   boolean isCaughtUp() {
@@ -131,8 +155,10 @@ final class StartupGuard {
     }
   }
 
-  void handleVoterAbsence(Member voter) {
-    excusedVoters.add(voter);
+  void handleDiskConfirmation() {
+    if (!caughtUp) {
+      diskStatus = DiskStatus.CURRENT;
+    }
   }
 
   void advance(@Nullable Member leader) {
@@ -200,7 +226,8 @@ final class StartupGuard {
   private boolean hasEnoughAnswers(boolean timedOut) {
     Configuration configuration = findLatestConfiguration();
     if (configuration.listVoters().stream().noneMatch(this::isSilentPeer)) {
-      return true;
+      // Nothing can verify the restored disk of an only voter.
+      return diskStatus != DiskStatus.UNKNOWN_AGE || !answers.isEmpty();
     }
     boolean intersectsQuorums =
         !hasSilentMajority(configuration.voters())

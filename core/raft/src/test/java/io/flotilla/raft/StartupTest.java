@@ -24,13 +24,16 @@ final class StartupTest extends ScenarioBase {
   }
 
   @Test
-  void rebootedMajorityServesWithoutThirdVoterOnlyAfterReportOfItsAbsence() {
+  void rebootedMajorityServesWithoutThirdVoterOnlyAfterConfirmationOfBothDisks() {
     rebootMajorityWithoutLeader();
     group.runFor(LONG_OUTAGE_MILLIS);
     assertThat(group.findLeader()).isNull();
 
-    follower.replica.handleVoterAbsence(leader.member);
-    otherFollower.replica.handleVoterAbsence(leader.member);
+    follower.replica.handleDiskConfirmation();
+    group.runFor(3 * TestGroup.SETTLE_MILLIS);
+    assertThat(group.findLeader()).isNull();
+
+    otherFollower.replica.handleDiskConfirmation();
     assertThat(group.commitCommand(group.waitForLeader())).isEqualTo(group.history.getLastIndex());
   }
 
@@ -112,6 +115,52 @@ final class StartupTest extends ScenarioBase {
     leader.crash();
     group.runFor(3 * TestGroup.SETTLE_MILLIS);
     assertThat(group.findLeader()).isNull();
+  }
+
+  @Test
+  void restoredMajorityElectsNoLeader() {
+    RaftState leaderBackup = leader.disk.getDurableState();
+    loseEntryOnFollower();
+    leader.diskStatus = DiskStatus.UNKNOWN_AGE;
+    leader.restartFromBackup(leaderBackup);
+    network.heal();
+
+    group.runFor(LONG_OUTAGE_MILLIS);
+
+    assertThat(group.findLeader()).isNull();
+    assertThat(follower.getStatus().lifecycle()).isEqualTo(Lifecycle.STARTING);
+  }
+
+  @Test
+  void restoredReplicaPassesOnCommittedEntryThatItHasNotCopiedYet() {
+    RaftState leaderBackup = leader.disk.getDurableState();
+    loseEntryOnFollower();
+    network.heal();
+    network.dropRules.add(
+        packet -> packet.sender().equals(leader) && !(packet.message() instanceof StateResponse));
+    group.runUntil(() -> follower.getStatus().lifecycle() == Lifecycle.ACTIVE);
+    leader.diskStatus = DiskStatus.UNKNOWN_AGE;
+    leader.restartFromBackup(leaderBackup);
+    network.heal();
+
+    group.runFor(LONG_OUTAGE_MILLIS);
+
+    assertThat(group.findLeader()).isNull();
+  }
+
+  @Test
+  void onlyVoterOfUnknownAgeServesOnlyAfterConfirmation() {
+    TestGroup single = TestGroup.createSettled(1);
+    TestHost voter = single.findLeader();
+    voter.diskStatus = DiskStatus.UNKNOWN_AGE;
+    voter.restart();
+    single.runFor(LONG_OUTAGE_MILLIS);
+    assertThat(single.findLeader()).isNull();
+
+    voter.replica.handleDiskConfirmation();
+
+    assertThat(single.commitCommand(single.waitForLeader()))
+        .isEqualTo(single.history.getLastIndex());
   }
 
   @Test

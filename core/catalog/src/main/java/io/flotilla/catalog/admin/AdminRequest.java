@@ -108,6 +108,14 @@ public sealed interface AdminRequest {
   record ScrubNode(String requestId, int nodeId) implements AdminRequest {}
 
   /**
+   * States that the disks of {@code nodes} were not restored, which ends the wait of their replicas
+   * for the other voters. Needs no catalog. Answered with {@link AdminResponse.DisksConfirmed}.
+   */
+  @Tag(4100)
+  @Since(4)
+  record ConfirmDisks(List<Integer> nodes) implements AdminRequest {}
+
+  /**
    * Raises the cluster's format version to the latest one, if every node supports it. Answered with
    * {@link AdminResponse.UpgradeFinished}.
    *

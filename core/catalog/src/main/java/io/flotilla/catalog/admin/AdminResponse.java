@@ -181,6 +181,14 @@ public sealed interface AdminResponse {
   record Maintenance(List<Integer> nodes, boolean enabled, @Nullable String pendingReason)
       implements AdminResponse {}
 
+  /** Each of {@code nodes} has stored the confirmation of its disk. */
+  @Tag(4100)
+  @Since(4)
+  record DisksConfirmed(List<ConfirmedDisk> nodes) implements AdminResponse {}
+
+  /** {@code groups} are those whose replica on the node has stopped waiting; 0 is the catalog. */
+  record ConfirmedDisk(int id, List<Integer> groups) {}
+
   /** The progress of a scrub. Damaged segments are repaired from other replicas. */
   @Tag(0x04c05a0f)
   record Scrub(

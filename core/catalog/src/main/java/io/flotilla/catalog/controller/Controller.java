@@ -271,6 +271,7 @@ public final class Controller {
             operationRequests.controlOperation(control, requestContext.steps(), callback);
         case AdminRequest.Init _,
             AdminRequest.ScrubNode _,
+            AdminRequest.ConfirmDisks _,
             AdminRequest.FinishUpgrade _,
             AdminRequest.CreateTopics _,
             AdminRequest.ExtendTopic _ ->

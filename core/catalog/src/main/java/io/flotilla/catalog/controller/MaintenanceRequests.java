@@ -49,7 +49,7 @@ final class MaintenanceRequests {
                   ? new NodeMaintenance(context).getProgress(query.nodes(), query.enabled())
                   : null);
       case AdminRequest.ReinstateNodes(List<Integer> nodeIds) -> reinstateNodes(nodeIds, callback);
-      case AdminRequest.ListProblems _ -> callback.handleResponse(problems.listProblems());
+      case AdminRequest.ListProblems _ -> problems.listProblems(callback);
       case AdminRequest.ListBusiestPartitions(int limit) -> listBusiestPartitions(limit, callback);
       case AdminRequest.RecoverGroup recover -> recovery.recoverGroup(recover, callback);
       case AdminRequest.GetRecovery _ -> recovery.describeRecovery(callback);
@@ -110,6 +110,11 @@ final class MaintenanceRequests {
       throws RefusalException {
     ClusterSetting key = request.key();
     Long value = request.value();
+    if (value != null && key.getUnit() == ClusterSetting.Unit.BOOLEAN && value != 0 && value != 1) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.INVALID_REQUEST,
+          "%s must be 0 or 1: value=%d".formatted(key.getKey(), value));
+    }
     if (value != null && value != ClusterSetting.UNLIMITED && value < key.getMinValue()) {
       throw new RefusalException(
           AdminResponse.FailureKind.INVALID_REQUEST,

@@ -21,6 +21,7 @@ public final class ProblemCollector {
   private static final int MAX_LISTED_PARTITIONS = 100;
 
   private final AdminResponse.Status status;
+  private final DiskSurvey disks;
   private final List<Topic> topics;
   private final IntUnaryOperator ownerLookup;
   private final List<AdminResponse.Problem> problems = new ArrayList<>();
@@ -28,8 +29,11 @@ public final class ProblemCollector {
 
   /** {@code ownerLookup} maps a partition ID to a group ID. */
   public ProblemCollector(
-      AdminResponse.Status status, List<Topic> topics, IntUnaryOperator ownerLookup) {
-    this(status, topics, ownerLookup, _ -> false, _ -> 0);
+      AdminResponse.Status status,
+      DiskSurvey disks,
+      List<Topic> topics,
+      IntUnaryOperator ownerLookup) {
+    this(status, disks, topics, ownerLookup, _ -> false, _ -> 0);
   }
 
   /**
@@ -38,11 +42,13 @@ public final class ProblemCollector {
    */
   ProblemCollector(
       AdminResponse.Status status,
+      DiskSurvey disks,
       List<Topic> topics,
       IntUnaryOperator ownerLookup,
       IntPredicate isDown,
       IntToLongFunction copyBytesLookup) {
     this.status = status;
+    this.disks = disks;
     this.topics = topics;
     this.ownerLookup = ownerLookup;
     downNodeIds =
@@ -105,38 +111,13 @@ public final class ProblemCollector {
 
   private void addLeaderlessGroup(int groupId, List<Integer> voterIds, long remainingBytes) {
     List<Integer> downIds = voterIds.stream().filter(downNodeIds::contains).toList();
-    String cause;
-    if (2 * downIds.size() >= voterIds.size()) {
-      cause =
-          "nodes %s are down. Start them; recover only if their disks are lost permanently"
-              .formatted(NameFormatter.formatList(downIds));
-    } else if (!downIds.isEmpty()) {
-      cause =
-          ("an election is running, or a voter waits without a timeout for nodes %s, because its own"
-                  + " disk can be outdated after a reboot or a restore. Start them, with empty"
-                  + " directories if their disks are lost permanently. Recover only if the group has no"
-                  + " leader even then")
-              .formatted(NameFormatter.formatList(downIds));
-    } else {
-      cause =
-          ("an election is running, or most of nodes %s are unreachable, have lost their data, or"
-                  + " have a disk of unknown age after a restore or the loss of a state directory."
-                  + " If they reach each other and this lasts, only a recovery ends it")
-              .formatted(NameFormatter.formatList(voterIds));
-    }
-    boolean copying = remainingBytes > 0 && 2 * downIds.size() < voterIds.size();
-    if (copying) {
-      cause =
-          "its quorum can need a voter that is copying segments: remaining_bytes=%d. Wait while that number falls. Otherwise %s"
-              .formatted(remainingBytes, cause);
-    }
+    var diagnosis =
+        OutageDiagnosis.diagnoseGroup(groupId, voterIds, downIds, remainingBytes, disks);
     addProblem(
         AdminResponse.ProblemKind.NO_LEADER,
-        "No leader in %s: %s".formatted(NameFormatter.formatGroup(groupId), cause),
+        "No leader in %s: %s".formatted(NameFormatter.formatGroup(groupId), diagnosis.cause()),
         selectPartitionsOfGroup(groupId),
-        copying
-            ? "flotilla status --problems"
-            : NameFormatter.formatRecoveryCommand(groupId) + " --dry-run");
+        diagnosis.nextCommand());
   }
 
   private void addNodeState(AdminResponse.NodeStatus node) {

@@ -39,10 +39,16 @@ final class ProblemReporter {
     this.messenger = messenger;
   }
 
-  AdminResponse listProblems() {
+  void listProblems(Messenger.Callback<AdminResponse> callback) {
+    DiskSurvey.surveyVoters(
+        messenger, status.createStatus(), disks -> callback.handleResponse(collectProblems(disks)));
+  }
+
+  private AdminResponse collectProblems(DiskSurvey disks) {
     var problems =
         new ProblemCollector(
             status.createStatus(),
+            disks,
             context.state().listTopics(),
             context.getPartitions()::getOwner,
             context.nodes()::isDown,

@@ -17,8 +17,15 @@ public final class NameFormatter {
   }
 
   public static String formatRecoveryCommand(int groupId) {
-    return "flotilla group recover %s --accept-data-loss"
-        .formatted(groupId == CATALOG_GROUP_ID ? "catalog" : String.valueOf(groupId));
+    return formatRecoveryPrefix(groupId) + " --accept-data-loss";
+  }
+
+  public static String formatRecoveryDryRun(int groupId) {
+    return formatRecoveryPrefix(groupId) + " --dry-run";
+  }
+
+  private static String formatRecoveryPrefix(int groupId) {
+    return "flotilla group recover " + (groupId == CATALOG_GROUP_ID ? "catalog" : groupId);
   }
 
   /** Joins the first few values and counts the rest. */

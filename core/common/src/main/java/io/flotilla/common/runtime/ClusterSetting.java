@@ -31,7 +31,20 @@ public enum ClusterSetting {
       "The highest rate at which a node copies history, in addition to the live append rate"),
   @Tag(0x00117e27)
   SLOW_DISK_THRESHOLD(
-      Unit.MILLISECONDS, 25, 1, "The WAL write latency below which no node counts as degraded");
+      Unit.MILLISECONDS, 25, 1, "The WAL write latency below which no node counts as degraded"),
+  /**
+   * Lets a majority serve after a reboot without {@code flotilla node confirm-disk}, although a
+   * voter stays down. Off by default, because a voter that boots from a snapshot of its disk can
+   * then lose acknowledged appends. Turn it on only where disks are never restored from block-level
+   * snapshots. See journal/decisions/one-rule-after-a-reboot.md.
+   */
+  @Tag(4100)
+  @Since(4)
+  AUTO_CONFIRM_REBOOTS(
+      Unit.BOOLEAN,
+      0,
+      0,
+      "Whether a disk counts as current after a reboot. Unsafe with disk snapshots");
 
   /** Removes a limit, or turns off what a delay or threshold triggers. */
   public static final long UNLIMITED = -1;
@@ -41,7 +54,11 @@ public enum ClusterSetting {
     @Tag(0x8f32e212)
     MILLISECONDS,
     @Tag(0x50f4da6a)
-    BYTES_PER_SECOND
+    BYTES_PER_SECOND,
+    /** 0 or 1. */
+    @Tag(4100)
+    @Since(4)
+    BOOLEAN
   }
 
   private final Unit unit;
@@ -62,7 +79,7 @@ public enum ClusterSetting {
   }
 
   public boolean isAvailableAt(int formatVersion) {
-    return this != PRODUCER_EXPIRY || formatVersion >= 4;
+    return (this != PRODUCER_EXPIRY && this != AUTO_CONFIRM_REBOOTS) || formatVersion >= 4;
   }
 
   public Unit getUnit() {

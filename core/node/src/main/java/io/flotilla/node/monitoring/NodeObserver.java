@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
@@ -57,6 +58,10 @@ public final class NodeObserver {
         context.getTuning().reservedDiskBytes(),
         context.getProducerBudget().getRowCount(),
         context.getProducerBudget().getSharedRowCount(),
+        (int)
+            host.getDiskVerifier().listWaitingReplicas().stream()
+                .filter(WaitingReplica::isConfirmable)
+                .count(),
         host.listReplicas().stream().map(this::sampleReplica).toList());
   }
 

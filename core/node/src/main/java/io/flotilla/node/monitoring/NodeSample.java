@@ -20,6 +20,7 @@ public record NodeSample(
     long reservedDiskBytes,
     long producerRowCount,
     long maxProducerRowCount,
+    int confirmableReplicaCount,
     List<ReplicaSample> replicas) {
 
   /** {@code remainingCopyBytes} are those that the replica has yet to copy in order to catch up. */

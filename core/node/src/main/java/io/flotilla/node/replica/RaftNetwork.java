@@ -4,6 +4,7 @@ import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.rollback.StartRegistration;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -13,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /**
  * Carries Raft messages. Those of one burst to one node share a frame per lane, over all groups.
@@ -33,25 +33,20 @@ final class RaftNetwork {
 
   private final NodeContext context;
   private final Messenger messenger;
+  private final StartRegistration registration;
   private final Consumer<Envelope> receiver;
   private final IntSet fullNodeIds = new IntOpenHashSet();
   private final Int2ObjectMap<List<Envelope>> controlByNode = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<List<Envelope>> replicationByNode =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  private IntConsumer frameListener = _ -> {};
-
-  RaftNetwork(NodeContext context, Consumer<Envelope> receiver) {
+  RaftNetwork(NodeContext context, StartRegistration registration, Consumer<Envelope> receiver) {
+    this.registration = registration;
     this.context = context;
     this.receiver = receiver;
     messenger = context.getMessenger();
     messenger.serve(CONTROL, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
     messenger.serve(REPLICATION, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
-  }
-
-  /** {@code listener} gets the sender's node ID before a frame is delivered. */
-  void setFrameListener(IntConsumer listener) {
-    frameListener = listener;
   }
 
   /** Returns whether the disk of {@code nodeId} was full when its last frame was sent. */
@@ -81,13 +76,12 @@ final class RaftNetwork {
   }
 
   private void receiveFrame(int nodeId, Frame frame) {
-    frameListener.accept(nodeId);
     if (frame.senderDiskFull) {
       fullNodeIds.add(nodeId);
     } else {
       fullNodeIds.remove(nodeId);
     }
-    frame.envelopes.forEach(receiver);
+    registration.deliverFrame(nodeId, () -> frame.envelopes.forEach(receiver));
   }
 
   private void sendFrames(

@@ -5,6 +5,7 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.rollback.VerificationFiles;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.wal.Wal;
 import io.flotilla.storage.wal.WalIdentity;
@@ -32,8 +33,7 @@ public final class RecoveredStorage {
   final List<Manifest> manifests;
   final Registry registry;
   final Map<Integer, Long> lostReplicaIds;
-  final VerificationFiles verificationFiles;
-  final VerificationState verificationState;
+  private final VerificationFiles verificationFiles;
 
   private RecoveredStorage(
       ManifestFiles manifestFiles,
@@ -41,15 +41,13 @@ public final class RecoveredStorage {
       List<Manifest> manifests,
       Registry registry,
       Map<Integer, Long> lostReplicaIds,
-      VerificationFiles verificationFiles,
-      VerificationState verificationState) {
+      VerificationFiles verificationFiles) {
     this.manifestFiles = manifestFiles;
     this.wal = opened.wal();
     this.manifests = manifests;
     this.registry = registry;
     this.lostReplicaIds = lostReplicaIds;
     this.verificationFiles = verificationFiles;
-    this.verificationState = verificationState;
   }
 
   /** Blocks. */
@@ -78,24 +76,20 @@ public final class RecoveredStorage {
           replay)) {
         case WalRecovery.Opened opened -> {
           List<Manifest> manifests = replay.buildManifests();
-          VerificationState state =
-              verificationFiles.recoverState(
-                  cluster.getLocalNode().directoryId(), opened, manifests);
-          if (state.equals(VerificationState.UNKNOWN_AGE)) {
+          verificationFiles.recoverState(cluster.getLocalNode().directoryId(), opened);
+          if (verificationFiles.canBeBackup()) {
             segments.setAsideSurplus(manifests, contents.registry());
           }
           store.deleteUnlistedFiles();
           FileRepair.restoreOpenSegments(store, manifests);
-          verificationFiles.recordStart(
-              getWalIdentity(cluster), opened.wal().getDurableSequence(), state);
+          verificationFiles.recordStart(getWalIdentity(cluster), opened.wal().getDurableSequence());
           return new RecoveredStorage(
               files,
               opened,
               manifests,
               completeRegistry(files, contents, cluster),
               contents.lostReplicaIds(),
-              verificationFiles,
-              state);
+              verificationFiles);
         }
         case WalRecovery.LostSyncedWrites lost -> damage = lost.reason();
       }
@@ -116,10 +110,12 @@ public final class RecoveredStorage {
     if (!(created instanceof WalRecovery.Opened opened)) {
       throw new IOException("The data directory does not retain a new WAL: " + created);
     }
-    verificationFiles.recordStart(
-        getWalIdentity(cluster), opened.wal().getDurableSequence(), VerificationState.CURRENT);
-    return new RecoveredStorage(
-        files, opened, List.of(), registry, Map.of(), verificationFiles, VerificationState.CURRENT);
+    verificationFiles.recordStart(getWalIdentity(cluster), opened.wal().getDurableSequence());
+    return new RecoveredStorage(files, opened, List.of(), registry, Map.of(), verificationFiles);
+  }
+
+  public VerificationFiles getVerificationFiles() {
+    return verificationFiles;
   }
 
   public Wal getWal() {

@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.rollback.LocalReplica;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.Entry;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A local member of a group: connects its Raft state to the WAL, the network and its state machine.
  */
-public final class Replica implements ReplicatedLog {
+public final class Replica implements ReplicatedLog, LocalReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private record Proposal(long index, Consumer<Boolean> callback) {}
@@ -95,10 +96,12 @@ public final class Replica implements ReplicatedLog {
     startSequence = context.getStore().advanceVerificationSequence();
   }
 
+  @Override
   public int getGroupId() {
     return groupId;
   }
 
+  @Override
   public Member getMember() {
     return member;
   }
@@ -281,12 +284,13 @@ public final class Replica implements ReplicatedLog {
         + getUnverifiedBytes(segment);
   }
 
-  /** Schedules Raft's output for the end of the current burst. */
+  @Override
   public void requestFlush() {
     host.requestFlush(this);
   }
 
-  RaftReplica getRaft() {
+  @Override
+  public RaftReplica getRaft() {
     return raft;
   }
 

@@ -8,6 +8,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.rollback.DiskVerifier;
 import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
@@ -57,16 +58,17 @@ public final class ReplicaHost {
   private long lastTickWalBytes;
   private boolean flushScheduled;
 
-  public ReplicaHost(NodeContext context, RecoveredStorage storage) {
+  public ReplicaHost(NodeContext context, RecoveredStorage storage, DiskVerifier diskVerifier) {
     this.context = context;
+    this.diskVerifier = diskVerifier;
     log = SharedLog.create(storage.wal);
-    network = new RaftNetwork(context, this::deliverEnvelope);
+    log.setDurableListener(diskVerifier::handleDurableWrite);
+    network = new RaftNetwork(context, diskVerifier.getRegistration(), this::deliverEnvelope);
     checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.registry);
     verifier = new ReuseVerifier(context, this);
     copyVerifier = new CopyVerifier(context, verifier);
     divergedReplicas = new DivergedReplicas(context, this);
     removalCheck = new RemovalCheck(context, this);
-    diskVerifier = new DiskVerifier(context, this, storage);
     logTailBudget = new LogTailBudget(context.getTuning().logTailBytes());
     groupFactory =
         _ -> {
@@ -270,6 +272,7 @@ public final class ReplicaHost {
   Replica beginSubstitution(@Nullable Replica old, Manifest manifest) {
     cancelCatchUp(manifest.groupId());
     log.getWal().setClusterId(context.getClusterId());
+    diskVerifier.trustRecoveredReplica(manifest.groupId(), manifest.member());
     Replica replica = addReplica(manifest);
     replica.setFrozen(true);
     checkpointer.beginSubstitution(old, replica);
@@ -278,7 +281,10 @@ public final class ReplicaHost {
 
   /** Until {@code callback} runs, a restart can find {@code old} instead of {@code replica}. */
   void publishSubstitution(@Nullable Replica old, Replica replica, Runnable callback) {
-    checkpointer.publishSubstitution(old, replica, () -> unfreezeReplica(replica, callback));
+    diskVerifier.awaitDurableState(
+        () ->
+            checkpointer.publishSubstitution(
+                old, replica, () -> unfreezeReplica(replica, callback)));
   }
 
   void cancelCatchUp(int groupId) {

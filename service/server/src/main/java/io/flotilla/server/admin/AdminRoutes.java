@@ -48,6 +48,7 @@ final class AdminRoutes {
           createCommand(
               "/v1/nodes/maintenance/progress", AdminRequest.GetMaintenanceProgress.class),
           createCommand("/v1/nodes/reinstate", AdminRequest.ReinstateNodes.class),
+          createCommand("/v1/nodes/confirm-disk", AdminRequest.ConfirmDisks.class),
           createCommand("/v1/nodes/scrub", AdminRequest.ScrubNode.class).withRandomRequestId(),
 
           // Topics and partitions

@@ -90,6 +90,10 @@ final class NodeSeries {
         "Pairs from which new producers are refused.",
         sample.maxProducerRowCount());
     output.addGauge(
+        "disk_unconfirmed_replicas",
+        "Replicas that wait for other voters, or for a confirmation of the disk.",
+        sample.confirmableReplicaCount());
+    output.addGauge(
         "disk_free_bytes", "Free space of the data disk.", sample.diskSpace().freeBytes());
     output.addGauge("disk_size_bytes", "Size of the data disk.", sample.diskSpace().totalBytes());
     output.addGauge(

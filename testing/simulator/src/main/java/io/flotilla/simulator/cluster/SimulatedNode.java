@@ -1,5 +1,6 @@
 package io.flotilla.simulator.cluster;
 
+import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
 import io.flotilla.node.Node;
 import io.flotilla.node.NodeOptions;
 import io.flotilla.node.NodeRefusedException;
@@ -14,6 +15,7 @@ import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.storage.reserve.SpaceReserve;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +26,7 @@ public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final int nodeId;
   private final SimulatedMachine machine;
+  private final List<Runnable> startActions = new ArrayList<>();
   private @Nullable Node node;
   private @Nullable SimulatedProcess lastProcess;
   private long startNanos;
@@ -112,6 +115,24 @@ public final class SimulatedNode {
     return running != null && running.getDiskVerifier().isDiskVerified();
   }
 
+  /** Returns the replicas of the live process that wait because their disk is not verified. */
+  public List<WaitingReplica> listWaitingReplicas() {
+    Node running = findNode();
+    return running == null ? List.of() : running.getDiskVerifier().listWaitingReplicas();
+  }
+
+  /** Returns the silent voters that the replica of {@code groupId} waits for without a timeout. */
+  public List<Integer> listAwaitedNodeIds(int groupId) {
+    return listWaitingReplicas().stream()
+        .filter(replica -> replica.groupId() == groupId)
+        .flatMap(replica -> replica.awaitedNodeIds().stream())
+        .toList();
+  }
+
+  public void runBeforeNextStart(Runnable action) {
+    startActions.add(action);
+  }
+
   /** Returns the I/O error that has stopped the latest process, or null. */
   public @Nullable DiskFaultException findDiskFault() {
     return lastProcess == null ? null : lastProcess.findDiskFault();
@@ -195,6 +216,8 @@ public final class SimulatedNode {
       return;
     }
     cluster.getLog().recordEvent("Node start: nodeId={}", nodeId);
+    startActions.forEach(Runnable::run);
+    startActions.clear();
     node = null;
     startCount++;
     startNanos = cluster.getSimulation().getNanoTime();

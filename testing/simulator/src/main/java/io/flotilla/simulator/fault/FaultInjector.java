@@ -59,7 +59,8 @@ public final class FaultInjector {
     all.addAll(new ProcessFaults(cluster, targets).listFaults());
     all.addAll(new ElectionFaults(cluster, targets, networkFaults).listFaults());
     this.lossGate = LossGate.install(cluster);
-    MachineReplacement.install(cluster);
+    DiskOperator.install(cluster, lossGate);
+    MachineReplacement.install(cluster, lossGate);
     Backups backups = Backups.install(cluster);
     this.fileRepairs = new FileRepairs(cluster, lossGate);
     all.addAll(new FileFaults(cluster, targets, lossGate, fileRepairs).listFaults());
@@ -107,7 +108,7 @@ public final class FaultInjector {
   /** Ends the losses of single disks, because a recovered group has only one copy at first. */
   public MajorityLoss replaceDiskLossByMajorityLoss() {
     lossGate.forbidLosses();
-    return new MajorityLoss(cluster, messageFaults);
+    return new MajorityLoss(cluster, messageFaults, new MajorityRestore(cluster, lossGate));
   }
 
   private void scheduleDecidingVoterFault() {

@@ -65,7 +65,7 @@ final class FileFaults {
             .distinct()
             .limit(maxNodeCount)
             .toList();
-    if (nodes.isEmpty() || !gate.tryBeginLoss(nodes.getFirst())) {
+    if (nodes.isEmpty() || !gate.tryBeginDetectableLoss(nodes.getFirst())) {
       return () -> {};
     }
     damagedPartitionIds.clear();
@@ -137,6 +137,7 @@ final class FileFaults {
 
   /** A WAL file or a marker concerns all replicas of the node. */
   private void damageOtherFile(SimulatedNode node, Replica unused) throws IOException {
+    gate.markOutdated(node);
     SimulatedMachine machine = node.getMachine();
     stopNode(node);
     damageFile(

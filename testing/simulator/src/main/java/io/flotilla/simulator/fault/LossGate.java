@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class LossGate {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SimulatedCluster cluster;
+  private final Set<SimulatedNode> outdatedNodes = new HashSet<>();
   private long earliestRepairNanos;
   private boolean repaired;
 
@@ -40,6 +42,26 @@ final class LossGate {
 
   /** Returns whether {@code node} may lose synced data now. If so, the caller injects the loss. */
   boolean tryBeginLoss(SimulatedNode node) {
+    boolean permitted = tryBeginDetectableLoss(node);
+    if (permitted) {
+      markOutdated(node);
+    }
+    return permitted;
+  }
+
+  void markOutdated(SimulatedNode node) {
+    outdatedNodes.add(node);
+  }
+
+  /**
+   * Returns whether the log of {@code node} can lack synced writes, so that nobody may confirm it.
+   */
+  boolean canBeOutdated(SimulatedNode node) {
+    return outdatedNodes.contains(node);
+  }
+
+  /** Like {@link #tryBeginLoss}, for damage that cannot look like an older log. */
+  boolean tryBeginDetectableLoss(SimulatedNode node) {
     if (!repaired || hasUnrepairedGroup() || node.isDecommissioned()) {
       return false;
     }
@@ -81,6 +103,7 @@ final class LossGate {
         && cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
         && cluster.isFullyReplicated()) {
       repaired = true;
+      outdatedNodes.clear();
       boolean awaitsCatalog =
           cluster.listNodes().stream()
               .anyMatch(

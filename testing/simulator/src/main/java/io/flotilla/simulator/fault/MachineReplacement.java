@@ -1,6 +1,5 @@
 package io.flotilla.simulator.fault;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.node.replica.Replica;
@@ -10,27 +9,27 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Follows the manual for a group whose running majority waits for a destroyed machine, because
- * nothing can verify a rebooted disk: starts that node ID with empty directories. No group may
- * depend on a retired machine, and no node may wait although it has the evidence to continue.
+ * Follows the manual for a group whose running majority waits for a destroyed machine, because the
+ * {@link DiskOperator} cannot confirm a rebooted disk: starts that node ID with empty directories.
+ * No group may depend on a retired machine.
  */
 final class MachineReplacement {
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  /** Far more than a witness needs, and than most network faults last. */
+  /** Far more than most network faults last. */
   private static final int MAX_WAIT_SECONDS = 20;
 
   private final SimulatedCluster cluster;
-  private final WitnessedFailures failures;
+  private final LossGate gate;
   private final Map<Integer, Integer> waitSecondsByNode = new HashMap<>();
 
-  private MachineReplacement(SimulatedCluster cluster) {
+  private MachineReplacement(SimulatedCluster cluster, LossGate gate) {
     this.cluster = cluster;
-    failures = WitnessedFailures.install(cluster);
+    this.gate = gate;
   }
 
-  static void install(SimulatedCluster cluster) {
-    new MachineReplacement(cluster).replaceAwaitedMachines();
+  static void install(SimulatedCluster cluster, LossGate gate) {
+    new MachineReplacement(cluster, gate).replaceAwaitedMachines();
   }
 
   private void replaceAwaitedMachines() {
@@ -56,11 +55,8 @@ final class MachineReplacement {
 
   private boolean isAwaitedBy(SimulatedNode node, Replica replica, int nodeId) {
     int groupId = replica.getGroupId();
-    return requireNonNull(node.findNode())
-            .getDiskVerifier()
-            .listAwaitedNodes(groupId)
-            .contains(nodeId)
-        && !failures.hasEvidence(node, groupId, nodeId)
+    return node.listAwaitedNodeIds(groupId).contains(nodeId)
+        && gate.canBeOutdated(node)
         && replica
             .getStatus()
             .configuration()

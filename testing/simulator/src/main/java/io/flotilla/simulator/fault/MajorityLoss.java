@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /**
  * Loses the machines of a data group's majority during a chain of moves through that group. The
  * survivor misses a random part of the chain, and some nodes get no history. The lost machines can
- * return. {@link #loseMajority} runs the simulation.
+ * return, also from backups. {@link #loseMajority} runs the simulation.
  */
 public final class MajorityLoss {
   private static final String SEGMENT_COPY_ENDPOINT = "transfer.ranges";
@@ -29,6 +29,7 @@ public final class MajorityLoss {
 
   private final SimulatedCluster cluster;
   private final MessageFaults messages;
+  private final MajorityRestore restore;
   private final RandomGenerator random;
   private final List<SimulatedNode> lostNodes = new ArrayList<>();
 
@@ -37,7 +38,8 @@ public final class MajorityLoss {
 
   private Runnable resumeCopies = () -> {};
 
-  MajorityLoss(SimulatedCluster cluster, MessageFaults messages) {
+  MajorityLoss(SimulatedCluster cluster, MessageFaults messages, MajorityRestore restore) {
+    this.restore = restore;
     this.cluster = cluster;
     this.messages = messages;
     this.random = cluster.getRandom();
@@ -61,10 +63,12 @@ public final class MajorityLoss {
         .min(Comparator.comparingLong(target -> countSharedReplicas(target.groupId, groupIds)))
         .ifPresent(
             target -> {
+              restore.takeBackups(listVoterNodes(target.groupId));
               stallCopies(target.survivor);
               Runnable restoreSurvivor =
                   runMoves(drawChain(target.groupId, groupIds), target.survivor, startMove);
               loseNodes(
+                  target.groupId,
                   random.nextInt(10) == 0
                       ? listVoterNodes(target.groupId)
                       : listOtherVoterNodes(target.groupId, target.survivor),
@@ -184,8 +188,16 @@ public final class MajorityLoss {
         });
   }
 
-  private void loseNodes(List<SimulatedNode> nodes, boolean mayLoseCatalog) {
+  private void loseNodes(int groupId, List<SimulatedNode> nodes, boolean mayLoseCatalog) {
     if (isLossPermitted(nodes, mayLoseCatalog)) {
+      if (random.nextInt(3) == 0
+          && !nodes.isEmpty()
+          && restore.hasBackups(listVoterNodes(groupId))) {
+        restore.restoreNodes(groupId, nodes);
+        if (random.nextInt(3) > 0) {
+          return;
+        }
+      }
       cluster.getLog().recordEvent("Fault lost majority: nodeIds={}", Targets.listIds(nodes));
       lostNodes.addAll(nodes);
       cluster.loseNodes(nodes);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -161,7 +162,10 @@ public final class RecoveryOperator {
   }
 
   private boolean isPresent(int groupId, int nodeId) {
-    return !cluster.getNode(nodeId).hasLostMember(groupId);
+    return !cluster.getNode(nodeId).hasLostMember(groupId)
+        && cluster.getNode(nodeId).listWaitingReplicas().stream()
+            .noneMatch(
+                replica -> replica.groupId() == groupId && replica.cause() != WaitCause.REBOOT);
   }
 
   private Stream<Replica> streamReplicas(int groupId) {

@@ -267,7 +267,7 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     movePartition(DESTINATION);
     client.appendBatches(5);
     crashNodes(silentVoters);
-    snapshots.restoreNodes(cluster, frames);
+    snapshots.restoreNodes(cluster);
     cluster.runFor(ofSeconds(5));
     movePartition(THIRD_GROUP);
 
@@ -289,7 +289,7 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     var snapshots = new MemorySnapshots(listVotersOfCatalogAndSource());
     movePartition(DESTINATION);
     client.appendBatches(5);
-    snapshots.restoreNodes(cluster, frames);
+    snapshots.restoreNodes(cluster);
     cluster.runFor(ofSeconds(10));
     recoverStoppedCatalog();
   }

@@ -33,7 +33,7 @@ final class CatalogDivergenceScenarioTest {
     }
     cluster.runFor(ofSeconds(1));
     cluster.isolateNode(intactNode);
-    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
+    snapshots.restoreNodes(cluster);
     cluster.setAdminNode(restoredNodes.getFirst());
     cluster.runFor(ofSeconds(10));
     if (restarted) {

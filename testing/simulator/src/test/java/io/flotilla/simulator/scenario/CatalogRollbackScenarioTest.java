@@ -348,7 +348,7 @@ final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
   private void resumeSnapshots() {
     cluster.runFor(ofSeconds(1));
     cluster.isolateNode(cluster.getNode(3));
-    snapshots.restoreNodes(cluster, frames);
+    snapshots.restoreNodes(cluster);
     cluster.runFor(ofSeconds(10));
   }
 

@@ -4,12 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,13 +24,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A restarted voter forms a majority without a silent one only on evidence of its disk's age. With
- * three nodes the other voters are its only witnesses; with six the catalog is on other nodes.
+ * A restarted voter forms a majority without a silent one only if its volatile marker matches, or
+ * if its disk is confirmed. With six nodes, the catalog keeps its quorum.
  */
 @ParameterizedClass(name = "seed={0} nodeCount={1}")
 @CsvSource({"1,3", "2,3", "3,6", "4,6"})
 final class DiskEvidenceTest {
-  private static final Duration CONTACT_LOSS_DURATION = ofSeconds(4);
+  private static final Duration OUTAGE_DURATION = ofSeconds(4);
 
   @Parameter(0)
   long seed;
@@ -96,7 +100,6 @@ final class DiskEvidenceTest {
     assertNoLeaderUntilHolderReturns();
   }
 
-  /** The node was not idle, so no report has the position of the snapshot or of the last write. */
   @Test
   void snapshotFromBetweenTwoWritesDoesNotVoteAfterSimultaneousCrashes() {
     dropReplicationToFollower();
@@ -109,11 +112,10 @@ final class DiskEvidenceTest {
     assertNoLeaderUntilHolderReturns();
   }
 
-  /** The witnesses hear nothing after the backup, and then confirm the holder's absence. */
   @Test
-  void copiedFilesDoNotVoteAlthoughWitnessesAgreeWithThem() {
+  void copiedFilesDoNotVoteAfterRunThatOnlyHolderHasHeard() {
     crashProcesses(holder);
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     machine.crashProcess();
     takeBackup();
     isolateWithHolder();
@@ -129,9 +131,9 @@ final class DiskEvidenceTest {
   }
 
   @Test
-  void snapshotFromAbsenceOfHolderDoesNotVoteAfterWitnessedReturn() {
+  void snapshotFromAbsenceOfHolderDoesNotVoteAfterItsReturn() {
     crashProcesses(holder);
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     takeBackup();
     cluster.startNode(holder);
     cluster.transferLeadership(groupId, holder);
@@ -145,9 +147,9 @@ final class DiskEvidenceTest {
 
   @ParameterizedTest(name = "stateDirectoryLost={0}")
   @ValueSource(booleans = {false, true})
-  void groupWithDeadVoterServesAfterPowerLossOfAnother(boolean stateDirectoryLost) {
+  void groupWithDeadVoterServesAfterPowerLossAndConfirmation(boolean stateDirectoryLost) {
     holder.getMachine().losePower();
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     for (SimulatedNode node : List.of(restarted, follower, restarted)) {
       client.appendBatches(3);
       node.getMachine().losePower();
@@ -156,21 +158,21 @@ final class DiskEvidenceTest {
       }
       cluster.runFor(ofSeconds(20));
       cluster.startNode(node);
-      assertGroupServes();
+      assertGroupServesOnlyAfterConfirmation(node);
       cluster.runFor(ofSeconds(2));
     }
   }
 
   @Test
-  void processRestartDuringWaitKeepsAttestation() {
+  void processRestartDoesNotEndWait() {
     holder.getMachine().losePower();
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     cluster.restartAfterPowerLoss(List.of(restarted));
     cluster.runFor(ofMillis(100));
     machine.crashProcess();
     cluster.startNode(restarted);
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(restarted);
   }
 
   @Test
@@ -178,7 +180,7 @@ final class DiskEvidenceTest {
     crashProcesses(holder, restarted);
     cluster.restartAfterPowerLoss(List.of(restarted));
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(restarted);
   }
 
   @Test
@@ -193,7 +195,7 @@ final class DiskEvidenceTest {
   }
 
   @Test
-  void rebootedMajorityDoesNotWaitForVoterWhoseManifestWasLostAtEarlierStart() {
+  void rebootedMajorityWaitsForVoterWhoseManifestWasLostAtEarlierStart() {
     cluster.listNodes().forEach(node -> node.getMachine().losePower());
     holder.getMachine().getDataDisk().loseFile("replicas/group-%d.manifest".formatted(groupId));
     cluster.startNode(holder);
@@ -201,11 +203,11 @@ final class DiskEvidenceTest {
     crashProcesses(holder);
     cluster.listNodes().forEach(cluster::startNode);
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(restarted, follower);
   }
 
   @Test
-  void rebootedMajorityDoesNotWaitForVoterThatIsMissingInBackup() {
+  void rebootedMajorityWaitsForVoterThatIsMissingInBackup() {
     SimulatedDisk disk = holder.getMachine().getDataDisk();
     SimulatedDisk backup = disk.copy();
     holder.getMachine().crashProcess();
@@ -217,11 +219,11 @@ final class DiskEvidenceTest {
     holder.getMachine().getStateDisk().erase();
     cluster.listNodes().forEach(cluster::startNode);
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(holder, restarted, follower);
   }
 
   @Test
-  void formerMachineDoesNotVoteAfterRunOnAnotherOneThatStoppedWitnessHasHeard() {
+  void formerMachineDoesNotVoteAfterRunOnAnotherOne() {
     crashProcesses(restarted);
     takeBackup();
     SimulatedDisk formerMemory = machine.getVolatileFiles().copy();
@@ -258,21 +260,21 @@ final class DiskEvidenceTest {
   @Test
   void groupWithDeadVoterServesAfterRebootOfNodeThatHadLostItsLink() {
     holder.getMachine().losePower();
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     cluster.isolateNode(restarted);
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     machine.losePower();
     cluster.getNetwork().heal();
     cluster.startNode(restarted);
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(restarted);
   }
 
-  /** The snapshot and all witnesses equal those of a plain reboot after a start without a link. */
+  /** The snapshot equals the disk of a plain reboot after a start without a link. */
   @Test
-  void snapshotFromStartWithoutLinkDoesNotVoteAfterUnwitnessedReturn() {
+  void snapshotFromStartWithoutLinkDoesNotVoteAfterReturnInPartition() {
     crashProcesses(holder);
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     crashProcesses(restarted);
     cluster.isolateNode(restarted);
     cluster.startNode(restarted);
@@ -287,32 +289,26 @@ final class DiskEvidenceTest {
     assertNoLeaderUntilHolderReturns();
   }
 
-  /** The follower hears the run that the rollback loses, but not the run that repairs it. */
   @Test
-  void witnessOfRepairedRollbackDoesNotSuspendIntactDisk() {
+  void startCounterThatRepairedRollbackHasLostDoesNotSuspendIntactDisk() {
     crashProcesses(restarted);
     takeBackup();
-    cluster.startNode(restarted);
+    cluster.restartAfterPowerLoss(List.of(restarted));
     cluster.runFor(ofSeconds(2));
-    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
-    frames.dropFrames(
-        frame ->
-            frame.isAddressedTo(follower)
-                && (frame.hasEndpoint("report-run") || frame.hasEndpoint("get-run-observations")));
     restoreSnapshot(/* rebooted= */ false);
     cluster.startNode(restarted);
     cluster.runFor(ofSeconds(2));
     cluster.waitForFullReplication();
     cluster.waitUntil(restarted::isRunningOnConfirmedDisk);
+
     crashProcesses(restarted, holder);
-    frames.stopDropping();
     cluster.startNode(restarted);
 
     assertGroupServes();
   }
 
   @Test
-  void manyStartsThatNoWitnessHearsDoNotSuspendIntactDisk() {
+  void manyStartsThatNoPeerHearsDoNotSuspendIntactDisk() {
     crashProcesses(holder);
     cluster.isolateNode(restarted);
     for (int startCount = 0; startCount < 70; startCount++) {
@@ -327,11 +323,12 @@ final class DiskEvidenceTest {
   }
 
   @Test
-  void attestationSurvivesRestartOfNodeAndItsWitnesses() {
+  void confirmationSurvivesRestartOfAllProcesses() {
     holder.getMachine().losePower();
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     cluster.restartAfterPowerLoss(List.of(restarted));
     cluster.runFor(ofMillis(100));
+    cluster.confirmDisks(List.of(restarted));
     cluster.waitUntil(
         () -> restarted.getReplicaStatuses().get(groupId).lifecycle() == Lifecycle.ACTIVE);
     crashProcesses(cluster.listNodes().toArray(SimulatedNode[]::new));
@@ -341,11 +338,12 @@ final class DiskEvidenceTest {
   }
 
   @Test
-  void snapshotWithStoredAttestationDoesNotVoteAfterReturnOfHolder() {
+  void snapshotWithStoredConfirmationDoesNotVoteAfterReturnOfHolder() {
     holder.getMachine().losePower();
-    cluster.runFor(CONTACT_LOSS_DURATION);
+    cluster.runFor(OUTAGE_DURATION);
     cluster.restartAfterPowerLoss(List.of(restarted));
     cluster.runFor(ofMillis(100));
+    cluster.confirmDisks(List.of(restarted));
     cluster.waitUntil(
         () -> restarted.getReplicaStatuses().get(groupId).lifecycle() == Lifecycle.ACTIVE);
     takeBackup();
@@ -358,6 +356,159 @@ final class DiskEvidenceTest {
     cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
 
     assertNoLeaderUntilHolderReturns();
+  }
+
+  /** No other node hears the restarted one between the snapshot and the reboot. */
+  @Test
+  void snapshotFromAbsenceOfHolderDoesNotVoteAfterItsReturnInPartition() {
+    crashProcesses(holder);
+    cluster.runFor(OUTAGE_DURATION);
+    takeBackup();
+    isolateWithHolder();
+    cluster.startNode(holder);
+    client.appendBatches(3);
+    holder.getMachine().losePower();
+    restoreSnapshot(/* rebooted= */ true);
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  @Test
+  void powerFailureWithoutOneMachineNeedsConfirmationOfBothVoters() {
+    cluster.listNodes().forEach(node -> node.getMachine().losePower());
+    cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
+
+    assertGroupServesOnlyAfterConfirmation(restarted, follower);
+  }
+
+  /** A change of the owner gives the files new change times, as a copy does. */
+  @Test
+  void confirmationEndsWaitAfterChangeOfOwnerOnAllVoters() {
+    for (SimulatedNode node : List.of(holder, restarted, follower)) {
+      node.getMachine().losePower();
+      SimulatedDisk disk = node.getMachine().getDataDisk();
+      disk.restoreFilesFrom(disk.copy());
+    }
+    cluster.listNodes().forEach(cluster::startNode);
+
+    assertGroupServesOnlyAfterConfirmation(holder, restarted, follower);
+  }
+
+  /** Without a reboot the volatile marker has the proof, and with one the follower's counter. */
+  @ParameterizedTest(name = "rebooted={0}")
+  @ValueSource(booleans = {false, true})
+  void provenRollbackIsNotConfirmedEvenAfterAnotherReboot(boolean rebooted) {
+    setAutoConfirmReboots(1L);
+    takeBackup();
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.waitForFullReplication();
+    crashProcesses(follower);
+    client.appendBatches(3);
+    crashProcesses(holder);
+    restoreSnapshot(rebooted);
+    cluster.startNode(follower);
+    cluster.startNode(restarted);
+    cluster.runFor(ofSeconds(5));
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.runFor(ofSeconds(5));
+
+    AdminResponse.Failure failure = requestConfirmation(restarted.getNodeId());
+
+    assertThat(failure.kind()).isEqualTo(AdminResponse.FailureKind.REFUSED);
+    assertThat(failure.message()).contains("lacks writes");
+    assertThat(getOutage().cause()).contains("were rolled back");
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  @Test
+  void invalidRequestConfirmsNoDisk() {
+    holder.getMachine().losePower();
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(requestConfirmation().message()).contains("nodes is empty");
+    assertThat(requestConfirmation(restarted.getNodeId(), 99).message()).contains("99");
+    assertThat(requestConfirmation(restarted.getNodeId(), holder.getNodeId()).message())
+        .contains("Node %d is down".formatted(holder.getNodeId()));
+    assertGroupServesOnlyAfterConfirmation(restarted);
+  }
+
+  @Test
+  void delayedConfirmationDoesNotApplyToLaterProcess() {
+    PeerFrames frames = PeerFrames.install(cluster.getNetwork());
+    List<PeerFrames.Frame> confirmations =
+        frames.recordFrames(frame -> frame.hasEndpoint("confirm-disk"));
+    cluster.setAdminNode(follower);
+    cluster.confirmDisks(List.of(restarted));
+    takeBackup();
+    crashProcesses(follower);
+    client.appendBatches(3);
+    crashProcesses(holder);
+    restoreSnapshot(/* rebooted= */ true);
+    cluster.startNode(restarted);
+    cluster.startNode(follower);
+    cluster.runFor(ofSeconds(2));
+
+    frames.replayFrames(confirmations);
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  @Test
+  void settingConfirmsRebootsWithoutCatalogUntilItIsTurnedOff() {
+    setAutoConfirmReboots(1L);
+    cluster.listNodes().forEach(node -> node.getMachine().losePower());
+    cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
+    assertGroupServes();
+
+    setAutoConfirmReboots(null);
+    cluster.restartAfterPowerLoss(List.of(restarted));
+    assertGroupServesOnlyAfterConfirmation(restarted);
+  }
+
+  @Test
+  void settingDoesNotConfirmCopiedFiles() {
+    setAutoConfirmReboots(1L);
+
+    copiedFilesDoNotVoteAfterRunThatOnlyHolderHasHeard();
+  }
+
+  private void setAutoConfirmReboots(Long value) {
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.AUTO_CONFIRM_REBOOTS, value),
+        AdminResponse.SettingList.class);
+    cluster.runFor(ofSeconds(2));
+  }
+
+  private AdminResponse.Failure requestConfirmation(Integer... nodeIds) {
+    return cluster.executeAdminRequest(
+        new AdminRequest.ConfirmDisks(List.of(nodeIds)), AdminResponse.Failure.class);
+  }
+
+  private AdminResponse.Problem getOutage() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+        .problems()
+        .stream()
+        .filter(problem -> problem.cause().startsWith("No leader in group " + groupId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertGroupServesOnlyAfterConfirmation(SimulatedNode... nodes) {
+    cluster.runFor(ofSeconds(20));
+    assertThat(cluster.findLeader(groupId)).isNull();
+    assertThat(getOutage().nextCommand())
+        .isEqualTo(
+            Stream.of(nodes)
+                .map(node -> " " + node.getNodeId())
+                .sorted()
+                .collect(Collectors.joining("", "flotilla node confirm-disk", "")));
+
+    assertThat(cluster.confirmDisks(List.of(nodes)).nodes())
+        .hasSize(nodes.length)
+        .allMatch(disk -> disk.groups().contains(groupId));
+    assertGroupServes();
   }
 
   private void isolateWithHolder() {

@@ -228,7 +228,7 @@ class DivergenceScenarioTest {
   }
 
   private void restoreMajority() {
-    snapshots.restoreNodes(cluster, PeerFrames.install(cluster.getNetwork()));
+    snapshots.restoreNodes(cluster);
     cluster.waitUntil(() -> findRestoredLeader() != null);
     assertThat(ScenarioCluster.findReplica(findRestoredLeader(), GROUP_ID).getTerm() == lostTerm)
         .as("term is reused")

@@ -185,6 +185,8 @@ class FileDamageTest {
             ScenarioCluster.findReplica(cluster.getNode(2), groupId).getMember());
 
     restartAfterDamage("replicas/group-1.manifest", "replicas/group-" + groupId + ".manifest");
+    cluster.runFor(ofSeconds(1));
+    cluster.confirmDisks(cluster.listNodes());
 
     assertAllCopiesAreComplete();
     assertThat(initialVoters)

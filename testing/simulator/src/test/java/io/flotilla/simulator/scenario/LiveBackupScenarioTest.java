@@ -49,6 +49,7 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
     appendAndCheckpoint();
     restoreBackups(path -> !path.startsWith("segments/"), /* erasesState= */ true);
     client.forgetBatchesFrom(earlyEndOffset);
+    recoverSource();
 
     appendAndCheckpoint();
 
@@ -93,9 +94,7 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
     appendAndCheckpoint();
     restoreBackups(path -> path.startsWith("segments/inventory"), erasesState);
 
-    if (!erasesState) {
-      recoverSource();
-    }
+    recoverSource();
   }
 
   @Test

@@ -131,6 +131,11 @@ class LostWritesTest {
       node.getMachine().getDataDisk().restoreFrom(disks.get(nodes.indexOf(node)));
     }
     nodes.forEach(cluster::startNode);
+    if (rebooted) {
+      cluster.runFor(ofSeconds(10));
+      assertThat(cluster.findLeader(1)).isNull();
+      cluster.confirmDisks(nodes);
+    }
 
     cluster.getClient(0).appendBatches(1);
     cluster.waitForFullReplication();

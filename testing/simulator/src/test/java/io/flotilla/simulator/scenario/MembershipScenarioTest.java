@@ -160,9 +160,9 @@ final class MembershipScenarioTest extends ScenarioBase {
     assertThat(ScenarioCluster.findReplica(learner, SOURCE)).isNull();
   }
 
-  @ParameterizedTest(name = "failureWitnessed={0}")
+  @ParameterizedTest(name = "diskConfirmed={0}")
   @ValueSource(booleans = {true, false})
-  void voterBehindTruncatedLogCatchesUpFromSnapshotAndKeepsItsIdentity(boolean failureWitnessed) {
+  void voterBehindTruncatedLogCatchesUpFromSnapshotAndKeepsItsIdentity(boolean diskConfirmed) {
     SimulatedNode follower = cluster.listVoters(SOURCE).getLast();
     Configuration configuration = cluster.getConfiguration(SOURCE);
     cluster.isolateNode(follower);
@@ -174,16 +174,13 @@ final class MembershipScenarioTest extends ScenarioBase {
     SimulatedNode thirdVoter = cluster.listVoters(SOURCE).get(1);
     thirdVoter.getMachine().losePower();
     client.appendBatches(5);
-    if (failureWitnessed) {
-      cluster.runFor(ofSeconds(3));
-    } else {
-      frames.dropFrames(frame -> frame.hasEndpoint("get-run-observations"));
-    }
+    cluster.runFor(ofSeconds(3));
     cluster.restartAfterPowerLoss(List.of(follower));
-    if (!failureWitnessed) {
-      cluster.runFor(ofSeconds(10));
-      assertThat(follower.findNode().getDiskVerifier().listAwaitedNodes(SOURCE))
-          .containsExactly(thirdVoter.getNodeId());
+    cluster.runFor(ofSeconds(10));
+    assertThat(follower.listAwaitedNodeIds(SOURCE)).containsExactly(thirdVoter.getNodeId());
+    if (diskConfirmed) {
+      cluster.confirmDisks(List.of(follower));
+    } else {
       cluster.startNode(thirdVoter);
     }
     client.appendBatches(5);

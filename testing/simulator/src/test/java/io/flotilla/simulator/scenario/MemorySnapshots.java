@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Rolls machines back so that their nodes cannot detect it at the next start: the kernel's memory
- * returns with both disks, and no witness answers.
+ * returns with both disks, and no start counter has risen since.
  */
 final class MemorySnapshots {
   private final List<SimulatedNode> nodes;
@@ -24,9 +24,8 @@ final class MemorySnapshots {
     }
   }
 
-  /** Restarts the nodes from the snapshots. Adds a rule to {@code frames}. */
-  void restoreNodes(ScenarioCluster cluster, PeerFrames frames) {
-    frames.dropFrames(frame -> frame.hasEndpoint("get-run-observations"));
+  /** Restarts the nodes from the snapshots. */
+  void restoreNodes(ScenarioCluster cluster) {
     nodes.forEach(node -> node.getMachine().crashProcess());
     copies.forEach(SimulatedDisk::restoreFrom);
     nodes.forEach(cluster::startNode);

@@ -14,10 +14,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A node reboots between the creation of a group and that of its own replica. With two added nodes,
- * the voter that fails is a witness, and so a contact, of that node.
- */
+/** A node reboots between the creation of a group and that of its own replica. */
 @ParameterizedClass(name = "seed={0} addedNodeCount={1}")
 @CsvSource({"1,2", "2,2", "3,3", "4,3"})
 final class NewReplicaAfterRebootTest {
@@ -65,30 +62,36 @@ final class NewReplicaAfterRebootTest {
     assertThat(cluster.findLeader(GROUP_ID)).isNotNull();
   }
 
-  /** Expected failure: asserts the outage of a known issue in the README, and its workaround. */
+  @Test
+  void groupWaitsForLostVoterAfterRebootUntilDiskIsConfirmed() {
+    restarted.getMachine().losePower();
+    createReplicaAfterLossOfHolder();
+    assertHolderIsAwaited();
+
+    cluster.confirmDisks(List.of(restarted));
+
+    cluster.waitForLeader(GROUP_ID);
+  }
+
   @Test
   void groupWaitsForLostVoterAfterReboot() {
     restarted.getMachine().losePower();
     createReplicaAfterLossOfHolder();
-    ExpectedFailure.abortIfPromiseHeld(cluster.findLeader(GROUP_ID) != null);
-    assertHolderIsAwaited();
 
+    assertHolderIsAwaited();
     holder.getMachine().getDataDisk().erase();
     holder.getMachine().getStateDisk().erase();
     cluster.startNode(holder);
     cluster.waitForFullReplication();
   }
 
-  /** The disks and the witnesses equal those of {@link #groupWaitsForLostVoterAfterReboot}. */
+  /** The disks equal those of {@link #groupWaitsForLostVoterAfterReboot}. */
   @Test
   void snapshotFromBeforeCreationDoesNotVote() {
     SimulatedMachine machine = restarted.getMachine();
     SimulatedDisk dataSnapshot = machine.getDataDisk().copy();
     SimulatedDisk stateSnapshot = machine.getStateDisk().copy();
     frames.stopDropping();
-    frames.dropFrames(
-        frame ->
-            frame.hasEndpoint("report-run") && frame.senderAddress().equals(machine.getAddress()));
     cluster.waitForSuccess(resizeId);
     cluster.waitForSuccess(
         cluster.submitOperation(new OperationSpec.Move(List.of("events:0"), GROUP_ID)));
@@ -119,7 +122,6 @@ final class NewReplicaAfterRebootTest {
 
   private void assertHolderIsAwaited() {
     assertThat(cluster.findLeader(GROUP_ID)).isNull();
-    assertThat(restarted.findNode().getDiskVerifier().listAwaitedNodes(GROUP_ID))
-        .containsExactly(holder.getNodeId());
+    assertThat(restarted.listAwaitedNodeIds(GROUP_ID)).containsExactly(holder.getNodeId());
   }
 }

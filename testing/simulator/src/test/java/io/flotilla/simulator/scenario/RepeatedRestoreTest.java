@@ -35,7 +35,7 @@ final class RepeatedRestoreTest {
     frames.stopDropping();
     cluster.waitForFullReplication();
 
-    snapshots.restoreNodes(cluster, frames);
+    snapshots.restoreNodes(cluster);
     cluster.waitUntil(
         () -> node.getReplicaStatuses().get(GROUP_ID).lifecycle() == Lifecycle.REGRESSED);
     cluster.isolateNode(node);

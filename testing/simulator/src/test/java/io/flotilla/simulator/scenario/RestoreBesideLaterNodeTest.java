@@ -1,5 +1,6 @@
 package io.flotilla.simulator.scenario;
 
+import java.util.stream.IntStream;
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,7 +86,9 @@ final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
     cluster.runFor(ofSeconds(20));
     requestRecovery(CATALOG, false, AdminResponse.RecoveryPlan.class);
     delayedNodes.forEach(cluster::startNode);
-    recoverGroups();
+    cluster.runFor(ofSeconds(3));
+    // The backups of a group without later writes match their volatile markers.
+    recoverGroups(IntStream.of(1, SOURCE, DESTINATION).filter(groupId -> cluster.findLeader(groupId) == null).toArray());
     resumePartitions();
 
     assertThat(findPartition(DESTINATION)).isNotNull();

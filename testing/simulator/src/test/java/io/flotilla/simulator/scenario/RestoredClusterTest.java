@@ -47,12 +47,10 @@ final class RestoredClusterTest extends RecoveryScenarioBase {
   }
 
   @Test
-  void servesBackupsWithoutRecoveryIfStateDirectoriesAreEmpty() {
+  void recoversBackupsWhoseStateDirectoriesAreEmpty() {
     cluster.listNodes().forEach(node -> node.getMachine().getStateDisk().erase());
 
-    startNodes();
-
-    client.assertCompleteLog(client::findLeader);
+    recoversBackupsThatAreBehindTheirMarkers();
   }
 
   @Test

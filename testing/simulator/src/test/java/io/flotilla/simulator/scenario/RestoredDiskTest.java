@@ -89,9 +89,7 @@ final class RestoredDiskTest {
     SimulatedDisk memoryBackup = restored.getMachine().getVolatileFiles().copy();
     PeerFrames frames = PeerFrames.install(cluster.getNetwork());
     frames.dropFrames(
-        frame ->
-            frame.hasEndpoint("get-run-observations")
-                || (frame.hasEndpoint("raft-replication") && frame.isAddressedTo(laggingFollower)));
+        frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(laggingFollower));
     client.appendBatches(3);
     restored.getMachine().crashProcess();
     if (rebooted) {
@@ -189,10 +187,13 @@ final class RestoredDiskTest {
   }
 
   @Test
-  void rebootedMajorityServesWithoutVoterThatFailedEarlier() {
+  void confirmedMajorityServesWithoutVoterThatFailedEarlier() {
     leader.getMachine().losePower();
     cluster.runFor(ofSeconds(4));
     cluster.restartAfterPowerLoss(List.of(restored, laggingFollower));
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.findLeader(GROUP_ID)).isNull();
+    cluster.confirmDisks(List.of(restored, laggingFollower));
 
     assertThat(cluster.measureDuration(() -> cluster.waitForLeader(GROUP_ID)))
         .isLessThan(ofSeconds(4));
@@ -201,7 +202,7 @@ final class RestoredDiskTest {
 
   /** The second backup has a start of the other node that the first restore has undone. */
   @Test
-  void backupOfWitnessDoesNotSuspendRepairedDisk() {
+  void backupOfPeerLeavesRepairedDiskConfirmable() {
     SimulatedDisk firstBackup = dataDisk.copy();
     restartProcess(restored);
     cluster.runFor(ofSeconds(2));
@@ -215,6 +216,8 @@ final class RestoredDiskTest {
     cluster.waitForFullReplication();
 
     restoreAfterPowerLossOfAllNodes(leader, secondBackup);
+    cluster.runFor(ofSeconds(3));
+    cluster.confirmDisks(List.of(restored, laggingFollower));
 
     assertThat(cluster.measureDuration(() -> client.appendBatches(1))).isLessThan(ofSeconds(4));
     client.assertCompleteLog(client::findLeader);

@@ -191,6 +191,13 @@ final class ScenarioCluster {
     nodes.forEach(this::startNode);
   }
 
+  /** Sends {@code node confirm-disk} for {@code nodes} to a random node. */
+  AdminResponse.DisksConfirmed confirmDisks(List<SimulatedNode> nodes) {
+    return executeAdminRequest(
+        new AdminRequest.ConfirmDisks(nodes.stream().map(SimulatedNode::getNodeId).toList()),
+        AdminResponse.DisksConfirmed.class);
+  }
+
   void runFor(Duration duration) {
     log.captureNodeLogs(() -> simulation.runFor(duration.toNanos()));
   }

@@ -9,6 +9,7 @@ import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
 import io.flotilla.common.runtime.ClusterSetting;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +35,7 @@ public final class ConfigCommand {
       @Parameters(
               paramLabel = "VALUE",
               description =
-                  "A duration such as 30m, bytes per second such as 50M, unlimited, or default.")
+                  "A duration such as 30m, bytes per second such as 50M, unlimited, true, false, or default.")
           String value,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
@@ -58,17 +59,33 @@ public final class ConfigCommand {
 
   private static @Nullable Long parseValue(ClusterSetting setting, String value) {
     try {
-      return value.equalsIgnoreCase("default") ? null : getFormat(setting).parseLimit(value);
+      return value.equalsIgnoreCase("default") ? null : parseInUnit(setting.getUnit(), value);
     } catch (TypeConversionException e) {
       throw CommandException.createUsageError(
           "invalid value of %s: %s".formatted(setting.getKey(), e.getMessage()));
     }
   }
 
-  private static RetentionOptions.LimitFormat getFormat(ClusterSetting setting) {
-    return switch (setting.getUnit()) {
-      case MILLISECONDS -> RetentionOptions.AGE;
-      case BYTES_PER_SECOND -> RetentionOptions.SIZE;
+  private static long parseInUnit(ClusterSetting.Unit unit, String value) {
+    return switch (unit) {
+      case MILLISECONDS -> RetentionOptions.AGE.parseLimit(value);
+      case BYTES_PER_SECOND -> RetentionOptions.SIZE.parseLimit(value);
+      case BOOLEAN ->
+          switch (value.toLowerCase(Locale.ROOT)) {
+            case "true" -> 1;
+            case "false" -> 0;
+            default ->
+                throw new TypeConversionException(
+                    "'%s' is neither true nor false".formatted(value));
+          };
+    };
+  }
+
+  private static String formatInUnit(ClusterSetting.Unit unit, long value) {
+    return switch (unit) {
+      case MILLISECONDS -> RetentionOptions.AGE.formatLimit(value);
+      case BYTES_PER_SECOND -> RetentionOptions.SIZE.formatLimit(value);
+      case BOOLEAN -> String.valueOf(value == 1);
     };
   }
 
@@ -85,11 +102,10 @@ public final class ConfigCommand {
             .toList();
     var table = new Table().addRow("KEY", "VALUE", "DEFAULT", "DESCRIPTION");
     for (AdminResponse.Setting setting : settings) {
-      RetentionOptions.LimitFormat format = getFormat(setting.key());
       table.addRow(
           setting.key(),
-          format.formatLimit(setting.value()),
-          format.formatLimit(setting.defaultValue()),
+          formatInUnit(setting.unit(), setting.value()),
+          formatInUnit(setting.unit(), setting.defaultValue()),
           setting.description());
     }
     output.printResult(

@@ -1,5 +1,7 @@
 package io.flotilla.cli.admin;
 
+import static java.util.stream.Collectors.joining;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** {@code flotilla node}. */
 @Command(
     name = "node",
-    description = "Replace, retire, reinstate, maintain and scrub nodes.",
+    description = "Replace, retire, reinstate, maintain and scrub nodes, and confirm their disks.",
     subcommands = MaintenanceCommand.class)
 public final class NodeCommand {
   @Command(name = "replace", description = "Move the replicas of a live or dead node to another.")
@@ -50,6 +52,42 @@ public final class NodeCommand {
             .createConnection()
             .execute(new AdminRequest.ReinstateNodes(nodeIds), AdminResponse.Status.class),
         "Nodes %s can take replicas again.".formatted(NameFormatter.formatList(nodeIds)));
+  }
+
+  @Command(
+      name = "confirm-disk",
+      description =
+          "State that the disks of running nodes were not restored from a backup or snapshot. Ends"
+              + " their wait for the other voters after a reboot. Needs no quorum.")
+  void confirmDisks(
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") List<Integer> nodeIds,
+      @Mixin ConfirmationOptions confirmation,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    if (confirmation.isRequired()) {
+      ConfirmationOptions.requestConfirmation(
+          "If a disk of nodes %s was restored from a backup or snapshot, acknowledged appends can be lost."
+              .formatted(NameFormatter.formatList(nodeIds)));
+    }
+    AdminResponse.DisksConfirmed response =
+        admin
+            .createConnection()
+            .execute(new AdminRequest.ConfirmDisks(nodeIds), AdminResponse.DisksConfirmed.class);
+    output.printResult(
+        response,
+        response.nodes().stream().map(NodeCommand::formatConfirmation).collect(joining("\n")));
+  }
+
+  private static String formatConfirmation(AdminResponse.ConfirmedDisk disk) {
+    return "The disk of node %d is confirmed. %s."
+        .formatted(
+            disk.id(),
+            disk.groups().isEmpty()
+                ? "No replica was waiting"
+                : disk.groups().stream()
+                    .map(NameFormatter::formatGroup)
+                    .collect(joining(", ", "It has stopped waiting in ", "")));
   }
 
   @Command(

@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 
 /** Pins every encoded type. {@code -Dgolden.update} rewrites the file of the latest version. */
 final class GoldenFormatTest {
+  /** Release 0.3 tolerates no answer to these endpoints, and an outdated file. */
+  private static final List<String> UNUSED_ENCODINGS =
+      List.of("report-run ", "get-run-observations ", "WitnessedStarts.CODEC");
+
   private static GoldenFile goldenFile;
 
   @BeforeAll
@@ -32,7 +36,11 @@ final class GoldenFormatTest {
   @Test
   void keepsEveryEncodingOfEarlierVersions() throws Exception {
     for (int version = FormatVersion.FIRST; version < FormatVersion.LATEST; version++) {
-      assertContainsLines(goldenFile.renderLines(version), Files.readAllLines(getPath(version)));
+      assertContainsLines(
+          goldenFile.renderLines(version),
+          Files.readAllLines(getPath(version)).stream()
+              .filter(line -> UNUSED_ENCODINGS.stream().noneMatch(line::startsWith))
+              .toList());
     }
   }
 

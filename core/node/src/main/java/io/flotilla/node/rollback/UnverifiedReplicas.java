@@ -1,4 +1,4 @@
-package io.flotilla.node.replica;
+package io.flotilla.node.rollback;
 
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,4 +1,4 @@
-package io.flotilla.node.replica;
+package io.flotilla.node.rollback;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Disk;

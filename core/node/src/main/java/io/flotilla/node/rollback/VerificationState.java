@@ -1,4 +1,4 @@
-package io.flotilla.node.replica;
+package io.flotilla.node.rollback;
 
 import io.flotilla.raft.DiskStatus;
 
@@ -22,6 +22,10 @@ record VerificationState(UnverifiedReplicas unknownAge, UnverifiedReplicas reboo
 
   VerificationState addReboot() {
     return new VerificationState(unknownAge, UnverifiedReplicas.ALL);
+  }
+
+  VerificationState confirmReboot() {
+    return new VerificationState(unknownAge, UnverifiedReplicas.NONE);
   }
 
   VerificationState markVerified(int groupId, long replicaId) {

@@ -1,11 +1,10 @@
-package io.flotilla.node.replica;
+package io.flotilla.node.rollback;
 
-import static io.flotilla.node.replica.RunHistory.NO_START_ID;
+import static io.flotilla.node.rollback.RunHistory.NO_START_ID;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.NodeRuntime;
-import io.flotilla.raft.DiskStatus;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.wal.WalIdentity;
@@ -17,16 +16,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the {@link VerificationState} and the {@link RunHistory} in the data directory, and the
- * latest start in the state directory and the {@link VolatileMarker}. All methods block.
+ * Stores the {@link VerificationState}, the {@link StartRecord} and the {@link RunHistory} in the
+ * data directory, and the latest start in the state directory and the {@link VolatileMarker}. All
+ * methods block.
  *
  * <p>All of them have a random ID of the start. After a restore the WAL's sequence numbers repeat,
  * so the marker alone would accept a second backup that has a longer WAL than the first.
  */
-final class VerificationFiles {
+public final class VerificationFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(VerificationFiles.class);
   private static final Codec<Verification> VERIFICATION_CODEC = Codec.create(Verification.class);
   private static final Codec<LastStart> LAST_START_CODEC = Codec.create(LastStart.class);
+  private static final Codec<StartRecord> START_RECORD_CODEC = Codec.create(StartRecord.class);
 
   /** The state directory keeps {@code previousStartId} if a crash separates the two writes. */
   private record Verification(long startId, long previousStartId, VerificationState state) {
@@ -43,6 +44,7 @@ final class VerificationFiles {
   private final RunHistoryFiles historyFiles;
   private final AtomicFile verificationFile;
   private final AtomicFile lastStartFile;
+  private final AtomicFile startRecordFile;
   private final String bootId;
   private final long startId;
   private long previousStartId = NO_START_ID;
@@ -51,7 +53,10 @@ final class VerificationFiles {
   /** The last run of the stored history, if the volatile marker has matched it. */
   private long matchedStartId = NO_START_ID;
 
-  private boolean comparableWithWitnesses;
+  private VerificationState initialState = VerificationState.CURRENT;
+  private StartRecord initialRecord = StartRecord.INITIAL;
+  private long previousCounter;
+  private @Nullable StartRecord writtenRecord;
   private @Nullable VolatileMarker volatileMarker;
   private @Nullable VolatileMarker previousMarker;
 
@@ -61,7 +66,8 @@ final class VerificationFiles {
    */
   private @Nullable VolatileMarker unjoinedMarker;
 
-  VerificationFiles(NodeRuntime runtime, String peerAddress, @Nullable String previousAddress)
+  public VerificationFiles(
+      NodeRuntime runtime, String peerAddress, @Nullable String previousAddress)
       throws IOException {
     this.runtime = runtime;
     this.peerAddress = peerAddress;
@@ -72,13 +78,14 @@ final class VerificationFiles {
             runtime.getDataDisk(), "replicas/verification", FileFormat.create("FLVF", 1));
     lastStartFile =
         new AtomicFile(runtime.getStateDisk(), "last-start", FileFormat.create("FLST", 1));
+    startRecordFile =
+        new AtomicFile(runtime.getDataDisk(), "replicas/start", FileFormat.create("FLSC", 1));
     bootId = runtime.getBootId();
     startId = runtime.getRandom().nextLong(NO_START_ID + 1, Long.MAX_VALUE);
   }
 
-  /** Returns the stored state, extended by what has happened since the previous start. */
-  VerificationState recoverState(
-      long directoryId, WalRecovery.Opened opened, List<Manifest> manifests) throws IOException {
+  /** Reads the stored state, and extends it by what has happened since the previous start. */
+  public void recoverState(long directoryId, WalRecovery.Opened opened) throws IOException {
     Verification stored = readFile(verificationFile, VERIFICATION_CODEC);
     LastStart lastStart = readFile(lastStartFile, LAST_START_CODEC);
     if (lastStart != null && lastStart.directoryId != directoryId) {
@@ -119,22 +126,15 @@ final class VerificationFiles {
     boolean copied =
         runIndex >= 0 && !(provenCurrent && opened.markerMatches()) && !historyFiles.isOriginal();
     boolean restored = copied || !startMatched || markerAhead;
-    VerificationState state = stored == null ? VerificationState.CURRENT : stored.state;
-
-    comparableWithWitnesses = runIndex >= 0 && !restored;
-    history =
-        history.withAttestableReplicas(
-            comparableWithWitnesses
-                ? listAttestableReplicas(manifests, state, /* verified= */ false)
-                : List.of());
-    boolean unconfirmed = comparableWithWitnesses && !provenCurrent;
     if (runIndex >= 0) {
-      history = history.endRun(runIndex, lastSequence, unconfirmed);
+      history = history.endRun(runIndex, lastSequence);
     }
-    if (unconfirmed) {
-      history =
-          history.withAttestableReplicas(
-              listAttestableReplicas(manifests, state, /* verified= */ true));
+    recoverStartRecord(provenCurrent);
+    // A damaged history, or a state directory that is older than the data, proves nothing.
+    if (runIndex >= 0
+        && (markerAhead
+            || (lastStart != null && !startMatched && !history.containsStart(lastStart.startId)))) {
+      initialRecord = initialRecord.withRolledBack(UnverifiedReplicas.ALL);
     }
 
     if (restored || !(opened.markerMatches() || provenCurrent)) {
@@ -145,17 +145,34 @@ final class VerificationFiles {
           startMatched,
           matchedStartId != NO_START_ID,
           copied);
-      return VerificationState.UNKNOWN_AGE;
+      initialState = VerificationState.UNKNOWN_AGE;
+      return;
     }
     previousStartId = lastStart == null ? NO_START_ID : lastStart.startId;
-    boolean upgradedWithoutReboot =
-        runIndex < 0 && lastStart != null && lastStart.bootId.equals(bootId);
-    return provenCurrent || upgradedWithoutReboot ? state : state.addReboot();
+    VerificationState state = stored == null ? VerificationState.CURRENT : stored.state;
+    boolean confirmed = runIndex >= 0 && initialRecord.autoConfirmReboots();
+    if (confirmed && !provenCurrent) {
+      LOGGER.info("The disk counts as current after a reboot: auto_confirm_reboots=true");
+    }
+    initialState = provenCurrent || confirmed ? state : state.addReboot();
   }
 
-  /** Precedes the first message of any replica. */
-  void recordStart(WalIdentity identity, long lastSequence, VerificationState state)
-      throws IOException {
+  private void recoverStartRecord(boolean provenCurrent) throws IOException {
+    StartRecord stored = readFile(startRecordFile, START_RECORD_CODEC);
+    initialRecord = stored == null ? StartRecord.INITIAL : stored;
+    if (!provenCurrent) {
+      initialRecord = initialRecord.raiseCounter(/* peerCounter= */ 0, runtime);
+    }
+    previousCounter = (stored == null ? initialRecord : stored).startCounter();
+  }
+
+  /** Returns whether this start has found signs of a restore. */
+  public boolean canBeBackup() {
+    return initialState.equals(VerificationState.UNKNOWN_AGE);
+  }
+
+  /** Precedes the first message of any replica. Without {@link #recoverState}, the WAL is new. */
+  public void recordStart(WalIdentity identity, long lastSequence) throws IOException {
     if (volatileMarker == null) {
       volatileMarker = new VolatileMarker(runtime, identity.directoryId(), peerAddress);
     }
@@ -163,8 +180,8 @@ final class VerificationFiles {
       volatileMarker.recordStart(startId, matchedStartId, lastSequence);
     }
     history = history.beginRun(startId);
-    writeHistory(identity.clusterId(), history);
-    writeState(identity.clusterId(), state);
+    historyFiles.writeHistory(identity.clusterId(), history);
+    writeState(identity.clusterId(), initialState, initialRecord);
     lastStartFile.write(
         identity.clusterId(),
         LAST_START_CODEC.encode(new LastStart(identity.directoryId(), startId, bootId)));
@@ -182,7 +199,7 @@ final class VerificationFiles {
   }
 
   /** Makes a directory that starts at the previous address count as restored. Does not block. */
-  void supersedePreviousMarker() {
+  public void supersedePreviousMarker() {
     if (previousMarker != null) {
       previousMarker.supersede(startId);
     }
@@ -193,9 +210,17 @@ final class VerificationFiles {
     return history;
   }
 
-  /** Returns whether the history has the previous run, and no rollback is known yet. */
-  boolean isComparableWithWitnesses() {
-    return comparableWithWitnesses;
+  VerificationState getInitialState() {
+    return initialState;
+  }
+
+  StartRecord getInitialRecord() {
+    return initialRecord;
+  }
+
+  /** Returns the start counter of the previous run, or the present one if that is unknown. */
+  long getPreviousCounter() {
+    return previousCounter;
   }
 
   /** Requires {@link #recordStart}. */
@@ -203,30 +228,15 @@ final class VerificationFiles {
     return requireNonNull(volatileMarker);
   }
 
-  void writeHistory(long clusterId, RunHistory updated) throws IOException {
-    historyFiles.writeHistory(clusterId, updated);
-  }
-
-  void writeState(long clusterId, VerificationState state) throws IOException {
+  /** The state comes first: a raised counter ends the evidence that the peers have against it. */
+  void writeState(long clusterId, VerificationState state, StartRecord startRecord)
+      throws IOException {
     verificationFile.write(
         clusterId, VERIFICATION_CODEC.encode(new Verification(startId, previousStartId, state)));
-  }
-
-  /**
-   * Returns the attestable replicas that are still unverified, and if {@code verified} the current
-   * ones.
-   */
-  private List<Long> listAttestableReplicas(
-      List<Manifest> manifests, VerificationState state, boolean verified) {
-    return manifests.stream()
-        .filter(
-            manifest ->
-                state.getStatus(manifest.groupId(), manifest.member().replicaId())
-                        == DiskStatus.CURRENT
-                    ? verified
-                    : history.attestableReplicaIds().contains(manifest.member().replicaId()))
-        .map(manifest -> manifest.member().replicaId())
-        .toList();
+    if (!startRecord.equals(writtenRecord)) {
+      startRecordFile.write(clusterId, START_RECORD_CODEC.encode(startRecord));
+      writtenRecord = startRecord;
+    }
   }
 
   static <T> @Nullable T readFile(AtomicFile file, Codec<T> codec) throws IOException {

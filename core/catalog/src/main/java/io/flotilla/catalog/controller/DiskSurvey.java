@@ -1,0 +1,50 @@
+package io.flotilla.catalog.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.cluster.protocol.DiskConfirmation;
+import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Which voters of the leaderless groups wait because of an unverified disk. Needs no catalog. */
+public record DiskSurvey(Map<Integer, DiskConfirmation.Report> reportsByNode) {
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Runs {@code callback} at once if every group of {@code status} has a leader. */
+  public static void surveyVoters(
+      Messenger messenger, AdminResponse.Status status, Consumer<DiskSurvey> callback) {
+    Set<Integer> nodeIds = new TreeSet<>(status.stale() ? status.catalog().voters() : List.of());
+    status.groups().stream()
+        .filter(group -> group.leader() == null)
+        .forEach(group -> nodeIds.addAll(group.voters()));
+    status.nodes().stream()
+        .filter(node -> node.state() == AdminResponse.NodeState.DOWN)
+        .forEach(node -> nodeIds.remove(node.id()));
+    messenger.callAll(
+        List.copyOf(nodeIds),
+        DiskConfirmation.GET_REPORT,
+        new Endpoint.Empty(),
+        TIMEOUT_NANOS,
+        reports -> callback.accept(new DiskSurvey(reports)));
+  }
+
+  /** Returns the nodes whose replica of {@code groupId} waits for one of {@code causes}. */
+  List<Integer> listWaitingNodeIds(int groupId, Set<WaitCause> causes) {
+    return reportsByNode.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().replicas().stream()
+                    .anyMatch(
+                        replica ->
+                            replica.groupId() == groupId && causes.contains(replica.cause())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

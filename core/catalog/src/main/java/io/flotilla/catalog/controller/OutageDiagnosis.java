@@ -1,0 +1,85 @@
+package io.flotilla.catalog.controller;
+
+import static io.flotilla.catalog.planner.NameFormatter.formatList;
+import static java.util.stream.Collectors.joining;
+
+import io.flotilla.catalog.planner.NameFormatter;
+import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Why a group has no leader. {@code nextCommand} is a recovery only if the running voters cannot
+ * form a majority without a loss.
+ */
+record OutageDiagnosis(String cause, String nextCommand) {
+  private static final String STATUS_COMMAND = "flotilla status --problems";
+
+  /** {@code remainingBytes} are those that the running voters have yet to copy. */
+  static OutageDiagnosis diagnoseGroup(
+      int groupId,
+      List<Integer> voterIds,
+      List<Integer> downIds,
+      long remainingBytes,
+      DiskSurvey disks) {
+    String recoveryCommand = NameFormatter.formatRecoveryDryRun(groupId);
+    if (2 * downIds.size() >= voterIds.size()) {
+      return new OutageDiagnosis(
+          "nodes %s are down. Start them; recover only if their disks are lost permanently"
+              .formatted(formatList(downIds)),
+          recoveryCommand);
+    }
+    List<Integer> rolledBackIds =
+        disks.listWaitingNodeIds(groupId, Set.of(WaitCause.PROVEN_ROLLBACK)).stream()
+            .filter(voterIds::contains)
+            .toList();
+    if (2 * rolledBackIds.size() > voterIds.size()) {
+      return new OutageDiagnosis(
+          "the disks of nodes %s were rolled back, and restored disks do not verify each other. Put the current disks back if they exist. Otherwise only a recovery ends it"
+              .formatted(formatList(rolledBackIds)),
+          recoveryCommand);
+    }
+    if (!downIds.isEmpty() && 2 * (downIds.size() + rolledBackIds.size()) >= voterIds.size()) {
+      return new OutageDiagnosis(
+          "the disks of nodes %s were rolled back, so each of those voters waits without a timeout for nodes %s. Start them; recover only if their disks are lost permanently"
+              .formatted(formatList(rolledBackIds), formatList(downIds)),
+          recoveryCommand);
+    }
+    List<Integer> confirmableIds =
+        disks.listWaitingNodeIds(groupId, Set.of(WaitCause.REBOOT, WaitCause.POSSIBLE_COPY));
+    if (!confirmableIds.isEmpty()) {
+      return new OutageDiagnosis(
+          describeUnverifiedDisks(
+              confirmableIds,
+              disks.listWaitingNodeIds(groupId, Set.of(WaitCause.POSSIBLE_COPY)),
+              downIds),
+          confirmableIds.stream()
+              .map(String::valueOf)
+              .collect(joining(" ", "flotilla node confirm-disk ", "")));
+    }
+    String cause =
+        "an election is running, or most of nodes %s are down, unreachable or have lost their data. If they all run and reach each other and this lasts, only a recovery ends it ('flotilla group recover')"
+            .formatted(formatList(voterIds));
+    return new OutageDiagnosis(
+        remainingBytes == 0
+            ? cause
+            : "its quorum can need a voter that is copying segments: remaining_bytes=%d. Wait while that number falls. Otherwise %s"
+                .formatted(remainingBytes, cause),
+        STATUS_COMMAND);
+  }
+
+  private static String describeUnverifiedDisks(
+      List<Integer> nodeIds, List<Integer> copyIds, List<Integer> downIds) {
+    String wait =
+        downIds.isEmpty()
+            ? "the other voters. Check that they reach each other"
+            : "nodes %s. Start them".formatted(formatList(downIds));
+    String cause =
+        "the disks of nodes %s are not verified since their start, so each of those voters waits without a timeout for %s, or confirm each disk that was not restored from a backup or snapshot, which discards nothing"
+            .formatted(formatList(nodeIds), wait);
+    return copyIds.isEmpty()
+        ? cause
+        : "%s. The files of nodes %s were copied, have a new owner or mode, or lack their state directory. If most voters were restored from backups, confirm none of those: only a recovery ends it ('flotilla group recover')"
+            .formatted(cause, formatList(copyIds));
+  }
+}
