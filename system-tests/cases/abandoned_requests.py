@@ -214,7 +214,7 @@ def check_late_recovery(cluster, group_id, member_ids, partition):
     receiver_ids = [len(cluster.nodes) + 1, len(cluster.nodes) + 2]
     cluster.add_nodes(receiver_ids)
     first_receiver, second_receiver = map(cluster.get_node, receiver_ids)
-    body = {"group": group_id, "accept_data_loss": True, "dry_run": False}
+    body = {"group": group_id, "accept_data_loss": True, "lost_nodes": majority_ids}
     cluster.kill_nodes(majority_ids)
     wait_for_plan()
     with (

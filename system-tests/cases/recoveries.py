@@ -196,6 +196,8 @@ def check_cut_off_majority(cluster, try_recovery):
     network.set_rules([])
     cluster.start_nodes(lost_ids if cluster.is_control else [])
     time.sleep(15)
+    offsets = {offset for _, offset in old_producer.positions.values()}
+    check_condition(offsets.isdisjoint(acknowledged), "An offset was acknowledged twice")
     violations = old_producer.find_violations(15, True) + new_producer.find_violations(15, True)
     lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
     check_equal((violations, lost_count), ([], 0))
@@ -216,10 +218,12 @@ def test_cut_off_majority(cluster):
 @mark_ci
 @mark_expected_failure
 def test_unreachable_majority(cluster):
-    """Only clients contact the lost majority, because the operator uses the admin API."""
+    """Only clients reach the majority, which the operator wrongly names as lost."""
 
     def try_recovery():
-        cluster.require_admin("/v1/recovery", {"group": 2, "accept_data_loss": True}, 1)
+        body = {"group": 2, "accept_data_loss": True}
+        plan = cluster.require_admin("/v1/recovery", body | {"dry_run": True}, 1)
+        cluster.require_admin("/v1/recovery", body | {"lost_nodes": plan["lost_nodes"]}, 1)
         wait_until(
             "the recovery ends",
             lambda: not cluster.require_admin("/v1/recovery", node_id=1)["running"],

@@ -293,14 +293,7 @@ public final class AdminClient implements TopicService {
               request.group(), true, /* dryRun= */ true, request.generation(), /* planId= */ null),
           response -> {
             if (response instanceof AdminResponse.RecoveryPlan plan) {
-              forwardRequest(
-                  new AdminRequest.RecoverGroup(
-                      request.group(),
-                      true,
-                      /* dryRun= */ false,
-                      request.generation(),
-                      plan.planId()),
-                  callback);
+ forwardPlannedRecovery(request, plan, callback);
             } else {
               callback.accept(response);
             }
@@ -308,7 +301,19 @@ public final class AdminClient implements TopicService {
     }
   }
 
-  private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
+  private void forwardPlannedRecovery(
+      AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan, Consumer<AdminResponse> callback) {
+    try {
+      ReplicaSurvey.checkLostNodes(request, plan);
+      forwardRequest(
+          new AdminRequest.RecoverGroup(request.group(), true, /* dryRun= */ false, request.generation(), plan.planId(), request.lostNodes()),
+          callback);
+    } catch (RefusalException e) {
+      callback.accept(e.toFailure());
+    }
+  }
+
+private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
     forwardRequest(
         request,
         response -> {

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.OperationTable;
 import java.util.List;
@@ -8,20 +9,18 @@ import java.util.TreeSet;
 
 /** The nodes that are down during a recovery. A new catalog leader starts without them. */
 final class AbsentNodes {
-  private final Set<Integer> lostIds = new TreeSet<>();
+  
   private final Set<Integer> awaitedIds = new TreeSet<>();
 
-  /** Records that the operator has accepted the loss of {@code nodeIds}. */
-  void acceptLoss(List<Integer> nodeIds) {
-    lostIds.addAll(nodeIds);
-  }
+  
 
   /**
    * Returns whether the operator has accepted the loss of the node, or has asked for its removal.
    */
-  boolean isGivenUp(int nodeId, OperationTable operations) {
+  boolean isGivenUp(int nodeId, CatalogState state) {
+OperationTable operations = state.getOperations();
     // An operation stays queued during a recovery, so it has no plan yet.
-    return lostIds.contains(nodeId)
+    return state.getRecovery().listLostNodeIds().contains(nodeId)
         || operations.isRetiring(nodeId)
         || operations.listUnfinished().stream()
             .anyMatch(
@@ -45,7 +44,7 @@ final class AbsentNodes {
   }
 
   void handleReport(int nodeId) {
-    lostIds.remove(nodeId);
+    
     awaitedIds.remove(nodeId);
   }
 }

@@ -238,7 +238,7 @@ final class MembershipReconciler {
     return (!nodes.isUp(voter.nodeId()) || nodes.findReplica(groupId, voter) != null)
         && !leader.isRegressed(voter)
         && !context.getNodeGroupTable().hasLostDirectory(voter)
-        && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.getOperations());
+        && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.state());
   }
 
   /**

@@ -47,7 +47,8 @@ final class RecoveryReconciler {
     if (!context.hasNodeStates()) {
       return;
     }
-    // The previous release can have begun a recovery at a version that cannot skip offsets.
+    recovery.listLostNodeIds().stream().filter(context::isUp).forEach(nodeId -> steps.propose(new CatalogCommand.RevokeLoss(nodeId)));
+// The previous release can have begun a recovery at a version that cannot skip offsets.
     boolean recovering =
         recovery.isRunning() && messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION;
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
@@ -286,7 +287,7 @@ final class RecoveryReconciler {
                     plannedSteps.get(groupId) instanceof Recovery.Step.ReplaceHistories step
                         && givesUpRecords(step, requireNonNull(inventories.get(groupId))))
             .flatMap(groupId -> survey.getSilentNodeIds(groupId).stream())
-            .filter(nodeId -> !absences.isGivenUp(nodeId, context.getOperations()))
+            .filter(nodeId -> !absences.isGivenUp(nodeId, context.state()))
             .toList();
     absences.setAwaitedIds(nodeIds);
     return !nodeIds.isEmpty();

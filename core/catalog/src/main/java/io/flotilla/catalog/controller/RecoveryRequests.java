@@ -335,7 +335,8 @@ final class RecoveryRequests {
           "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"
               .formatted(groupId, NameFormatter.formatList(plan.lostNodes()), plan.generation()));
     }
-    survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
+    ReplicaSurvey.checkLostNodes(request, plan);
+survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
     if (survivor == null) {
       checkNodesAnswered(
           survey,
@@ -343,12 +344,12 @@ final class RecoveryRequests {
               plan.lostNodes().contains(id) && !context.nodes().isSilentFor(id, MIN_SILENCE_NANOS));
     }
 
-    context.nodes().getAbsences().acceptLoss(plan.lostNodes());
+    
     context
         .steps()
         .commitCommand(
             new CatalogCommand.BeginRecovery(
-                groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex)),
+                groupId, nodeId, Recovery.getNextGenerationIndex(lastIndex), plan.lostNodes()),
             applied -> callback.handleResponse(applied ? plan : null));
   }
 

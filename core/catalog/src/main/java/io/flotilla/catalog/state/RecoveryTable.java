@@ -31,8 +31,8 @@ public final class RecoveryTable {
       List<Integer> groupIds,
       List<Integer> readOnlyIds,
       @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup,
-      @Since(3) boolean epochsUnverified) {
-    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false);
+      @Since(3) boolean epochsUnverified, @Since(4) List<Integer> lostNodeIds) {
+    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false, List.of());
   }
 
   private final NodeGroupTable nodeGroupTable;
@@ -40,13 +40,15 @@ public final class RecoveryTable {
   private final NavigableSet<Integer> groupIds;
   private final NavigableSet<Integer> readOnlyIds;
   private final Map<Integer, List<Integer>> survivorIdsByGroup;
-  private int fenceEpoch;
+  private final NavigableSet<Integer> lostNodeIds;
+private int fenceEpoch;
   private boolean epochsUnverified;
 
   RecoveryTable(Snapshot snapshot, NodeGroupTable nodeGroupTable, PartitionTable partitions) {
     this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     fenceEpoch = snapshot.fenceEpoch();
+lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
     epochsUnverified = snapshot.epochsUnverified();
     groupIds = new TreeSet<>(snapshot.groupIds());
     readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
@@ -59,7 +61,7 @@ public final class RecoveryTable {
         List.copyOf(groupIds),
         List.copyOf(readOnlyIds),
         new TreeMap<>(survivorIdsByGroup),
-        epochsUnverified);
+        epochsUnverified, List.copyOf(lostNodeIds));
   }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
@@ -97,9 +99,19 @@ public final class RecoveryTable {
         command.groupId(), (_, _) -> command.nodeIds().isEmpty() ? null : command.nodeIds());
   }
 
-  void beginRecovery(CatalogCommand.BeginRecovery command) {
+  /** Returns the nodes whose loss the operator has accepted, and that have not returned since. */
+  public List<Integer> listLostNodeIds() {
+    return List.copyOf(lostNodeIds);
+  }
+
+  void revokeLoss(int nodeId) {
+    lostNodeIds.remove(nodeId);
+  }
+
+void beginRecovery(CatalogCommand.BeginRecovery command) {
     CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group != null && group.configuration().index() < command.firstIndex()) {
+lostNodeIds.addAll(command.lostNodeIds());
       beginGeneration(
           group,
           new Configuration(

@@ -1,5 +1,6 @@
 package io.flotilla.node.group;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.GroupRequest;
@@ -111,7 +112,7 @@ public final class DataRequestHandler {
       case GroupRequest.Reconcile reconcile ->
           commitRecoveryStep(group, drivers.adoption(), reconcile, responder);
       case GroupRequest.ResumePartitions resume ->
-          resumePartitions(group, resume.partitionIds(), responder);
+          resumePartitions(group, drivers.adoption(), resume.partitionIds(), responder);
       case GroupRequest.EndImports end ->
           commitCommand(
               group,
@@ -163,12 +164,19 @@ public final class DataRequestHandler {
   }
 
   private static void resumePartitions(
-      DataGroup group, List<Integer> partitionIds, Consumer<GroupResponse> responder) {
+      DataGroup group, AdoptionDriver adoption, List<Integer> partitionIds, Consumer<GroupResponse> responder) {
     long incompleteCount =
         partitionIds.stream()
             .filter(group.getState().getRecovery().getIncompletePartitionIds()::contains)
             .count();
-    if (incompleteCount > 0) {
+    long copyingCount =
+        partitionIds.stream()
+            .flatMap(id -> Stream.ofNullable(group.getState().findPartition(id)))
+            .filter(adoption::isCopyingSalvagedHistory)
+            .count();
+    if (copyingCount > 0) {
+      responder.accept(new GroupResponse.Refused("Keep its nodes running: it is copying history that only one of them has: partitionCount=" + copyingCount));
+    } else if (incompleteCount > 0) {
       responder.accept(
           new GroupResponse.Refused(
               "It is reading partitions to restore their producer state: partitionCount="

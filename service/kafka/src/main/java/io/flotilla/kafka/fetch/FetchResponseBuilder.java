@@ -1,5 +1,6 @@
 package io.flotilla.kafka.fetch;
 
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.LogReader;
@@ -22,6 +23,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Collects the partitions of one Fetch response by topic. */
 final class FetchResponseBuilder {
+  /** kafka-python 2.0 uses version 4, and raises an IndexError for a batch without records. */
+  private static final short FIRST_VERSION_WITH_EMPTY_BATCH = 5;
+
   private static final int FIRST_VERSION_WITH_ZSTD = 10;
   private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 11;
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 12;
@@ -55,7 +59,12 @@ final class FetchResponseBuilder {
     var _ = addPartition(new TopicKey(topic.topic(), topic.topicId()), partitionIndex, error);
   }
 
-  void addResult(
+  /** A gap at the end of the log is an empty batch. Without it, a consumer waits in the gap. */
+  private boolean canRead(byte[] batches) {
+    return version >= FIRST_VERSION_WITH_EMPTY_BATCH || batches.length == 0 || RecordBatches.getRecordCount(batches, 0) > 0;
+  }
+
+void addResult(
       FetchSession.Partition partition, LogReader.PartitionData result, ClusterView view) {
     Errors error =
         ErrorMapping.mapReadError(
@@ -74,8 +83,8 @@ final class FetchResponseBuilder {
           .setLastStableOffset(result.endOffset())
           .setLogStartOffset(result.startOffset());
     }
-    if (error == Errors.NONE) {
-      data.setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(result.batches())));
+    if (error == Errors.NONE && canRead(result.batches())) {
+data.setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(result.batches())));
       batchBytes += result.batches().length;
     }
     Route route = result.route();

@@ -90,7 +90,7 @@ final class AdminRoutes {
               .withDefault("accept_data_loss", false)
               .withDefault("dry_run", false)
               .withDefault("generation", null)
-              .withDefault("plan_id", null),
+              .withDefault("plan_id", null).withDefault("lost_nodes", List.of()),
 
           // Users
           createQuery("/v1/users", AdminRequest.ListUsers.class)

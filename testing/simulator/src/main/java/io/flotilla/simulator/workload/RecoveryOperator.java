@@ -114,7 +114,7 @@ public final class RecoveryOperator {
                   groupId == CATALOG_GROUP_ID
                       ? plan.generation()
                       : generationsByGroup.computeIfAbsent(groupId, _ -> plan.generation()),
-                  plan.planId()))
+                  plan.planId(), plan.lostNodes()))
           instanceof AdminResponse.RecoveryPlan accepted) {
         cluster
             .getLog()

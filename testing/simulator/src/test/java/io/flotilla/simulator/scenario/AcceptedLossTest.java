@@ -22,20 +22,29 @@ class AcceptedLossTest extends RecoveredHistoryScenarioBase {
     retireNodeAndFinishMove(lostNode);
   }
 
-  /** Expected failure: asserts the wait of a known issue in the README, and its workaround. */
+  
   @Test
-  void recoveryWaitsForLostNodeAfterCatalogElection() {
+  void recoveryDoesNotWaitForLostNodeAfterCatalogElection() {
     SimulatedNode lostNode = beginRecoveryWithoutSharedVoter();
     List<SimulatedNode> followers = new ArrayList<>(cluster.listVoters(CATALOG));
     followers.remove(cluster.waitForLeader(CATALOG));
     cluster.transferLeadership(CATALOG, followers.getFirst());
     frames.stopDropping();
-    cluster.runFor(ofSeconds(60));
+    assertThat(recoverGroups()).hasSize(1);
+    retireNodeAndFinishMove(lostNode);
+  }
 
-    assertThat(cluster.findLeader(DESTINATION)).isNotNull();
-    ExpectedFailure.abortIfPromiseHeld(getRecovery().awaitedGroups().isEmpty());
+  @Test
+  void recoveryWaitsForLostNodeThatHasReturned() {
+    SimulatedNode lostNode = beginRecoveryWithoutSharedVoter();
+    cluster.startNode(lostNode);
+    cluster.runFor(ofSeconds(2));
+    crashNodes(List.of(lostNode));
+    frames.stopDropping();
+
+    cluster.runFor(ofSeconds(20));
+
     assertThat(getRecovery().awaitedGroups()).containsExactly(DESTINATION);
-
     retireNodeAndFinishMove(lostNode);
   }
 

@@ -75,7 +75,7 @@ final class PendingUpgradeTest extends RecoveredHistoryScenarioBase {
     SimulatedNode catalogLeader = cluster.waitForLeader(CATALOG);
     var command =
         new CatalogCommand.BeginRecovery(
-            SOURCE, catalogLeader.getNodeId(), Recovery.getNextGenerationIndex(0));
+            SOURCE, catalogLeader.getNodeId(), Recovery.getNextGenerationIndex(0), List.of());
     ScenarioCluster.findReplica(catalogLeader, CATALOG)
         .propose(CatalogCommand.CODEC.encode(command), _ -> {});
     cluster.runFor(ofSeconds(10));

@@ -39,7 +39,22 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
     assertNoRecovery(stoppedNodes);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {CATALOG, SOURCE})
+  void refusesRequestThatOmitsLostNode(int groupId) {
+    List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
+    beginOutage(majority);
+
+    for (List<Integer> lostIds : List.of(List.<Integer>of(), List.of(majority.getFirst().getNodeId()))) {
+      var request = new AdminRequest.RecoverGroup(groupId, true, false, null, null, lostIds);
+      assertThat(cluster.executeAdminRequest(request, AdminResponse.Failure.class).message())
+          .contains("lost_nodes=" + lostIds);
+    }
+
+    assertNoRecovery(majority);
+  }
+
+@Test
   void refusesOutdatedPlanOfCatalog() {
     List<SimulatedNode> majority = cluster.listVoters(CATALOG).subList(0, 2);
     beginOutage(majority);
@@ -117,7 +132,7 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
         .waitForLeader(DESTINATION)
         .findNode()
         .getAdminClient()
-        .execute(new AdminRequest.RecoverGroup(groupId, true, false), response::complete);
+        .execute(createRecoveryRequest(groupId, false), response::complete);
     assertThat(cluster.waitForResult(response)).isInstanceOf(AdminResponse.Failure.class);
     frames.stopDropping();
     return droppedFrames;

@@ -100,7 +100,7 @@ public final class AdminConnection {
     return response;
   }
 
-  private <T extends AdminResponse> T retryRequest(
+  <T extends AdminResponse> T retryRequest(
       AdminRequest request,
       Class<T> responseType,
       Duration timeout,

@@ -73,7 +73,7 @@ public final class GroupCommand {
         address -> admin.createConnection(List.of(address)));
     plan =
         connection.execute(
-            new AdminRequest.RecoverGroup(groupId, true, false, plan.generation(), plan.planId()),
+            new AdminRequest.RecoverGroup(groupId, true, false, plan.generation(), plan.planId(), plan.lostNodes()),
             AdminResponse.RecoveryPlan.class);
     var status =
         connection.executeUntilSettled(
