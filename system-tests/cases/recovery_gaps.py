@@ -167,6 +167,7 @@ def test_commands_and_lookups(cluster):
 
     history = cluster.directory / "bench.history"
     cluster.run_command(
-        f"bench --topic auth --rate 200 --duration 2s --warmup 0s --history {history}"
+        "bench --topic auth --partitions 1 --rate 200 --duration 2s --warmup 0s"
+        f" --history {history}"
     )
     cluster.run_command(f"verify {history}")

@@ -293,7 +293,7 @@ public final class AdminClient implements TopicService {
               request.group(), true, /* dryRun= */ true, request.generation(), /* planId= */ null),
           response -> {
             if (response instanceof AdminResponse.RecoveryPlan plan) {
- forwardPlannedRecovery(request, plan, callback);
+              forwardPlannedRecovery(request, plan, callback);
             } else {
               callback.accept(response);
             }
@@ -302,18 +302,26 @@ public final class AdminClient implements TopicService {
   }
 
   private void forwardPlannedRecovery(
-      AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan, Consumer<AdminResponse> callback) {
+      AdminRequest.RecoverGroup request,
+      AdminResponse.RecoveryPlan plan,
+      Consumer<AdminResponse> callback) {
     try {
       ReplicaSurvey.checkLostNodes(request, plan);
       forwardRequest(
-          new AdminRequest.RecoverGroup(request.group(), true, /* dryRun= */ false, request.generation(), plan.planId(), request.lostNodes()),
+          new AdminRequest.RecoverGroup(
+              request.group(),
+              true,
+              /* dryRun= */ false,
+              request.generation(),
+              plan.planId(),
+              request.lostNodes()),
           callback);
     } catch (RefusalException e) {
       callback.accept(e.toFailure());
     }
   }
 
-private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
+  private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
     forwardRequest(
         request,
         response -> {

@@ -183,7 +183,7 @@ final class CatalogRecoveryClient {
       throw ReplicaSurvey.createOutdatedPlanRefusal(request, plan);
     }
     survivors.checkAllAnswered(CATALOG_GROUP_ID, scheduler.getNanoTime());
-ReplicaSurvey.checkLostNodes(request, plan);
+    ReplicaSurvey.checkLostNodes(request, plan);
     messenger.call(
         old.nodeId(),
         Recovery.RECOVER,

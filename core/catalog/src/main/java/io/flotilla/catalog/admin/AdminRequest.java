@@ -166,7 +166,8 @@ public sealed interface AdminRequest {
    *     reached it.
    * @param planId from the same plan. The request is refused if a new plan has another ID. If it is
    *     null, the node that receives the request makes the plan.
-   * @param lostNodes the nodes that the operator has switched off or emptied. They must include those of the plan, unless the list is empty and {@code planId} confirms that plan.
+   * @param lostNodes the nodes that the operator has switched off or emptied. They must include
+   *     those of the plan, unless the list is empty and {@code planId} confirms that plan.
    */
   @Tag(0x7e7aeb9b)
   record RecoverGroup(
@@ -174,13 +175,19 @@ public sealed interface AdminRequest {
       boolean acceptDataLoss,
       boolean dryRun,
       @Since(2) @Nullable Long generation,
-      @Since(2) @Nullable UUID planId, @Since(4) List<Integer> lostNodes)
+      @Since(2) @Nullable UUID planId,
+      @Since(4) List<Integer> lostNodes)
       implements MaintenanceRequest {
     public RecoverGroup(int group, boolean acceptDataLoss, boolean dryRun) {
       this(group, acceptDataLoss, dryRun, null, null);
     }
 
-    public RecoverGroup(int group, boolean acceptDataLoss, boolean dryRun, @Nullable Long generation, @Nullable UUID planId) {
+    public RecoverGroup(
+        int group,
+        boolean acceptDataLoss,
+        boolean dryRun,
+        @Nullable Long generation,
+        @Nullable UUID planId) {
       this(group, acceptDataLoss, dryRun, generation, planId, List.of());
     }
   }

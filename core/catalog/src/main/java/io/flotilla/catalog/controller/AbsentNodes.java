@@ -1,7 +1,7 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.OperationTable;
 import java.util.List;
 import java.util.Set;
@@ -9,16 +9,14 @@ import java.util.TreeSet;
 
 /** The nodes that are down during a recovery. A new catalog leader starts without them. */
 final class AbsentNodes {
-  
-  private final Set<Integer> awaitedIds = new TreeSet<>();
 
-  
+  private final Set<Integer> awaitedIds = new TreeSet<>();
 
   /**
    * Returns whether the operator has accepted the loss of the node, or has asked for its removal.
    */
   boolean isGivenUp(int nodeId, CatalogState state) {
-OperationTable operations = state.getOperations();
+    OperationTable operations = state.getOperations();
     // An operation stays queued during a recovery, so it has no plan yet.
     return state.getRecovery().listLostNodeIds().contains(nodeId)
         || operations.isRetiring(nodeId)
@@ -44,7 +42,7 @@ OperationTable operations = state.getOperations();
   }
 
   void handleReport(int nodeId) {
-    
+
     awaitedIds.remove(nodeId);
   }
 }

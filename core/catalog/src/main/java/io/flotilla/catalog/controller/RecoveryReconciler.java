@@ -47,8 +47,10 @@ final class RecoveryReconciler {
     if (!context.hasNodeStates()) {
       return;
     }
-    recovery.listLostNodeIds().stream().filter(context::isUp).forEach(nodeId -> steps.propose(new CatalogCommand.RevokeLoss(nodeId)));
-// The previous release can have begun a recovery at a version that cannot skip offsets.
+    recovery.listLostNodeIds().stream()
+        .filter(context::isUp)
+        .forEach(nodeId -> steps.propose(new CatalogCommand.RevokeLoss(nodeId)));
+    // The previous release can have begun a recovery at a version that cannot skip offsets.
     boolean recovering =
         recovery.isRunning() && messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION;
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {

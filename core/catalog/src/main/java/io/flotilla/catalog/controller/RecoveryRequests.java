@@ -336,7 +336,7 @@ final class RecoveryRequests {
               .formatted(groupId, NameFormatter.formatList(plan.lostNodes()), plan.generation()));
     }
     ReplicaSurvey.checkLostNodes(request, plan);
-survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
+    survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
     if (survivor == null) {
       checkNodesAnswered(
           survey,
@@ -344,7 +344,6 @@ survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
               plan.lostNodes().contains(id) && !context.nodes().isSilentFor(id, MIN_SILENCE_NANOS));
     }
 
-    
     context
         .steps()
         .commitCommand(

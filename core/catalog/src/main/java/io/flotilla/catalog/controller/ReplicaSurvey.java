@@ -75,20 +75,25 @@ public final class ReplicaSurvey {
   }
 
   /** No node can tell a lost member from one that is cut off, so the operator must name each. */
-  public static void checkLostNodes(AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan)
-      throws RefusalException {
+  public static void checkLostNodes(
+      AdminRequest.RecoverGroup request, AdminResponse.RecoveryPlan plan) throws RefusalException {
     List<Integer> namedIds = request.lostNodes();
     boolean confirmsPlan = namedIds.isEmpty() && request.planId() != null;
     if (!confirmsPlan
-        && (!namedIds.containsAll(plan.lostNodes()) || (plan.hasReplica() && namedIds.contains(plan.node())))) {
+        && (!namedIds.containsAll(plan.lostNodes())
+            || (plan.hasReplica() && namedIds.contains(plan.node())))) {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "The request has lost_nodes=%s, but %s would continue on node %d without nodes %s. If those still run, they acknowledge appends that it never gets. Switch them off, and name them in lost_nodes"
-              .formatted(namedIds, NameFormatter.formatGroup(plan.group()), plan.node(), plan.lostNodes()));
+              .formatted(
+                  namedIds,
+                  NameFormatter.formatGroup(plan.group()),
+                  plan.node(),
+                  plan.lostNodes()));
     }
   }
 
-public static RefusalException createVersionRefusal(int formatVersion) {
+  public static RefusalException createVersionRefusal(int formatVersion) {
     return new RefusalException(
         AdminResponse.FailureKind.REFUSED,
         "At format version %d, a recovery would assign lost offsets again. First restart the running nodes with the new release, and run 'flotilla upgrade finish', or 'flotilla upgrade finish --without-nodes ID...' if nodes are lost"

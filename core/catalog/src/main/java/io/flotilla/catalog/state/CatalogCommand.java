@@ -192,7 +192,9 @@ public sealed interface CatalogCommand {
    * Begins a generation of a data group, at {@code firstIndex}, with one voter on {@code nodeId}.
    */
   @Tag(0x2aa1d33e)
-  record BeginRecovery(int groupId, int nodeId, long firstIndex, @Since(4) List<Integer> lostNodeIds) implements CatalogCommand {}
+  record BeginRecovery(
+      int groupId, int nodeId, long firstIndex, @Since(4) List<Integer> lostNodeIds)
+      implements CatalogCommand {}
 
   /** A node that a recovery has named as lost is running, so its copies count again. */
   @Tag(4501)

@@ -273,7 +273,7 @@ public final class CatalogState {
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
       case CatalogCommand.RevokeLoss c -> recovery.revokeLoss(c.nodeId());
-case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
+      case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
       case CatalogCommand.RecordSurvivors c -> recovery.recordSurvivors(c);
       case CatalogCommand.SetEpochsUnverified c -> recovery.setEpochsUnverified(c.unverified());
       case CatalogCommand.RecoverCatalog c -> {

@@ -31,7 +31,8 @@ public final class RecoveryTable {
       List<Integer> groupIds,
       List<Integer> readOnlyIds,
       @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup,
-      @Since(3) boolean epochsUnverified, @Since(4) List<Integer> lostNodeIds) {
+      @Since(3) boolean epochsUnverified,
+      @Since(4) List<Integer> lostNodeIds) {
     static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false, List.of());
   }
 
@@ -41,14 +42,14 @@ public final class RecoveryTable {
   private final NavigableSet<Integer> readOnlyIds;
   private final Map<Integer, List<Integer>> survivorIdsByGroup;
   private final NavigableSet<Integer> lostNodeIds;
-private int fenceEpoch;
+  private int fenceEpoch;
   private boolean epochsUnverified;
 
   RecoveryTable(Snapshot snapshot, NodeGroupTable nodeGroupTable, PartitionTable partitions) {
     this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     fenceEpoch = snapshot.fenceEpoch();
-lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
+    lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
     epochsUnverified = snapshot.epochsUnverified();
     groupIds = new TreeSet<>(snapshot.groupIds());
     readOnlyIds = new TreeSet<>(snapshot.readOnlyIds());
@@ -61,7 +62,8 @@ lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
         List.copyOf(groupIds),
         List.copyOf(readOnlyIds),
         new TreeMap<>(survivorIdsByGroup),
-        epochsUnverified, List.copyOf(lostNodeIds));
+        epochsUnverified,
+        List.copyOf(lostNodeIds));
   }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
@@ -108,10 +110,10 @@ lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
     lostNodeIds.remove(nodeId);
   }
 
-void beginRecovery(CatalogCommand.BeginRecovery command) {
+  void beginRecovery(CatalogCommand.BeginRecovery command) {
     CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group != null && group.configuration().index() < command.firstIndex()) {
-lostNodeIds.addAll(command.lostNodeIds());
+      lostNodeIds.addAll(command.lostNodeIds());
       beginGeneration(
           group,
           new Configuration(

@@ -1,6 +1,5 @@
 package io.flotilla.node.group;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.GroupRequest;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Serves the requests that the controller and other groups send to a node's data groups. */
 public final class DataRequestHandler {
@@ -164,7 +164,10 @@ public final class DataRequestHandler {
   }
 
   private static void resumePartitions(
-      DataGroup group, AdoptionDriver adoption, List<Integer> partitionIds, Consumer<GroupResponse> responder) {
+      DataGroup group,
+      AdoptionDriver adoption,
+      List<Integer> partitionIds,
+      Consumer<GroupResponse> responder) {
     long incompleteCount =
         partitionIds.stream()
             .filter(group.getState().getRecovery().getIncompletePartitionIds()::contains)
@@ -175,7 +178,10 @@ public final class DataRequestHandler {
             .filter(adoption::isCopyingSalvagedHistory)
             .count();
     if (copyingCount > 0) {
-      responder.accept(new GroupResponse.Refused("Keep its nodes running: it is copying history that only one of them has: partitionCount=" + copyingCount));
+      responder.accept(
+          new GroupResponse.Refused(
+              "Keep its nodes running: it is copying history that only one of them has: partitionCount="
+                  + copyingCount));
     } else if (incompleteCount > 0) {
       responder.accept(
           new GroupResponse.Refused(

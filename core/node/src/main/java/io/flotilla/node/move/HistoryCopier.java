@@ -195,7 +195,7 @@ public final class HistoryCopier {
     return holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY;
   }
 
-private void startCopy(int holderGroupId, List<Need> needs) {
+  private void startCopy(int holderGroupId, List<Need> needs) {
     long copyId = nextCopyId++;
     Download download =
         context

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class PollResponseTest {
@@ -16,6 +17,7 @@ class PollResponseTest {
       response.addError(new Cursor(/* reader= */ null, partitionId), LogError.NONE, null);
     }
     byte[] batch = new byte[1 << 20];
+    Arrays.fill(batch, (byte) 1); // A record count of 0 would mark it as the end of a gap.
 
     for (int index = PARTITION_COUNT - 1; index >= 0; index--) {
       response.setResult(index, new PartitionData(index, LogError.NONE, 0, 1, batch, null));

@@ -1,9 +1,9 @@
 package io.flotilla.kafka.fetch;
 
-import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.LogReader;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.kafka.api.Brokers;
@@ -61,10 +61,12 @@ final class FetchResponseBuilder {
 
   /** A gap at the end of the log is an empty batch. Without it, a consumer waits in the gap. */
   private boolean canRead(byte[] batches) {
-    return version >= FIRST_VERSION_WITH_EMPTY_BATCH || batches.length == 0 || RecordBatches.getRecordCount(batches, 0) > 0;
+    return version >= FIRST_VERSION_WITH_EMPTY_BATCH
+        || batches.length == 0
+        || RecordBatches.getRecordCount(batches, 0) > 0;
   }
 
-void addResult(
+  void addResult(
       FetchSession.Partition partition, LogReader.PartitionData result, ClusterView view) {
     Errors error =
         ErrorMapping.mapReadError(
@@ -84,7 +86,7 @@ void addResult(
           .setLogStartOffset(result.startOffset());
     }
     if (error == Errors.NONE && canRead(result.batches())) {
-data.setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(result.batches())));
+      data.setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(result.batches())));
       batchBytes += result.batches().length;
     }
     Route route = result.route();

@@ -90,7 +90,8 @@ final class AdminRoutes {
               .withDefault("accept_data_loss", false)
               .withDefault("dry_run", false)
               .withDefault("generation", null)
-              .withDefault("plan_id", null).withDefault("lost_nodes", List.of()),
+              .withDefault("plan_id", null)
+              .withDefault("lost_nodes", List.of()),
 
           // Users
           createQuery("/v1/users", AdminRequest.ListUsers.class)

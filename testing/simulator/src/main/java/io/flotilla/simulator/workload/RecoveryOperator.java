@@ -114,7 +114,8 @@ public final class RecoveryOperator {
                   groupId == CATALOG_GROUP_ID
                       ? plan.generation()
                       : generationsByGroup.computeIfAbsent(groupId, _ -> plan.generation()),
-                  plan.planId(), plan.lostNodes()))
+                  plan.planId(),
+                  plan.lostNodes()))
           instanceof AdminResponse.RecoveryPlan accepted) {
         cluster
             .getLog()

@@ -22,7 +22,6 @@ class AcceptedLossTest extends RecoveredHistoryScenarioBase {
     retireNodeAndFinishMove(lostNode);
   }
 
-  
   @Test
   void recoveryDoesNotWaitForLostNodeAfterCatalogElection() {
     SimulatedNode lostNode = beginRecoveryWithoutSharedVoter();

@@ -114,6 +114,10 @@ final class DiskEvidenceTest {
 
   @Test
   void copiedFilesDoNotVoteAfterRunThatOnlyHolderHasHeard() {
+    assertCopiedFilesDoNotVote();
+  }
+
+  private void assertCopiedFilesDoNotVote() {
     crashProcesses(holder);
     cluster.runFor(OUTAGE_DURATION);
     machine.crashProcess();
@@ -148,6 +152,10 @@ final class DiskEvidenceTest {
   @ParameterizedTest(name = "stateDirectoryLost={0}")
   @ValueSource(booleans = {false, true})
   void groupWithDeadVoterServesAfterPowerLossAndConfirmation(boolean stateDirectoryLost) {
+    // A replacement of the dead voter would let the group serve without the rebooted one.
+    cluster.executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.DEAD_NODE_DELAY, 900_000L),
+        AdminResponse.SettingList.class);
     holder.getMachine().losePower();
     cluster.runFor(OUTAGE_DURATION);
     for (SimulatedNode node : List.of(restarted, follower, restarted)) {
@@ -470,7 +478,7 @@ final class DiskEvidenceTest {
   void settingDoesNotConfirmCopiedFiles() {
     setAutoConfirmReboots(1L);
 
-    copiedFilesDoNotVoteAfterRunThatOnlyHolderHasHeard();
+    assertCopiedFilesDoNotVote();
   }
 
   private void setAutoConfirmReboots(Long value) {

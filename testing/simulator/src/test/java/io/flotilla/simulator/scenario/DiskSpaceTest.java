@@ -301,8 +301,12 @@ class DiskSpaceTest {
     cluster.startNode(cluster.getNode(1));
     cluster.startNode(cluster.getNode(2));
     cluster.runFor(ofSeconds(5));
-    var plan = cluster.executeAdminRequest(new AdminRequest.RecoverGroup(1, true, true), AdminResponse.RecoveryPlan.class);
-cluster.executeAdminRequest( new AdminRequest.RecoverGroup(1, true, false, plan.generation(), plan.planId()), AdminResponse.RecoveryPlan.class);
+    var plan =
+        cluster.executeAdminRequest(
+            new AdminRequest.RecoverGroup(1, true, true), AdminResponse.RecoveryPlan.class);
+    cluster.executeAdminRequest(
+        new AdminRequest.RecoverGroup(1, true, false, plan.generation(), plan.planId()),
+        AdminResponse.RecoveryPlan.class);
     cluster.runFor(ofSeconds(10));
     cluster.executeAdminRequest(
         new AdminRequest.ResumePartitions(List.of(), true), AdminResponse.RecoveryStatus.class);

@@ -45,7 +45,8 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
     List<SimulatedNode> majority = cluster.listVoters(groupId).subList(0, 2);
     beginOutage(majority);
 
-    for (List<Integer> lostIds : List.of(List.<Integer>of(), List.of(majority.getFirst().getNodeId()))) {
+    for (List<Integer> lostIds :
+        List.of(List.<Integer>of(), List.of(majority.getFirst().getNodeId()))) {
       var request = new AdminRequest.RecoverGroup(groupId, true, false, null, null, lostIds);
       assertThat(cluster.executeAdminRequest(request, AdminResponse.Failure.class).message())
           .contains("lost_nodes=" + lostIds);
@@ -54,7 +55,7 @@ class RecoveryRequestScenarioTest extends RecoveryScenarioBase {
     assertNoRecovery(majority);
   }
 
-@Test
+  @Test
   void refusesOutdatedPlanOfCatalog() {
     List<SimulatedNode> majority = cluster.listVoters(CATALOG).subList(0, 2);
     beginOutage(majority);

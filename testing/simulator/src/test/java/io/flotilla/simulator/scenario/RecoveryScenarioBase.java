@@ -28,14 +28,15 @@ abstract class RecoveryScenarioBase extends ScenarioBase {
   }
 
   <R extends AdminResponse> R requestRecovery(int groupId, boolean dryRun, Class<R> expectedType) {
-    return cluster.executeAdminRequest(
-        createRecoveryRequest(groupId, dryRun), expectedType);
+    return cluster.executeAdminRequest(createRecoveryRequest(groupId, dryRun), expectedType);
   }
 
   /** Returns a request without a plan ID, which names the lost nodes of a dry run. */
   AdminRequest createRecoveryRequest(int groupId, boolean dryRun) {
     List<Integer> lostIds =
-        !dryRun && requestRecovery(groupId, true, AdminResponse.class) instanceof AdminResponse.RecoveryPlan plan
+        !dryRun
+                && requestRecovery(groupId, true, AdminResponse.class)
+                    instanceof AdminResponse.RecoveryPlan plan
             ? plan.lostNodes()
             : List.of();
     return new AdminRequest.RecoverGroup(groupId, true, dryRun, null, null, lostIds);

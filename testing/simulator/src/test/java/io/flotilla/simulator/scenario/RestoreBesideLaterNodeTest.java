@@ -1,6 +1,5 @@
 package io.flotilla.simulator.scenario;
 
-import java.util.stream.IntStream;
 import static io.flotilla.simulator.scenario.ScenarioCluster.TOPIC_NAME;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.flotilla.common.log.Retention;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -88,7 +88,10 @@ final class RestoreBesideLaterNodeTest extends RecoveryScenarioBase {
     delayedNodes.forEach(cluster::startNode);
     cluster.runFor(ofSeconds(3));
     // The backups of a group without later writes match their volatile markers.
-    recoverGroups(IntStream.of(1, SOURCE, DESTINATION).filter(groupId -> cluster.findLeader(groupId) == null).toArray());
+    recoverGroups(
+        IntStream.of(1, SOURCE, DESTINATION)
+            .filter(groupId -> cluster.findLeader(groupId) == null)
+            .toArray());
     resumePartitions();
 
     assertThat(findPartition(DESTINATION)).isNotNull();

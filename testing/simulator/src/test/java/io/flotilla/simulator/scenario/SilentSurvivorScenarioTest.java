@@ -104,13 +104,19 @@ class SilentSurvivorScenarioTest extends RecoveryScenarioBase {
   }
 
   private void assertRefusal(int groupId, String expectedText) {
-List<Integer> stoppedIds = cluster.listNodes().stream().filter(node -> node.findNode() == null).map(SimulatedNode::getNodeId).toList();
+    List<Integer> stoppedIds =
+        cluster.listNodes().stream()
+            .filter(node -> node.findNode() == null)
+            .map(SimulatedNode::getNodeId)
+            .toList();
     CompletableFuture<AdminResponse> response = new CompletableFuture<>();
     cluster
         .waitForLeader(DESTINATION)
         .findNode()
         .getAdminClient()
-        .execute(new AdminRequest.RecoverGroup(groupId, true, false, null, null, stoppedIds), response::complete);
+        .execute(
+            new AdminRequest.RecoverGroup(groupId, true, false, null, null, stoppedIds),
+            response::complete);
     assertThat(cluster.waitForResult(response))
         .isInstanceOfSatisfying(
             AdminResponse.Failure.class,

@@ -73,7 +73,8 @@ public final class GroupCommand {
         address -> admin.createConnection(List.of(address)));
     plan =
         connection.execute(
-            new AdminRequest.RecoverGroup(groupId, true, false, plan.generation(), plan.planId(), plan.lostNodes()),
+            new AdminRequest.RecoverGroup(
+                groupId, true, false, plan.generation(), plan.planId(), plan.lostNodes()),
             AdminResponse.RecoveryPlan.class);
     var status =
         connection.executeUntilSettled(

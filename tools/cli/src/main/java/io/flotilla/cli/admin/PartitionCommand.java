@@ -1,14 +1,14 @@
 package io.flotilla.cli.admin;
 
-import io.flotilla.cli.console.Progress;
-import java.time.Duration;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
+import io.flotilla.cli.console.Progress;
 import io.flotilla.cli.console.Table;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,8 @@ import picocli.CommandLine.Parameters;
     name = "partition",
     description = "Show the busiest partitions, and resume recovered ones.")
 public final class PartitionCommand {
-/** A group can first have to copy or read the history of the partitions. */
-private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(10);
+  /** A group can first have to copy or read the history of the partitions. */
+  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(10);
 
   @Command(name = "top", description = "Show the partitions with the highest append rates.")
   void listBusiestPartitions(
@@ -74,10 +74,19 @@ private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(10);
       ConfirmationOptions.requestConfirmation(
           "New records will follow a gap, and the lost records cannot be restored at their offsets.");
     }
-    var request = new AdminRequest.ResumePartitions(Objects.requireNonNullElse(partitions, List.of()), all);
+    var request =
+        new AdminRequest.ResumePartitions(Objects.requireNonNullElse(partitions, List.of()), all);
     AdminResponse.RecoveryStatus status;
     try (var progress = new Progress()) {
-      status = admin.createConnection().retryRequest(request, AdminResponse.RecoveryStatus.class, RESUME_TIMEOUT, /* waitForNodes= */ false, progress);
+      status =
+          admin
+              .createConnection()
+              .retryRequest(
+                  request,
+                  AdminResponse.RecoveryStatus.class,
+                  RESUME_TIMEOUT,
+                  /* waitForNodes= */ false,
+                  progress);
     }
     output.printResult(
         status,
