@@ -48,6 +48,14 @@ def test_order_at_metadata_refresh(cluster):
     check_equal(inversions, [])
 
 
+@mark_slow
+def test_order_with_configured_api_version(cluster):
+    """With this setting, kafka-python sends no ApiVersions, and Produce in version 6."""
+    settings = {"metadata_max_age_ms": 1500, "api_version": [2, 0, 2]}
+    numbers = produce_across_moves(cluster, 4, 12, settings, 0.0025)
+    check_equal([pair for pair in itertools.pairwise(numbers) if pair[0] >= pair[1]], [])
+
+
 def check_no_record_fails(cluster, move_count):
     """All settings are defaults. The control moves nothing."""
     numbers = produce_across_moves(cluster, 4, move_count, {})

@@ -10,9 +10,10 @@ import sys
 
 import kafka
 
-producer = kafka.KafkaProducer(
-    bootstrap_servers=sys.argv[1].split(","), acks="all", **json.loads(sys.argv[2])
-)
+settings = json.loads(sys.argv[2])
+if "api_version" in settings:
+    settings["api_version"] = tuple(settings["api_version"])
+producer = kafka.KafkaProducer(bootstrap_servers=sys.argv[1].split(","), acks="all", **settings)
 futures = []
 for number in itertools.count():
     futures.append(producer.send("auth", b"%d" % number, partition=0))

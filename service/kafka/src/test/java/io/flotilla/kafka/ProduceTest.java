@@ -144,6 +144,7 @@ class ProduceTest {
     "2, 8, 0, 0",
     "3, 7, 0, 0",
     "2, 7, -1, 1",
+    "2, 5, -1, 1",
     "3, 7, -1, 0"
   })
   void onlyAppendsThatCanBeFromKafkajsOrKafkaPythonAreForwarded(

@@ -74,10 +74,14 @@ public final class ClientProfile {
 
   /**
    * Returns whether a Produce request with the first batch {@code batch} can be from kafka-python
-   * 2.0, which by default fails the records of a redirected request.
+   * 2.0, which by default fails the records of a redirected request. Its api_version setting can
+   * select every version that is forwarded for kafkajs.
    */
   boolean failsAtRedirect(Request request, byte[] batch) {
-    return !isSoftwareNamed() && request.version() == 7 && hasEpochWithoutProducerId(batch, -1);
+    return !isSoftwareNamed()
+        && request.version() >= 5
+        && request.version() <= 7
+        && hasEpochWithoutProducerId(batch, -1);
   }
 
   /** Returns whether the possibly malformed {@code batch} is from kafkajs without idempotence. */
