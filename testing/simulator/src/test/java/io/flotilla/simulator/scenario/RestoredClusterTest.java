@@ -50,11 +50,15 @@ final class RestoredClusterTest extends RecoveryScenarioBase {
   void recoversBackupsWhoseStateDirectoriesAreEmpty() {
     cluster.listNodes().forEach(node -> node.getMachine().getStateDisk().erase());
 
-    recoversBackupsThatAreBehindTheirMarkers();
+    assertBackupsAreRecovered();
   }
 
   @Test
   void recoversBackupsThatAreBehindTheirMarkers() {
+    assertBackupsAreRecovered();
+  }
+
+  private void assertBackupsAreRecovered() {
     startNodes();
     cluster.restartAfterPowerLoss(cluster.listNodes());
     cluster.runFor(ofSeconds(3));
