@@ -62,6 +62,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [Back up partitions, not directories](backup-and-restore.md)
 - [Recovering a group that has lost its majority](group-recovery.md)
+- [A recovery never reuses an offset](offsets-after-recovery.md)
 - [Outdated disks](outdated-disks.md)
 - [Restored copies and changed addresses](restored-copies.md)
 - [A recovery keeps what has survived](surviving-history.md)

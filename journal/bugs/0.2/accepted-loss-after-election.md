@@ -1,6 +1,6 @@
 # A recovery waits for a lost node after an election of the catalog
 
-Open. Found by `bin/simulate --replay 9415270` on 7847dc4. It is a cost of [the wait for silent voters](history-on-down-voter.md#cost), and had no test.
+Open in 0.3, and [fixed in 0.4](../../decisions/offsets-after-recovery.md). Found by `bin/simulate --replay 9415270` on 7847dc4. It is a cost of [the wait for silent voters](history-on-down-voter.md#cost), and had no test.
 
 **Symptom.** Group 2 lost nodes 4 and 5, and with them seven offsets of a partition that had moved on to group 3. Node 4 was also a voter of group 3. The catalog's leader
 crashed 0.9 s after the recovery had begun. The recovery then named group 3 as awaited until the run timed out, and group 3 did not promote the successor of node 4.
