@@ -53,6 +53,7 @@ def test_former_machine_without_witness(cluster):
     former_prefix, former_image = moved.command_prefix, disk.take_snapshot()
     moved.change_boot_id()
     cluster.start_nodes([2])
+    cluster.confirm_disk(2)
     acknowledged = append_on_two_nodes(cluster)
 
     cluster.kill_nodes([1, 2])
@@ -80,7 +81,6 @@ def reboot_from_snapshot(cluster, disk, snapshot):
 
 
 @mark_ci
-@mark_expected_failure
 def test_snapshot_at_start_of_partition(cluster):
     """Node 1 is down at the snapshot, and node 3 hears nothing from then until the reboot.
 

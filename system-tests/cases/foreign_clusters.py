@@ -93,6 +93,10 @@ def test_restore_test_on_same_machines(cluster):
     cluster.seed_ids = copy_ids
     cluster.start_nodes(copy_ids)
     cluster.seed_ids = [1, 2, 3]
+    for group in ("catalog", 1):
+        time.sleep(5)
+        cluster.recover_group(group, copy_ids)
+    cluster.run_command("partition resume --all", node_ids=copy_ids)
     check_condition(wire.append_values(cluster, 0, [b"copy"], 40, copy_ids), "the copy is down")
     cluster.kill_nodes([3])
     check_condition(wire.append_values(cluster, 0, [b"second"], 40, [1, 2]), "the original is down")

@@ -80,6 +80,8 @@ def test_reboot_with_dead_voter(cluster):
         if not cluster.is_control:
             cluster.nodes[5].change_boot_id()
         cluster.start_nodes([5])
+        if not cluster.is_control:
+            cluster.confirm_disk(5)
 
     check_service_after_restart(cluster, reboot_voter)
 

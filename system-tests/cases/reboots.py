@@ -89,6 +89,7 @@ def test_reboot_after_link_failure(cluster):
     network.set_rules([])
     cluster.nodes[5].change_boot_id()
     cluster.start_nodes([5])
+    cluster.confirm_disk(5)
     check_append(cluster, partition, "the reboot of node 5")
 
 
@@ -137,6 +138,7 @@ def test_restart_soon_after_reboot(cluster):
         cluster.stop_nodes([3])
         cluster.nodes[3].change_boot_id()
         cluster.start_nodes([3])
+        cluster.confirm_disk(3)
         check_append(cluster, partition, "the reboot of node 3")
         time.sleep(3 if cluster.is_control else 0)
         cluster.kill_nodes([2, 3])
@@ -161,6 +163,7 @@ def check_reboot_after_isolated_start(cluster, is_first_start_reboot):
     network.set_rules([])
     cluster.nodes[5].change_boot_id()
     cluster.start_nodes([5])
+    cluster.confirm_disk(5)
     check_append(cluster, partition, "the reboot of node 5")
 
 

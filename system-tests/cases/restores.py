@@ -82,10 +82,11 @@ def check_recovery(cluster, producer, *group_ids):
 @mark_ci
 def test_appends_after_restore(cluster):
     """The segments of each backup are newer than its WAL, and the state directories are empty."""
-    back_up_running_nodes(cluster, ("wal", "replicas", "segments"), lambda _: "segments")
+    producer = back_up_running_nodes(cluster, ("wal", "replicas", "segments"), lambda _: "segments")
     restore_nodes(cluster, NODE_IDS, "state")
+    check_recovery(cluster, producer, 1)
     cluster.wait_until_healthy(40)
-    check_equal(append_records(cluster, 2000).find_violations(15), [])
+    check_equal(append_records(cluster, 2000).find_violations(15, allows_gaps=True), [])
 
 
 @mark_ci
@@ -326,7 +327,6 @@ def test_names_of_lost_offsets(cluster):
 
 
 @mark_ci
-@mark_expected_failure
 def test_offsets_after_restore_on_new_machines(cluster):
     """An append follows the backups. A control run keeps the state directories."""
     cluster.initialize(3, 1)

@@ -258,6 +258,16 @@ class CaseCluster:
         )
         return self.get_operation(operation_id)
 
+    def confirm_disk(self, node_id):
+        """Requires that the node waits for a confirmation, and that the status says so."""
+        command_line = f"node confirm-disk {node_id}"
+        wait_until(
+            f"a problem names '{command_line}'",
+            lambda: command_line in str(self.list_problems()),
+            30,
+        )
+        self.run_command(f"{command_line} --yes")
+
     def recover_group(self, group, node_ids=None):
         """Repeats the command, because an election can outdate its plan."""
         command_line = f"group recover {group} --accept-data-loss"
