@@ -63,8 +63,10 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Back up partitions, not directories](backup-and-restore.md)
 - [Recovering a group that has lost its majority](group-recovery.md)
 - [A recovery never reuses an offset](offsets-after-recovery.md)
+- [One rule after a reboot](one-rule-after-reboot.md)
 - [Outdated disks](outdated-disks.md)
 - [Restored copies and changed addresses](restored-copies.md)
+- [A majority of restored disks stops](restored-majority-stops.md)
 - [A recovery keeps what has survived](surviving-history.md)
 
 ## Upgrades and formats
