@@ -63,7 +63,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Back up partitions, not directories](backup-and-restore.md)
 - [Recovering a group that has lost its majority](group-recovery.md)
 - [A recovery never reuses an offset](offsets-after-recovery.md)
-- [One rule after a reboot](one-rule-after-reboot.md)
+- [One rule after a reboot](one-rule-after-a-reboot.md)
 - [Outdated disks](outdated-disks.md)
 - [Restored copies and changed addresses](restored-copies.md)
 - [A majority of restored disks stops](restored-majority-stops.md)
