@@ -42,8 +42,12 @@ final class CatalogDivergenceScenarioTest {
     cluster.getNetwork().heal();
     cluster.runFor(CHECKPOINT_DURATION);
     assertThat(cluster.findLeader(CATALOG)).isNull();
+    AdminResponse.RecoveryPlan plan =
+        cluster.executeAdminRequest(
+            new AdminRequest.RecoverGroup(CATALOG, true, true), AdminResponse.RecoveryPlan.class);
     cluster.executeAdminRequest(
-        new AdminRequest.RecoverGroup(CATALOG, true, false), AdminResponse.RecoveryPlan.class);
+        new AdminRequest.RecoverGroup(CATALOG, true, false, null, null, plan.lostNodes()),
+        AdminResponse.RecoveryPlan.class);
     cluster.runFor(CHECKPOINT_DURATION);
 
     assertThat(
