@@ -66,3 +66,9 @@ The lost nodes are now in the catalog's log, and a report of such a node revokes
 - A recovery needs format version 4. One that release 0.3 has begun waits for `upgrade finish`.
 - `partition resume` waits for one read of each partition that has remote history in a recovered group, or that was rebuilt.
 - It also waits until a quorum has the history that was salvaged from one voter. It does not wait if a voter is silent and no other one has everything, because the only copy can be lost.
+
+## Withdrawn: a resume that waits for salvaged history
+
+"Name and replicate the lost nodes of a recovery, and resume after salvaged history is copied" made `partition resume` wait for the copies. In
+`RecoveredHistoryScenarioTest.prefersLongerReplayToCopiedPrefixOnlyIfTheyAgree` the resume then did not finish within a minute. The cause was not traced, and the
+wait was removed, so salvaged history still has one copy for a while.

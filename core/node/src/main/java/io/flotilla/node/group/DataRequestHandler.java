@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Serves the requests that the controller and other groups send to a node's data groups. */
 public final class DataRequestHandler {
@@ -112,7 +111,7 @@ public final class DataRequestHandler {
       case GroupRequest.Reconcile reconcile ->
           commitRecoveryStep(group, drivers.adoption(), reconcile, responder);
       case GroupRequest.ResumePartitions resume ->
-          resumePartitions(group, drivers.adoption(), resume.partitionIds(), responder);
+          resumePartitions(group, resume.partitionIds(), responder);
       case GroupRequest.EndImports end ->
           commitCommand(
               group,
@@ -164,25 +163,12 @@ public final class DataRequestHandler {
   }
 
   private static void resumePartitions(
-      DataGroup group,
-      AdoptionDriver adoption,
-      List<Integer> partitionIds,
-      Consumer<GroupResponse> responder) {
+      DataGroup group, List<Integer> partitionIds, Consumer<GroupResponse> responder) {
     long incompleteCount =
         partitionIds.stream()
             .filter(group.getState().getRecovery().getIncompletePartitionIds()::contains)
             .count();
-    long copyingCount =
-        partitionIds.stream()
-            .flatMap(id -> Stream.ofNullable(group.getState().findPartition(id)))
-            .filter(adoption::isCopyingSalvagedHistory)
-            .count();
-    if (copyingCount > 0) {
-      responder.accept(
-          new GroupResponse.Refused(
-              "Keep its nodes running: it is copying history that only one of them has: partitionCount="
-                  + copyingCount));
-    } else if (incompleteCount > 0) {
+    if (incompleteCount > 0) {
       responder.accept(
           new GroupResponse.Refused(
               "It is reading partitions to restore their producer state: partitionCount="

@@ -187,14 +187,6 @@ public final class HistoryCopier {
         .toList();
   }
 
-  /** History that the group itself holds was salvaged by a recovery, and can have one copy. */
-  private Priority getPriority(int holderGroupId) {
-    if (holderGroupId == replica.getGroupId()) {
-      return Priority.REPAIR;
-    }
-    return holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY;
-  }
-
   private void startCopy(int holderGroupId, List<Need> needs) {
     long copyId = nextCopyId++;
     Download download =
@@ -203,7 +195,7 @@ public final class HistoryCopier {
             .fetch(
                 needs.stream().map(Need::segment).toList(),
                 () -> sourcesByHolder.computeIfAbsent(holderGroupId, this::listSources),
-                getPriority(holderGroupId),
+                holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY,
                 () -> copiesById.remove(copyId));
     copiesById.put(copyId, new Copy(needs, download));
   }

@@ -5,10 +5,8 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Formats;
 import io.flotilla.cli.console.OutputOptions;
-import io.flotilla.cli.console.Progress;
 import io.flotilla.cli.console.Table;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,6 @@ import picocli.CommandLine.Parameters;
     name = "partition",
     description = "Show the busiest partitions, and resume recovered ones.")
 public final class PartitionCommand {
-  /** A group can first have to copy or read the history of the partitions. */
-  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(10);
-
   @Command(name = "top", description = "Show the partitions with the highest append rates.")
   void listBusiestPartitions(
       @Option(
@@ -74,20 +69,13 @@ public final class PartitionCommand {
       ConfirmationOptions.requestConfirmation(
           "New records will follow a gap, and the lost records cannot be restored at their offsets.");
     }
-    var request =
-        new AdminRequest.ResumePartitions(Objects.requireNonNullElse(partitions, List.of()), all);
-    AdminResponse.RecoveryStatus status;
-    try (var progress = new Progress()) {
-      status =
-          admin
-              .createConnection()
-              .retryRequest(
-                  request,
-                  AdminResponse.RecoveryStatus.class,
-                  RESUME_TIMEOUT,
-                  /* waitForNodes= */ false,
-                  progress);
-    }
+    var status =
+        admin
+            .createConnection()
+            .execute(
+                new AdminRequest.ResumePartitions(
+                    Objects.requireNonNullElse(partitions, List.of()), all),
+                AdminResponse.RecoveryStatus.class);
     output.printResult(
         status,
         "Resumed. %d partitions remain read-only.".formatted(status.readOnlyPartitions().size()));
