@@ -1,10 +1,12 @@
 package io.flotilla.cli.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.flotilla.cli.local.LocalNode;
 import io.flotilla.schema.FormatVersion;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +41,13 @@ class FormatFixtureIT {
   @ValueSource(ints = {1, 2, 3})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
+    // Extracted files have new change times, so the nodes treat them as possible copies.
+    for (int nodeId : NODE_IDS) {
+      cluster.runLocal("start-node --node " + nodeId);
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes"));
     cluster.startCluster(NODE_IDS.size(), 2);
     assertState(FormatVersion.MIN_RUNNING);
     cluster.killNodes(List.of(4));
