@@ -45,9 +45,10 @@ class FormatFixtureIT {
     for (int nodeId : NODE_IDS) {
       cluster.runLocal("start-node --node " + nodeId);
     }
+    String admin = cluster.runLocal("status").get("admin").asString();
     await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes"));
+        .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes --admin " + admin));
     cluster.startCluster(NODE_IDS.size(), 2);
     assertState(FormatVersion.MIN_RUNNING);
     cluster.killNodes(List.of(4));
