@@ -25,6 +25,9 @@ final class ClusterReadiness {
   /** How long a writable cluster may take to become healthy before start-up ends anyway. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A longer wait can need a command, such as the confirmation of a moved directory. */
+  private static final Duration HINT_DELAY = Duration.ofSeconds(10);
+
   private final AdminConnection connection;
   private final Progress progress;
 
@@ -81,6 +84,7 @@ final class ClusterReadiness {
   private Status waitForStatus(String goal, Predicate<Status> condition)
       throws InterruptedException {
     Deadline deadline = Deadline.createAfter(LocalCluster.START_TIMEOUT);
+    Deadline hintDeadline = Deadline.createAfter(HINT_DELAY);
     while (true) {
       Status status =
           connection.executeUntilTimeout(
@@ -90,10 +94,13 @@ final class ClusterReadiness {
       }
       if (deadline.isExpired()) {
         throw new CommandException(
-            "timeout after %d s of waiting for %s. The nodes still run; see 'flotilla status'."
+            "timeout after %d s of waiting for %s. The nodes still run; see 'flotilla status --problems'."
                 .formatted(LocalCluster.START_TIMEOUT.toSeconds(), goal));
       }
-      progress.showStatus("Waiting for " + goal);
+      progress.showStatus(
+          "Waiting for "
+              + goal
+              + (hintDeadline.isExpired() ? "; 'flotilla status --problems' shows the cause" : ""));
       Thread.sleep(POLL_INTERVAL);
     }
   }

@@ -41,14 +41,13 @@ class FormatFixtureIT {
   @ValueSource(ints = {1, 2, 3})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
+    cluster.hideVolatileMarkers();
+    TestProcess start = cluster.startCommand("local start --directory cluster");
     // Extracted files have new change times, so the nodes treat them as possible copies.
-    for (int nodeId : NODE_IDS) {
-      cluster.runLocal("start-node --node " + nodeId);
-    }
-    String admin = cluster.runLocal("status").get("admin").asString();
     await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes --admin " + admin));
+        .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes"));
+    start.assertExitCode(0);
     cluster.startCluster(NODE_IDS.size(), 2);
     assertState(FormatVersion.MIN_RUNNING);
     cluster.killNodes(List.of(4));

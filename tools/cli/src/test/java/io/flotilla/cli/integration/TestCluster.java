@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 
 /** Runs bin/flotilla as a user does, against a local cluster in a test's directory. */
@@ -64,6 +65,17 @@ final class TestCluster implements AutoCloseable {
   /** Runs later commands, and the nodes that they start, with the release of {@code path}. */
   void setLauncher(String path) {
     launcher = path;
+  }
+
+  /**
+   * Runs later nodes as on a new machine. The markers of an earlier run of the same directories
+   * would prove a rollback, and their file names depend on the user name.
+   */
+  void hideVolatileMarkers() {
+    environment.merge(
+        "FLOTILLA_JAVA_OPTIONS",
+        "-Duser.name=" + UUID.randomUUID(),
+        (first, second) -> first + " " + second);
   }
 
   /** A rebuild from peers would hide that a node could not read its own files. */
