@@ -7,6 +7,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Founding a cluster](cluster-init.md)
 - [The controller and the planner](controller-and-planner.md)
 - [A directed test for each known failure mode](failure-mode-scenarios.md)
+- [Handshakes on their own event loops](handshake-loops.md)
 - [Joint consensus and learner promotion](joint-consensus-and-learner-promotion.md)
 - [The launcher and local clusters](launcher.md)
 - [In-sync replicas and lost leaders in Metadata](metadata-health.md)

@@ -55,6 +55,7 @@ public record ClientLimits(
     }
     return new KafkaServerOptions(
         defaults.eventLoopCount(),
+        defaults.handshakeThreadCount(),
         defaults.validationThreadCount(),
         new ConnectionLimits(
             connectionCount,

@@ -25,6 +25,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +39,12 @@ public final class KafkaServer implements AutoCloseable {
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
+  /** The handshake loops together get this fraction of each memory budget of the serving loops. */
+  private static final int HANDSHAKE_BUDGET_DIVISOR = 8;
+
+  /** Accept the connections and, with TLS, keep them until they have authenticated. */
+  private final EventLoopGroup handshakeLoops;
+
   private final EventLoopGroup eventLoops;
   private final ExecutorService validationExecutor;
   private final ConnectionAcceptor acceptor;
@@ -45,11 +52,13 @@ public final class KafkaServer implements AutoCloseable {
   private final ForwardingStatus forwardingStatus;
 
   private KafkaServer(
+      EventLoopGroup handshakeLoops,
       EventLoopGroup eventLoops,
       ExecutorService validationExecutor,
       ConnectionAcceptor acceptor,
       Channel listener,
       ForwardingStatus forwardingStatus) {
+    this.handshakeLoops = handshakeLoops;
     this.eventLoops = eventLoops;
     this.validationExecutor = validationExecutor;
     this.acceptor = acceptor;
@@ -82,6 +91,11 @@ public final class KafkaServer implements AutoCloseable {
             options.eventLoopCount(),
             new DefaultThreadFactory("kafka-network"),
             EpollIoHandler.newFactory());
+    var handshakeLoops =
+        new MultiThreadIoEventLoopGroup(
+            tls == null ? 1 : options.handshakeThreadCount(),
+            new DefaultThreadFactory("kafka-handshake"),
+            EpollIoHandler.newFactory());
     // The queue is bounded by the budgets of pending appends and of lookups by timestamp.
     ExecutorService validationExecutor =
         Executors.newFixedThreadPool(
@@ -106,7 +120,7 @@ public final class KafkaServer implements AutoCloseable {
     var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     for (EventExecutor eventLoop : eventLoops) {
-      acceptor.addGroup(
+      acceptor.addServingGroup(
           new ConnectionGroup(
               eventLoop,
               nodeThread,
@@ -115,10 +129,26 @@ public final class KafkaServer implements AutoCloseable {
               options.eventLoopCount()),
           handlers.createProcessorFactory());
     }
+    if (tls != null) {
+      for (EventExecutor eventLoop : handshakeLoops) {
+        acceptor.addGroup(
+            new ConnectionGroup(
+                eventLoop,
+                nodeThread,
+                options.connectionLimits(),
+                sharedBudgets,
+                HANDSHAKE_BUDGET_DIVISOR * options.handshakeThreadCount()),
+            handlers.createProcessorFactory());
+      }
+    }
     ChannelFuture binding =
-        createBootstrap(eventLoops, acceptor).bind(listenAddress).awaitUninterruptibly();
+        createBootstrap(acceptor)
+            .group(handshakeLoops, tls == null ? eventLoops : handshakeLoops)
+            .bind(listenAddress)
+            .awaitUninterruptibly();
     var server =
         new KafkaServer(
+            handshakeLoops,
             eventLoops,
             validationExecutor,
             acceptor,
@@ -137,10 +167,8 @@ public final class KafkaServer implements AutoCloseable {
     return server;
   }
 
-  private static ServerBootstrap createBootstrap(
-      EventLoopGroup eventLoops, ConnectionAcceptor acceptor) {
+  private static ServerBootstrap createBootstrap(ConnectionAcceptor acceptor) {
     return new ServerBootstrap()
-        .group(eventLoops)
         .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -164,9 +192,12 @@ public final class KafkaServer implements AutoCloseable {
       forwardingStatus.recordStop();
       acceptor.drainConnections();
     }
-    eventLoops
-        .shutdownGracefully(/* quietPeriod= */ 0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .awaitUninterruptibly();
+    // In this order, no connection moves to a loop that has stopped.
+    for (EventLoopGroup loops : List.of(handshakeLoops, eventLoops)) {
+      loops
+          .shutdownGracefully(/* quietPeriod= */ 0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .awaitUninterruptibly();
+    }
     validationExecutor.shutdownNow();
   }
 }

@@ -6,10 +6,12 @@ import io.flotilla.kafka.network.ConnectionLimits;
 /**
  * Thread counts and limits of a {@link KafkaServer}.
  *
+ * @param handshakeThreadCount event loops for TLS handshakes and authentication
  * @param validationThreadCount threads that validate the batches too large for an event loop
  */
 public record KafkaServerOptions(
     int eventLoopCount,
+    int handshakeThreadCount,
     int validationThreadCount,
     ConnectionLimits connectionLimits,
     ApiLimits apiLimits) {
@@ -18,6 +20,7 @@ public record KafkaServerOptions(
     int threadCount = Math.clamp(processorCount / 2, 1, 4);
     return new KafkaServerOptions(
         threadCount,
+        /* handshakeThreadCount= */ Math.clamp(processorCount, 1, 8),
         threadCount,
         ConnectionLimits.createDefault(maxHeapBytes),
         ApiLimits.createDefault(maxHeapBytes));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
@@ -23,6 +24,7 @@ import io.flotilla.security.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -31,11 +33,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
 import javax.security.auth.callback.PasswordCallback;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.EnvelopeResponseData;
@@ -54,6 +61,7 @@ import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -309,14 +317,7 @@ class AuthorizationTest {
   void rawScramTokensAuthenticateUntilThePasswordChanges() throws Exception {
     setPassword("first");
     try (RawClient client = connectClient(/* withCertificate= */ false)) {
-      client.call(
-          new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), 0, ApiMessage.class);
-      var scram = new ScramSaslClient(ScramMechanism.SCRAM_SHA_512, AuthorizationTest::supplyLogin);
-      for (byte[] token = scram.evaluateChallenge(new byte[0]); !scram.isComplete(); ) {
-        client.sendBytes(
-            ByteBuffer.allocate(4 + token.length).putInt(token.length).put(token).array());
-        token = scram.evaluateChallenge(client.receiveFrame().array());
-      }
+      authenticateWithRawTokens(client);
       assertThat(listTopics(client)).contains(TOPIC);
 
       setPassword("second");
@@ -373,6 +374,92 @@ class AuthorizationTest {
         .isEqualTo(requestChallenge("bob", "SCRAM-SHA-256").salt())
         .isNotEqualTo(requestChallenge("bob", "SCRAM-SHA-512").salt())
         .isNotEqualTo(requestChallenge("carol", "SCRAM-SHA-256").salt());
+  }
+
+  @Test
+  void handshakeAndScramNeedNoServingLoop() throws Exception {
+    setPassword("first");
+    var servingLoopBlocked = new CompletableFuture<Boolean>();
+    var servingLoopReleased = new CompletableFuture<Boolean>();
+    Supplier<ClusterView> blockingViews =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("kafka-network")) {
+            servingLoopBlocked.complete(true);
+            servingLoopReleased.join();
+          }
+          return servers.cluster.getView();
+        };
+    try (KafkaServer server =
+            servers.startServer(1, 0, TestServers.DEFAULT_OPTIONS, blockingViews);
+        RawClient first = connectClient(server.getLocalAddress().getPort(), false);
+        RawClient second = connectClient(server.getLocalAddress().getPort(), false)) {
+      try {
+        authenticateWithRawTokens(first);
+        servingLoopBlocked.get(1, TimeUnit.MINUTES);
+        authenticateWithRawTokens(second);
+      } finally {
+        servingLoopReleased.complete(true);
+      }
+      assertThat(listTopics(first)).contains(TOPIC);
+      assertThat(listTopics(second)).contains(TOPIC);
+    }
+  }
+
+  @RepeatedTest(20)
+  void pipelinedRequestsSurviveTheMoveToAServingLoop() throws IOException {
+    int appendCount = 200;
+    setGrants(List.of(createGrant(TOPIC, Permission.WRITE)));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      var requests = new ByteArrayOutputStream();
+      requests.write(client.prepareRequest(new ApiVersionsRequestData(), 0));
+      for (int index = 0; index < appendCount; index++) {
+        var append = TestRequests.createProduce(TOPIC, 0, AuthorizationCases.createBatch());
+        requests.write(client.prepareRequest(append, 11));
+      }
+      client.sendBytes(requests.toByteArray());
+
+      client.receiveResponse(ApiMessage.class);
+      long firstOffset = client.receiveAppendResult().baseOffset();
+      assertThat(firstOffset).isNotNegative();
+      for (int index = 1; index < appendCount; index++) {
+        assertThat(client.receiveAppendResult().baseOffset()).isEqualTo(firstOffset + index);
+      }
+    }
+  }
+
+  @RepeatedTest(20)
+  void appendWithoutAcknowledgmentSurvivesACloseDuringTheMove() throws IOException {
+    setGrants(List.of(createGrant(TOPIC, Permission.WRITE)));
+    byte[] batch = AuthorizationCases.createBatch();
+    try (RawClient observer = connectClient(/* withCertificate= */ true);
+        RawClient client = connectClient(/* withCertificate= */ true)) {
+      long firstOffset = observer.appendBatch(TOPIC, 0, batch).baseOffset();
+
+      client.call(new ApiVersionsRequestData(), 0, ApiMessage.class);
+      client.sendRequest(TestRequests.createProduce(TOPIC, 0, batch).setAcks((short) 0), 11);
+      client.shutDownOutput();
+      assertThat(client.readUntilClosed()).isZero();
+
+      // The server answers close_notify at once, so the append can still be pending.
+      var lastOffset = new AtomicLong(firstOffset);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                long offset = observer.appendBatch(TOPIC, 0, batch).baseOffset();
+                return offset - lastOffset.getAndSet(offset) == 2;
+              });
+    }
+  }
+
+  private static void authenticateWithRawTokens(RawClient client) throws Exception {
+    client.call(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), 0, ApiMessage.class);
+    var scram = new ScramSaslClient(ScramMechanism.SCRAM_SHA_512, AuthorizationTest::supplyLogin);
+    for (byte[] token = scram.evaluateChallenge(new byte[0]); !scram.isComplete(); ) {
+      client.sendBytes(
+          ByteBuffer.allocate(4 + token.length).putInt(token.length).put(token).array());
+      token = scram.evaluateChallenge(client.receiveFrame().array());
+    }
   }
 
   private static ServerFirstMessage requestChallenge(String userName, String mechanism)

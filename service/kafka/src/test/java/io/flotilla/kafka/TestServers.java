@@ -1,5 +1,6 @@
 package io.flotilla.kafka;
 
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.network.ConnectionLimits;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Kafka servers for the nodes 1 and 2 of an {@link InMemoryCluster}, on ephemeral ports. */
 final class TestServers implements AutoCloseable {
@@ -33,7 +35,7 @@ final class TestServers implements AutoCloseable {
 
   TestServers(ConnectionLimits connectionLimits, ApiLimits apiLimits, NodeTls tls) {
     this.tls = tls;
-    var options = new KafkaServerOptions(1, 1, connectionLimits, apiLimits);
+    var options = new KafkaServerOptions(1, 1, 1, connectionLimits, apiLimits);
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       try {
         servers.add(startServer(nodeId, 0, options));
@@ -45,13 +47,19 @@ final class TestServers implements AutoCloseable {
   }
 
   KafkaServer startServer(int nodeId, int port, KafkaServerOptions options) throws IOException {
+    return startServer(nodeId, port, options, cluster::getView);
+  }
+
+  KafkaServer startServer(
+      int nodeId, int port, KafkaServerOptions options, Supplier<ClusterView> clusterViews)
+      throws IOException {
     return KafkaServer.start(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
         cluster.nodeThread,
         cluster.createLogService(nodeId),
         cluster,
         InMemoryCoordinators.startCoordinator(cluster, nodeId),
-        cluster::getView,
+        clusterViews,
         nodeId,
         tls,
         options);

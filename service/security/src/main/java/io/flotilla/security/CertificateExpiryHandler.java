@@ -24,6 +24,7 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   private final AuditLog.Port port;
   private final Predicate<CertificateIdentity> isRevoked;
   private @Nullable CertificateIdentity identity;
+  private @Nullable X509Certificate firstExpiring;
   private @Nullable Future<?> timer;
   private boolean expired;
 
@@ -40,9 +41,11 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
           port == AuditLog.Port.PEER
               ? CertificateIdentity.findRemoteIdentity(context.channel())
               : null;
-      CertificateIdentity.listRemoteCertificates(context.channel()).stream()
-          .min(Comparator.comparing(X509Certificate::getNotAfter))
-          .ifPresent(certificate -> checkExpiry(context, certificate));
+      firstExpiring =
+          CertificateIdentity.listRemoteCertificates(context.channel()).stream()
+              .min(Comparator.comparing(X509Certificate::getNotAfter))
+              .orElse(null);
+      checkExpiry(context);
     }
     if (!expired) {
       context.fireUserEventTriggered(event);
@@ -58,14 +61,26 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** The timer follows a channel that moves to another event loop. */
   @Override
-  public void handlerRemoved(ChannelHandlerContext context) {
+  public void channelRegistered(ChannelHandlerContext context) {
+    checkExpiry(context);
+    context.fireChannelRegistered();
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
     if (timer != null) {
       timer.cancel(false);
     }
+    context.fireChannelUnregistered();
   }
 
-  private void checkExpiry(ChannelHandlerContext context, X509Certificate certificate) {
+  private void checkExpiry(ChannelHandlerContext context) {
+    X509Certificate certificate = firstExpiring;
+    if (certificate == null) {
+      return;
+    }
     long remainingMillis =
         certificate.getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis();
     boolean revoked = identity != null && isRevoked.test(identity);
@@ -74,7 +89,7 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
           context
               .executor()
               .schedule(
-                  () -> checkExpiry(context, certificate),
+                  () -> checkExpiry(context),
                   Math.min(
                       remainingMillis,
                       identity == null ? MAX_CHECK_INTERVAL_MILLIS : PEER_CHECK_INTERVAL_MILLIS),

@@ -2,13 +2,13 @@ package io.flotilla.security;
 
 import io.flotilla.common.security.AccessPolicy;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +34,10 @@ public final class NodeTls implements AutoCloseable {
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tls-reload", /* daemon= */ true));
+
+  /** Signs and verifies for the handshakes of peers, whose sockets the node thread serves. */
+  private final ExecutorService peerHandshakeExecutor;
+
   private volatile TlsMaterial material;
   private volatile Supplier<@Nullable AccessPolicy> policies = () -> null;
 
@@ -42,7 +46,9 @@ public final class NodeTls implements AutoCloseable {
   private @Nullable String previousError;
   private boolean errorLogged;
 
-  private NodeTls(TlsFiles files, String advertisedHost) throws IOException {
+  private NodeTls(TlsFiles files, String advertisedHost, ExecutorService peerHandshakeExecutor)
+      throws IOException {
+    this.peerHandshakeExecutor = peerHandshakeExecutor;
     this.files = files;
     this.advertisedHost = advertisedHost;
     loadedContents = TlsMaterial.Contents.readFiles(files);
@@ -51,7 +57,13 @@ public final class NodeTls implements AutoCloseable {
 
   /** Throws {@link IOException}, with a message for the operator, if the files are not valid. */
   public static NodeTls start(TlsFiles files, String advertisedHost) throws IOException {
-    var tls = new NodeTls(files, advertisedHost);
+    var threadFactory = new DefaultThreadFactory("peer-handshake", /* daemon= */ true);
+    return start(files, advertisedHost, Executors.newSingleThreadExecutor(threadFactory));
+  }
+
+  static NodeTls start(TlsFiles files, String advertisedHost, ExecutorService peerHandshakeExecutor)
+      throws IOException {
+    var tls = new NodeTls(files, advertisedHost, peerHandshakeExecutor);
     tls.logCertificate();
     var _ =
         tls.reloadExecutor.scheduleWithFixedDelay(
@@ -62,14 +74,19 @@ public final class NodeTls implements AutoCloseable {
 
   /** Puts TLS at the front of the pipeline. Only the peer port requires a certificate. */
   public void secureAcceptedChannel(Channel channel, AuditLog.Port port) {
-    SslContext context = port == AuditLog.Port.PEER ? material.peerServer() : material.userServer();
-    addHandlers(channel, context.newHandler(channel.alloc()), port);
+    SslHandler handler =
+        port == AuditLog.Port.PEER
+            ? material.peerServer().newHandler(channel.alloc(), peerHandshakeExecutor)
+            : material.userServer().newHandler(channel.alloc());
+    addHandlers(channel, handler, port);
   }
 
   /** As above, for a connection to a peer, whose certificate must name {@code host}. */
   public void securePeerChannel(Channel channel, String host, int port) {
     addHandlers(
-        channel, material.peerClient().newHandler(channel.alloc(), host, port), AuditLog.Port.PEER);
+        channel,
+        material.peerClient().newHandler(channel.alloc(), host, port, peerHandshakeExecutor),
+        AuditLog.Port.PEER);
   }
 
   /** Sets the source of the revocations that close the connections of peers. */
@@ -89,6 +106,7 @@ public final class NodeTls implements AutoCloseable {
   @Override
   public void close() {
     reloadExecutor.shutdownNow();
+    peerHandshakeExecutor.shutdown();
   }
 
   private void addHandlers(Channel channel, SslHandler handler, AuditLog.Port port) {

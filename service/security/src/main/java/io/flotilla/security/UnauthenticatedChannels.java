@@ -20,6 +20,8 @@ public final class UnauthenticatedChannels {
   private static final AttributeKey<Runnable> REMOVAL =
       AttributeKey.valueOf("unauthenticated-removal");
 
+  private static final AttributeKey<Boolean> EVICTED = AttributeKey.valueOf("evicted");
+
   /** An address with this many more connections than a new channel's gets no grace period. */
   private static final int MAX_ADDRESS_LEAD = 16;
 
@@ -41,6 +43,11 @@ public final class UnauthenticatedChannels {
     if (removal != null) {
       removal.run();
     }
+  }
+
+  /** Returns whether {@link #tryMakeRoom} closes it. Final after {@link #markAuthenticated}. */
+  public static boolean isEvicted(Channel channel) {
+    return channel.hasAttr(EVICTED);
   }
 
   /** Counts {@code channel} until it is authenticated or closed. */
@@ -87,6 +94,7 @@ public final class UnauthenticatedChannels {
       return null;
     }
     removeChannel(address, oldest.getKey());
+    oldest.getKey().attr(EVICTED).set(true);
     return oldest.getKey();
   }
 

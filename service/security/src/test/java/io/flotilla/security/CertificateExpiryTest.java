@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,10 +58,10 @@ class CertificateExpiryTest {
   @ParameterizedTest
   @CsvSource({"ADMIN, TLSv1.2", "PEER, TLSv1.3"})
   void expiryEndsOpenConnectionsAndResumedSessions(
-      AuditLog.Port port, String protocol, @TempDir Path directory) throws IOException {
+      AuditLog.Port port, String protocol, @TempDir Path directory) throws Exception {
     CertificateAuthority authority = CertificateAuthority.create(directory);
     TlsFiles nodeFiles = authority.issueCertificate("n", CertificateKind.NODE, List.of(HOST), 90);
-    try (NodeTls tls = NodeTls.start(nodeFiles, HOST)) {
+    try (NodeTls tls = NodeTls.start(nodeFiles, HOST, ImmediateEventExecutor.INSTANCE)) {
       // Loads the classes of both ends before the short validity begins.
       assertThat(Link.connect(tls, port, createContext(nodeFiles, protocol)).deliverByte())
           .isTrue();
@@ -70,6 +71,10 @@ class CertificateExpiryTest {
       SslContext clientContext = createContext(files, protocol);
       Link open = Link.connect(tls, port, clientContext);
       assertThat(open.deliverByte()).isTrue();
+      Link moved = Link.connect(tls, port, clientContext);
+      assertThat(moved.deliverByte()).isTrue();
+      var _ = moved.server.deregister();
+      moved.server.register();
 
       await()
           .atMost(Duration.ofMinutes(1))
@@ -79,6 +84,7 @@ class CertificateExpiryTest {
       assertThat(Link.connect(tls, port, clientContext).deliverByte()).as("resumed").isFalse();
       assertThat(open.deliverByte()).as("open").isFalse();
       assertThat(open.server.isOpen()).isFalse();
+      assertThat(moved.deliverByte()).as("moved to another event loop").isFalse();
     }
   }
 

@@ -11,7 +11,7 @@ public final class ClientSession {
   private static final int MAX_FAILED_DISCOVERY_COUNT = 3;
 
   public final Connection connection;
-  public final ClientProfile profile = new ClientProfile();
+  public final ClientProfile profile;
   public final ConnectionPolicy policy;
   public final RequestMemory memory;
   final int maxElementCount;
@@ -23,7 +23,9 @@ public final class ClientSession {
 
   private int failedDiscoveryCount;
 
-  public ClientSession(Connection connection, Backend backend, ApiLimits limits) {
+  public ClientSession(
+      Connection connection, ClientProfile profile, Backend backend, ApiLimits limits) {
+    this.profile = profile;
     policy = new ConnectionPolicy(connection, backend);
     this.connection = connection;
     memory = new RequestMemory(connection);

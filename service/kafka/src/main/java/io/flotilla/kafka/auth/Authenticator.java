@@ -6,6 +6,7 @@ import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ClientSession;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.network.Connection;
+import io.flotilla.kafka.network.RequestProcessor;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.CertificateIdentity;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
   private static final String NO_CREDENTIALS =
       "The client sent no credentials; configure SASL_SSL with SCRAM, or a client certificate";
+
+  private static final String CREDENTIALS_CHANGED =
+      "The user was deleted, or its password has changed";
 
   /** Lets the refusal reach the client, and slows the guessing of passwords. */
   private static final long FAILURE_CLOSE_DELAY_MILLIS = 250;
@@ -62,21 +66,57 @@ public final class Authenticator {
     this.fetchSessionCloser = fetchSessionCloser;
   }
 
-  /** Returns null unless the connection of {@code client} has TLS. */
+  /**
+   * Returns null unless the connection of {@code client} has TLS.
+   *
+   * @param predecessor has authenticated the client on a handshake loop, or is null on such a loop
+   */
   public static @Nullable Authenticator attachIfSecure(
-      ClientSession client, Backend backend, PolicyMonitor monitor, Runnable fetchSessionCloser) {
+      ClientSession client,
+      Backend backend,
+      PolicyMonitor monitor,
+      Runnable fetchSessionCloser,
+      @Nullable Authenticator predecessor) {
     Channel channel = client.connection.getChannel();
-    if (channel.pipeline().get(SslHandler.class) != null) {
-      var authenticator = new Authenticator(client, backend, monitor, fetchSessionCloser);
-      monitor.addAuthenticator(authenticator, channel);
-      client.accessCheck = authenticator::confirmAccess;
-      client.authorizer = (_, _, _) -> false;
+    if (channel.pipeline().get(SslHandler.class) == null) {
+      return null;
+    }
+    var authenticator = new Authenticator(client, backend, monitor, fetchSessionCloser);
+    monitor.addAuthenticator(authenticator, channel);
+    client.accessCheck = authenticator::confirmAccess;
+    client.authorizer = (_, _, _) -> false;
+    if (predecessor == null) {
       channel
           .pipeline()
           .addLast(new UnauthenticatedLimits(client.connection, authenticator::readCertificate));
-      return authenticator;
+    } else {
+      authenticator.adoptCredentials(predecessor);
     }
-    return null;
+    return authenticator;
+  }
+
+  /** The policy can have changed since {@code predecessor} checked them. */
+  private void adoptCredentials(Authenticator predecessor) {
+    certificate = predecessor.certificate;
+    exchange = predecessor.exchange;
+    refreshUser();
+    if (authorizer == null) {
+      connection.closeWithReason(CREDENTIALS_CHANGED);
+    }
+  }
+
+  /** See {@link RequestProcessor#hasFinishedHandshake}. */
+  public boolean hasFinishedHandshake(@Nullable Api nextApi) {
+    var _ = monitor.refreshPolicy();
+    // A client with a certificate can still begin a SASL exchange.
+    return authorizer != null
+        && (exchange == null
+            ? nextApi != null && nextApi != Api.API_VERSIONS && nextApi != Api.SASL_HANDSHAKE
+            : exchange.isComplete());
+  }
+
+  public void close() {
+    monitor.removeAuthenticator(this);
   }
 
   /** Returns whether {@code frame} was a SASL token without a request header. */
@@ -112,6 +152,8 @@ public final class Authenticator {
       startExchange(request);
     } else if (exchange != null && !exchange.isComplete()) {
       continueExchange(request, exchange);
+    } else if (authorizer != null && connection.isOnHandshakeLoop()) {
+      connection.closeWithReason("The user was created while its request was being admitted");
     } else {
       if (accessReduced) {
         accessReduced = false;
@@ -147,7 +189,7 @@ public final class Authenticator {
     } else if (user == null) {
       accessReduced = true;
       authorizer = null;
-      connection.closeWithReason("The user was deleted, or its password has changed");
+      connection.closeWithReason(CREDENTIALS_CHANGED);
     } else if (!authorizer.user.equals(user)) {
       accessReduced |= !monitor.retainsAccess(authorizer.user, user);
       setUser(user);
@@ -155,8 +197,12 @@ public final class Authenticator {
   }
 
   private void readCertificate() {
-    AccessPolicy policy = monitor.refreshPolicy();
     certificate = CertificateIdentity.findRemoteIdentity(channel);
+    refreshUser();
+  }
+
+  private void refreshUser() {
+    AccessPolicy policy = monitor.refreshPolicy();
     if (policy != null) {
       setUser(findUser(policy));
     }
@@ -242,7 +288,7 @@ public final class Authenticator {
 
   private void refuseRequest(Request request, AccessPolicy policy) {
     if (channel.pipeline().get(UnauthenticatedLimits.class) == null || exchange != null) {
-      connection.closeWithReason("The user was deleted, or its password has changed");
+      connection.closeWithReason(CREDENTIALS_CHANGED);
       return;
     }
     String reason = certificate == null ? NO_CREDENTIALS : certificate.formatRefusal(policy);

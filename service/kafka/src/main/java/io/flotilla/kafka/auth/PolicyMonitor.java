@@ -34,7 +34,6 @@ public final class PolicyMonitor {
 
   void addAuthenticator(Authenticator authenticator, Channel channel) {
     authenticators.add(authenticator);
-    channel.closeFuture().addListener(_ -> authenticators.remove(authenticator));
     if (!started) {
       started = true;
       var _ =
@@ -46,6 +45,10 @@ public final class PolicyMonitor {
                   CHECK_INTERVAL_MILLIS,
                   TimeUnit.MILLISECONDS);
     }
+  }
+
+  void removeAuthenticator(Authenticator authenticator) {
+    authenticators.remove(authenticator);
   }
 
   /** Returns the node's current policy, after all connections have got it. */

@@ -11,6 +11,7 @@ import io.flotilla.kafka.admin.DescribeLogDirsHandler;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.ClientSession;
 import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.auth.Authenticator;
@@ -32,7 +33,6 @@ import io.flotilla.kafka.group.OffsetUpdateHandlers;
 import io.flotilla.kafka.metadata.ApiVersionsHandler;
 import io.flotilla.kafka.metadata.DescribeClusterHandler;
 import io.flotilla.kafka.metadata.MetadataHandler;
-import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.RequestProcessor;
 import io.flotilla.kafka.produce.InitProducerIdHandler;
 import io.flotilla.kafka.produce.ProduceHandler;
@@ -43,7 +43,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 
 /** Creates the handlers of each event loop, and holds what all event loops share. */
 public final class ApiHandlers {
@@ -71,7 +70,7 @@ public final class ApiHandlers {
   }
 
   /** Returns a factory for the connections of one event loop. */
-  public Function<Connection, RequestProcessor> createProcessorFactory() {
+  public RequestProcessor.Factory createProcessorFactory() {
     Map<Api, ApiHandler> handlers = new EnumMap<>(Api.class);
     for (Api api : Api.values()) {
       if (api != Api.PRODUCE && api != Api.FETCH) {
@@ -81,8 +80,11 @@ public final class ApiHandlers {
     var policyMonitor = new PolicyMonitor(backend);
     var validator = new ProduceValidator(validationExecutor, limits);
     var resultGate = new FetchResultGate();
-    return connection -> {
-      var client = new ClientSession(connection, backend, limits);
+    return (connection, previousProcessor) -> {
+      var predecessor = (RequestDispatcher) previousProcessor;
+      ClientProfile profile =
+          predecessor == null ? new ClientProfile() : predecessor.client.profile;
+      var client = new ClientSession(connection, profile, backend, limits);
       var fetchHandler =
           new FetchHandler(
               backend,
@@ -97,7 +99,12 @@ public final class ApiHandlers {
           new ProduceHandler(
               backend, topicResolver, validator, recordParser, client.profile, limits),
           fetchHandler,
-          Authenticator.attachIfSecure(client, backend, policyMonitor, fetchHandler::closeSession),
+          Authenticator.attachIfSecure(
+              client,
+              backend,
+              policyMonitor,
+              fetchHandler::closeSession,
+              predecessor == null ? null : predecessor.authenticator),
           limits.maxControlRequestBytes());
     };
   }

@@ -24,14 +24,14 @@ final class RequestDispatcher implements RequestProcessor {
   /** The API key, the version and the correlation ID. */
   private static final int HEADER_PREFIX_BYTES = 8;
 
-  private final ClientSession client;
+  final ClientSession client;
   private final Map<Api, ApiHandler> sharedHandlers;
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
   private final int maxControlRequestBytes;
 
   /** Null on a server without TLS. */
-  private final @Nullable Authenticator authenticator;
+  final @Nullable Authenticator authenticator;
 
   RequestDispatcher(
       ClientSession client,
@@ -46,6 +46,11 @@ final class RequestDispatcher implements RequestProcessor {
     this.fetchHandler = fetchHandler;
     this.authenticator = authenticator;
     this.maxControlRequestBytes = maxControlRequestBytes;
+  }
+
+  @Override
+  public boolean hasFinishedHandshake(@Nullable Api nextApi) {
+    return authenticator == null || authenticator.hasFinishedHandshake(nextApi);
   }
 
   @Override
@@ -105,5 +110,8 @@ final class RequestDispatcher implements RequestProcessor {
   public void close() {
     fetchHandler.close();
     client.memory.close();
+    if (authenticator != null) {
+      authenticator.close();
+    }
   }
 }

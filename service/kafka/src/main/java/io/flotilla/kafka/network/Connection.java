@@ -12,7 +12,6 @@ import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +34,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       new ChannelSender.RecentAcknowledgment();
   private final Runnable serviceTask = this::service;
 
+  /** Null on a serving loop. */
+  private final @Nullable ConnectionHandover handover;
+
   private int suspensionCount;
 
   /** The earliest time at which the oldest unprocessed input can have arrived. */
@@ -54,7 +56,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   Connection(
       Channel channel,
       ConnectionGroup group,
-      Function<Connection, RequestProcessor> processorFactory) {
+      RequestProcessor.Factory processorFactory,
+      @Nullable RequestProcessor predecessor,
+      @Nullable ConnectionHandover handover) {
+    this.handover = handover;
     this.channel = channel;
     this.group = group;
     input =
@@ -64,7 +69,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             group.controlFrameBudget,
             group.limits.maxRequestBytes());
     responses = new ResponseQueue(channel, group.responseBudget, this::scheduleService);
-    processor = processorFactory.apply(this);
+    processor = processorFactory.createProcessor(this, predecessor);
   }
 
   /** Reserves the next position in the response order, and charges {@code requestBytes}. */
@@ -194,6 +199,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return channel.isOpen();
   }
 
+  /** Returns whether this connection only authenticates its client, for a successor. */
+  public boolean isOnHandshakeLoop() {
+    return handover != null;
+  }
+
   public String getRemoteHost() {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()
@@ -216,7 +226,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
+  public void handlerAdded(ChannelHandlerContext context) {
     group.addConnection(this);
   }
 
@@ -238,7 +248,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void handlerRemoved(ChannelHandlerContext context) {
     closed = true;
     group.removeConnection(this);
     input.release();
@@ -249,6 +259,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     closeAfterFailure(cause);
+  }
+
+  /** Ends this connection, whose channel is open and deregistered. */
+  ConnectionHandover.State detachFromChannel() {
+    var state = new ConnectionHandover.State(processor, input.takeBytes(), inputArrivalNanos);
+    channel.pipeline().remove(this);
+    return state;
+  }
+
+  /** Continues where the predecessor on a handshake loop has ended. */
+  void attachToChannel(ConnectionHandover.State state) {
+    inputArrivalNanos = state.inputArrivalNanos();
+    input.addBytes(state.unreadBytes());
+    inputShutDown = channel instanceof DuplexChannel duplex && duplex.isInputShutdown();
+    channel.pipeline().addLast(this);
+    service();
   }
 
   private void scheduleService() {
@@ -286,18 +312,27 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isIdle() {
-    return suspensionCount == 0
-        && responses.getEntryCount() == 0
-        && !responses.isBlocked()
-        && !input.hasCompleteFrame();
+    return !hasPendingWork() && !input.hasCompleteFrame();
+  }
+
+  private boolean hasPendingWork() {
+    return suspensionCount > 0 || responses.getEntryCount() > 0 || responses.isBlocked();
+  }
+
+  private boolean isHandoverDue() {
+    return handover != null && !memoryRequested && processor.hasFinishedHandshake(input.findApi());
   }
 
   private void processRequests() {
-    while (!closed && input.hasCompleteFrame() && tryAdmitFrame()) {
+    while (!closed && !isHandoverDue() && input.hasCompleteFrame() && tryAdmitFrame()) {
       requestArrivalNanos = inputArrivalNanos;
       processor.processRequest(input.readFrame());
     }
     input.discardReadFrames();
+    if (handover != null && isHandoverDue() && !closed && !hasPendingWork()) {
+      suspendProcessing();
+      handover.moveConnection(this);
+    }
     if (!closed && !inputShutDown) {
       channel.config().setAutoRead(input.isEmpty() || tryAdmitInput());
     }

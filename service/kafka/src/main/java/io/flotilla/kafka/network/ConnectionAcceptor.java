@@ -5,6 +5,7 @@ import io.flotilla.security.NodeTls;
 import io.flotilla.security.UnauthenticatedChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -12,18 +13,25 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the pipeline of each accepted channel. */
+/**
+ * Builds the pipeline of each accepted channel. With TLS, a channel starts on a handshake loop, and
+ * moves to a serving loop once its client has authenticated.
+ */
 public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
   private record Target(
-      ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {}
+      ConnectionGroup group, RequestProcessor.Factory processorFactory, HandshakeQueue queue) {}
 
   private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
+  private final List<ConnectionHandover> servingLoops = new ArrayList<>();
+  private final AtomicInteger handoverCount = new AtomicInteger();
   private final ConnectionCounter connections;
   private final UnauthenticatedChannels unauthenticated =
       new UnauthenticatedChannels(Duration.ofSeconds(1));
@@ -34,18 +42,24 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
     connections = new ConnectionCounter(limits);
   }
 
-  /** Must be called for every event loop before the port is bound. */
-  public void addGroup(
-      ConnectionGroup group, Function<Connection, RequestProcessor> processorFactory) {
-    targetsByEventLoop.put(group.eventLoop, new Target(group, processorFactory));
+  /** Must be called for every serving loop before the port is bound. */
+  public void addServingGroup(ConnectionGroup group, RequestProcessor.Factory processorFactory) {
+    servingLoops.add(new ConnectionHandover((EventLoop) group.eventLoop, group, processorFactory));
+    addGroup(group, processorFactory);
+  }
+
+  /** Must be called for every handshake loop before the port is bound. */
+  public void addGroup(ConnectionGroup group, RequestProcessor.Factory processorFactory) {
+    targetsByEventLoop.put(
+        group.eventLoop, new Target(group, processorFactory, new HandshakeQueue(group.eventLoop)));
   }
 
   /** Blocks until each {@link ConnectionDrain} has ended or timed out. */
   public void drainConnections() {
     long timeoutMillis = ConnectionDrain.TIMEOUT_MILLIS;
     ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-    for (Target target : targetsByEventLoop.values()) {
-      target.group().drainConnections(channels).awaitUninterruptibly(timeoutMillis);
+    for (ConnectionHandover servingLoop : servingLoops) {
+      servingLoop.group().drainConnections(channels).awaitUninterruptibly(timeoutMillis);
     }
     channels.newCloseFuture().awaitUninterruptibly(timeoutMillis);
   }
@@ -64,10 +78,30 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
       return;
     }
     var _ = channel.closeFuture().addListener(_ -> connections.removeConnection(address));
-    if (tls != null) {
+    if (tls == null) {
+      addConnection(channel, target, /* handover= */ null);
+    } else {
       unauthenticated.addChannel(channel);
-      tls.secureAcceptedChannel(channel, AuditLog.Port.CLIENT);
+      target.queue().addChannel(channel, address, () -> startHandshake(channel, target, tls));
     }
-    channel.pipeline().addLast(new Connection(channel, target.group(), target.processorFactory()));
+  }
+
+  private void startHandshake(Channel channel, Target target, NodeTls nodeTls) {
+    nodeTls.secureAcceptedChannel(channel, AuditLog.Port.CLIENT);
+    int loopIndex = Math.floorMod(handoverCount.getAndIncrement(), servingLoops.size());
+    addConnection(channel, target, servingLoops.get(loopIndex));
+  }
+
+  private static void addConnection(
+      Channel channel, Target target, @Nullable ConnectionHandover handover) {
+    channel
+        .pipeline()
+        .addLast(
+            new Connection(
+                channel,
+                target.group(),
+                target.processorFactory(),
+                /* predecessor= */ null,
+                handover));
   }
 }

@@ -127,6 +127,13 @@ final class FrameBuffer {
     }
   }
 
+  /** Returns the unread bytes, which the caller must release, and leaves this buffer empty. */
+  ByteBuf takeBytes() {
+    ByteBuf unreadBytes = bytes.retain();
+    release();
+    return unreadBytes;
+  }
+
   void release() {
     releaseReservation();
     replaceBuffer(Unpooled.EMPTY_BUFFER);

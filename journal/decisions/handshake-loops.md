@@ -1,0 +1,30 @@
+# Handshakes on their own event loops
+
+**Problem.** Accepts, TLS and SCRAM ran on the client event loops. A connection cost 0.57 ms there, so the 3,000 clients of a new
+leader were 1.7 s of work in front of its appends, and one address that reconnected in a loop delayed every other client.
+
+**Options.**
+
+1. *Delegated tasks of the TLS engine.* One argument of `SslHandler`. With BoringSSL, only the signature and the certificate check are tasks.
+   The key exchange, which is the largest part, stays on the loop, and so do the accept, SCRAM and five round trips of system calls.
+2. *Move the socket after TLS.* A prototype left 173 to 224 µs per connection on the serving loop: ApiVersions, three SASL requests and their system calls.
+3. *Move the socket after authentication.* The handshake loops run the ordinary `Connection` and handlers, so no second parser exists. The serving
+   loop creates a new `Connection`, which takes the unread bytes, the client's profile and its credentials, and checks those against the current policy.
+
+**Choice: 3** for clients. A serving loop never sees an unauthenticated socket. A client with a certificate can still begin SASL, so it moves at
+its first other request. Peers use option 1: they connect rarely, and their slow part is the chain validation in Java.
+
+`HandshakeQueue` reads the first bytes of a socket, and starts one handshake per poll, in round-robin order of the addresses. A loop therefore
+finishes the connections that it has begun before it begins more, and a client that has given up costs no key exchange. A silent socket has no TLS engine.
+
+**What moving a Netty channel needs.**
+
+- No timer may stay on the old loop. The expiry timer of a certificate follows the registration.
+- A close from another thread is queued on the old loop, and would run the TLS handler on two threads. Only an eviction does that, so an evicted channel does not move.
+- A channel that closes while it is deregistered gets no `channelInactive`, so `Connection` frees its state in `handlerRemoved`.
+
+**A wrong guess.** The first test half-closed its socket and expected responses. The engine writes nothing after it has read `close_notify`, so
+the test now checks an append with `acks=0` instead.
+
+**Cost and limits.** Up to 8 more threads, and one hand-off per connection. A client that sends one byte and its `ClientHello` only later passes the queue for free.
+Clients behind one address share one turn.
