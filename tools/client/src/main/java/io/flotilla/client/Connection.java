@@ -11,6 +11,8 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -105,17 +107,24 @@ final class Connection extends ByteToMessageDecoder {
 
   private void connectTo(InetSocketAddress address) {
     remoteAddress = address;
-    ChannelFuture future =
+    var bootstrap =
         new Bootstrap()
-            .group(eventLoop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
-            .handler(this)
-            .connect(address);
-    future.addListener(_ -> eventLoop.execute(() -> handleConnectResult(future)));
+                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
+    ChannelSecurity security = metadata.security;
+    Promise<Channel> handshake = security == null ? null : eventLoop.newPromise();
+    if (security == null || handshake == null) {
+      bootstrap.group(eventLoop).handler(this);
+    } else {
+      bootstrap
+          .group(security.selectHandshakeLoop())
+          .handler(security.createSetupHandler(broker.getAddress(), handshake));
+    }
+    ChannelFuture future = bootstrap.connect(address);
+    future.addListener(_ -> eventLoop.execute(() -> handleConnectResult(future, handshake)));
   }
 
   /** Completes with whether the connection was established. */
@@ -176,26 +185,36 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  private void handleConnectResult(ChannelFuture future) {
+  private void handleConnectResult(ChannelFuture future, @Nullable Future<Channel> handshake) {
     if (!future.isSuccess()) {
       broker.recordConnectFailure(!(future.cause() instanceof ConnectTimeoutException));
       closeAfterFailure(String.valueOf(future.cause().getMessage()));
     } else if (closed) {
       future.channel().close();
-    } else if (metadata.security == null) {
+    } else if (handshake == null) {
       queryClusterId(future.channel());
     } else {
       handshakingChannel = future.channel();
-      metadata
-          .security
-          .secureChannel(future.channel(), broker.getAddress())
+      handshake.addListener(_ -> adoptChannel(handshake));
+    }
+  }
+
+  /** Moves the channel from the loop of its handshakes to {@link #eventLoop}. */
+  private void adoptChannel(Future<Channel> handshake) {
+    if (!handshake.isSuccess()) {
+      broker.recordConnectFailure(/* refused= */ false);
+      closeAfterException(handshake.cause());
+    } else if (!closed) {
+      Channel secureChannel = handshake.getNow();
+      eventLoop
+          .register(secureChannel)
           .addListener(
-              handshake -> {
-                if (!handshake.isSuccess()) {
-                  broker.recordConnectFailure(/* refused= */ false);
-                  closeAfterException(handshake.cause());
-                } else if (!closed) {
-                  queryClusterId(future.channel());
+              registration -> {
+                if (registration.isSuccess()) {
+                  secureChannel.pipeline().addLast(this);
+                  queryClusterId(secureChannel);
+                } else {
+                  closeAfterException(registration.cause());
                 }
               });
     }

@@ -31,7 +31,7 @@ public final class EnvelopeClient implements AutoCloseable {
   private final Map<Thread, Session> sessions = new ConcurrentHashMap<>();
 
   public EnvelopeClient(Credentials credentials) {
-    ChannelSecurity security = ChannelSecurity.create(credentials);
+    ChannelSecurity security = ChannelSecurity.create(credentials, /* threadCount= */ 1);
     eventLoops =
         FlotillaClient.createEventLoops(
             "flotilla-envelope",
@@ -90,6 +90,7 @@ public final class EnvelopeClient implements AutoCloseable {
 
   @Override
   public void close() {
+    metadata.stopHandshakes();
     FlotillaClient.shutDownEventLoops(eventLoops);
   }
 }

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 public final class FlotillaClient implements AutoCloseable {
   static final String CLOSED_REASON = "The client, producer or reader was closed";
 
+  /** A handshake costs as much CPU as about 50 appends, and all producers can need one at once. */
+  private static final int HANDSHAKE_THREADS_PER_LOOP = 2;
+
   private final ClientOptions options;
   private final EventLoopGroup producerLoops;
   private final EventLoopGroup controlLoop;
@@ -42,7 +45,9 @@ public final class FlotillaClient implements AutoCloseable {
   /** Connects on first use. Throws {@link IllegalArgumentException} for a bad address or file. */
   public FlotillaClient(ClientOptions options) {
     List<Broker> bootstrapBrokers = Broker.parseBootstrapServers(options.bootstrapServers());
-    ChannelSecurity security = ChannelSecurity.create(options.credentials());
+    ChannelSecurity security =
+        ChannelSecurity.create(
+            options.credentials(), HANDSHAKE_THREADS_PER_LOOP * options.threadCount());
     this.options = options;
     producerLoops = createEventLoops("flotilla-producer", options.threadCount());
     controlLoop = createEventLoops("flotilla-control", 1);
@@ -160,6 +165,7 @@ public final class FlotillaClient implements AutoCloseable {
     readers.forEach(Reader::close);
     producers.forEach(Producer::close);
     runner.close();
+    metadata.stopHandshakes();
     shutDownEventLoops(controlLoop);
     shutDownEventLoops(producerLoops);
   }

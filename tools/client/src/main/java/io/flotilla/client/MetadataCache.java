@@ -83,6 +83,13 @@ final class MetadataCache {
     this.bootstrapBrokers = bootstrapBrokers;
   }
 
+  /** Must precede the shutdown of the event loops that take the results. */
+  void stopHandshakes() {
+    if (security != null) {
+      security.close();
+    }
+  }
+
   int getBrokerCount() {
     return listedBrokers.size();
   }
