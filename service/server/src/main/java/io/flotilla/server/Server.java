@@ -53,7 +53,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public AdminServer.Documents getDocuments() {
-      return new MonitoringDocuments(nodeThread::execute, node);
+      return new MonitoringDocuments(nodeThread, node);
     }
 
     @Override

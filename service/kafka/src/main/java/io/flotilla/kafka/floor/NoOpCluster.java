@@ -9,8 +9,10 @@ import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.KafkaServer;
 import io.flotilla.kafka.KafkaServerOptions;
+import io.flotilla.security.NodeTls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka listeners in one process that parse and validate every append, acknowledge it at offset 0
@@ -35,44 +38,57 @@ public final class NoOpCluster implements LogService, TopicService, AutoCloseabl
 
   private final List<KafkaServer> servers = new ArrayList<>();
   private final AtomicLong nextProducerId = new AtomicLong();
+  private final @Nullable NodeTls tls;
   private volatile NoOpView view;
   private int nextPartitionId;
 
-  private NoOpCluster(List<Broker> brokers) {
-    view = new NoOpView(brokers, Map.of());
+  private NoOpCluster(List<Broker> brokers, @Nullable NodeTls tls, AccessPolicy policy) {
+    this.tls = tls;
+    view = new NoOpView(brokers, Map.of(), policy);
   }
 
   /** Gives each listener the threads of one node in a local cluster of {@code nodeCount}. */
-  public static NoOpCluster start(int nodeCount, int basePort) throws IOException {
+  public static NoOpCluster start(
+      int nodeCount, int basePort, @Nullable NodeTls tls, AccessPolicy policy) throws IOException {
     var cluster =
         new NoOpCluster(
             IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Broker(index + 1, HOST, basePort + index, ""))
-                .toList());
-    Runtime runtime = Runtime.getRuntime();
-    KafkaServerOptions options =
-        KafkaServerOptions.createDefault(
-            runtime.maxMemory() / nodeCount,
-            Math.ceilDiv(runtime.availableProcessors(), nodeCount));
+                .toList(),
+            tls,
+            policy);
     try {
       for (Broker broker : cluster.view.brokers()) {
-        cluster.servers.add(
-            KafkaServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.port()),
-                Runnable::run,
-                cluster,
-                cluster,
-                /* consumerGroups= */ null,
-                () -> cluster.view,
-                broker.nodeId(),
-                /* tls= */ null,
-                options));
+        cluster.servers.add(cluster.startListener(broker));
       }
     } catch (IOException exception) {
       cluster.close();
       throw exception;
     }
     return cluster;
+  }
+
+  /** Makes all clients of the first listener connect again. */
+  public void restartFirstListener() throws IOException {
+    servers.removeFirst().close();
+    servers.addFirst(startListener(view.brokers().getFirst()));
+  }
+
+  private KafkaServer startListener(Broker broker) throws IOException {
+    Runtime runtime = Runtime.getRuntime();
+    int nodeCount = view.brokers().size();
+    return KafkaServer.start(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), broker.port()),
+        Runnable::run,
+        this,
+        this,
+        /* consumerGroups= */ null,
+        () -> view,
+        broker.nodeId(),
+        tls,
+        KafkaServerOptions.createDefault(
+            runtime.maxMemory() / nodeCount,
+            Math.ceilDiv(runtime.availableProcessors(), nodeCount)));
   }
 
   @Override
@@ -128,7 +144,7 @@ public final class NoOpCluster implements LogService, TopicService, AutoCloseabl
       results.add(new CreationResult(newTopic.name(), outcome, "", topic));
     }
     if (!validateOnly) {
-      view = new NoOpView(view.brokers(), topics);
+      view = new NoOpView(view.brokers(), topics, view.policy());
     }
     callback.accept(results);
   }

@@ -10,7 +10,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads the partitions evenly over the nodes. Each node is a group of one, with its own ID. */
-record NoOpView(List<Broker> brokers, Map<String, Topic> topics) implements ClusterView {
+record NoOpView(List<Broker> brokers, Map<String, Topic> topics, AccessPolicy policy)
+    implements ClusterView {
   @Override
   public long getClusterId() {
     return 1;
@@ -48,7 +49,7 @@ record NoOpView(List<Broker> brokers, Map<String, Topic> topics) implements Clus
     return 1;
   }
 
-  /** There are no users whose existence a secret would hide. */
+  /** The existence of its only user is no secret. */
   @Override
   public byte[] getClusterSecret() {
     return new byte[1];
@@ -56,6 +57,6 @@ record NoOpView(List<Broker> brokers, Map<String, Topic> topics) implements Clus
 
   @Override
   public AccessPolicy findAccessPolicy() {
-    return AccessPolicy.EMPTY;
+    return policy;
   }
 }

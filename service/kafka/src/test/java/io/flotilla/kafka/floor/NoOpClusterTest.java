@@ -2,6 +2,7 @@ package io.flotilla.kafka.floor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.security.AccessPolicy;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ class NoOpClusterTest {
       port = probe.getLocalPort();
     }
     Map<String, Object> settings = Map.of("bootstrap.servers", "127.0.0.1:" + port);
-    try (var _ = NoOpCluster.start(/* nodeCount= */ 1, port);
+    try (var _ = NoOpCluster.start(/* nodeCount= */ 1, port, null, AccessPolicy.EMPTY);
         var admin = Admin.create(settings);
         var producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {

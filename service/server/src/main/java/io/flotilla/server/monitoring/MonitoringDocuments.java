@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import io.flotilla.server.runtime.NodeThread;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,10 +33,10 @@ public final class MonitoringDocuments implements AdminServer.Documents {
   /** A catalog leader that has just lost its quorum still exports its own series in time. */
   private static final long CATALOG_TIMEOUT_SECONDS = 1;
 
-  private final Executor nodeThread;
+  private final NodeThread nodeThread;
   private final Node node;
 
-  public MonitoringDocuments(Executor nodeThread, Node node) {
+  public MonitoringDocuments(NodeThread nodeThread, Node node) {
     this.nodeThread = nodeThread;
     this.node = node;
   }
@@ -43,7 +44,14 @@ public final class MonitoringDocuments implements AdminServer.Documents {
   @Override
   public CompletableFuture<Document> collectMetrics(Executor adminThread) {
     var output = new Exposition();
-    return this.<NodeSample>callNode(callback -> callback.accept(node.getObserver().takeSample()))
+    return this.<NodeSample>callNode(
+            callback -> {
+              output.addHistogram(
+                  "node_task_duration_seconds",
+                  "Time for which one task, timer or peer frame occupies the node thread, and delays all appends.",
+                  nodeThread.copyTaskDurations());
+              callback.accept(node.getObserver().takeSample());
+            })
         .thenComposeAsync(
             sample -> {
               NodeSeries.addSeries(output, sample);

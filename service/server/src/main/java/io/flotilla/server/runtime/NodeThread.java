@@ -1,5 +1,6 @@
 package io.flotilla.server.runtime;
 
+import io.flotilla.common.metrics.DurationHistogram;
 import io.flotilla.common.runtime.IoExecutor.IoTask;
 import io.flotilla.common.runtime.Scheduler;
 import io.netty.channel.EventLoop;
@@ -26,6 +27,7 @@ public final class NodeThread implements Scheduler, AutoCloseable {
   private final EventLoop eventLoop;
   private final Consumer<Throwable> fatalErrorHandler;
   private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
+  private final DurationHistogram taskDurations = new DurationHistogram();
 
   /** {@code fatalErrorHandler} is called on the failing thread. No task starts afterwards. */
   public NodeThread(String name, Consumer<Throwable> fatalErrorHandler) {
@@ -120,11 +122,20 @@ public final class NodeThread implements Scheduler, AutoCloseable {
     if (isStopped()) {
       return;
     }
+    long taskStartNanos = System.nanoTime();
     try {
       task.run();
     } catch (Throwable e) {
       failNode(e);
     }
+    if (eventLoop.inEventLoop()) {
+      taskDurations.recordDuration(System.nanoTime() - taskStartNanos);
+    }
+  }
+
+  /** Returns how long each task, timer and peer frame has occupied the node thread. Call it there. */
+  public DurationHistogram copyTaskDurations() {
+    return taskDurations.createCopy();
   }
 
   /** Stops the node because of {@code cause}. Callable from any thread. */
