@@ -237,6 +237,9 @@ public sealed interface AdminResponse {
     VOTER_BEHIND,
     @Tag(0xd5e5f51b)
     SLOW_DISK,
+    @Tag(5900)
+    @Since(4)
+    NODE_FLAPPING,
     @Tag(0xc38cc2d4)
     OPERATION_BLOCKED,
     @Tag(70)

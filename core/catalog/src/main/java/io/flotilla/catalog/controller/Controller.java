@@ -64,6 +64,7 @@ public final class Controller {
             nodes,
             stalls,
             new OutageDetector(state, environment, nodes, stalls),
+            new StoppedGroups(state, environment, nodes),
             new LostEntryDetector(state, log, nodes, steps),
             new PartitionMonitor(state, environment, steps),
             steps);
@@ -75,6 +76,7 @@ public final class Controller {
             this::replaceDecoyKey,
             context.stalls()::reconcile,
             context.outages()::reconcile,
+            context.stoppedGroups()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
             replacements::reconcile,

@@ -29,6 +29,7 @@ record ControllerContext(
     NodeMonitor nodes,
     StallMonitor stalls,
     OutageDetector outages,
+    StoppedGroups stoppedGroups,
     LostEntryDetector lostEntries,
     PartitionMonitor descriptions,
     StepExecutor steps)
@@ -43,6 +44,7 @@ record ControllerContext(
         nodes,
         stalls,
         outages,
+        stoppedGroups,
         lostEntries,
         descriptions,
         new StepExecutor(steps, admitsCommand));
@@ -121,6 +123,18 @@ record ControllerContext(
   boolean isPaused(Replacement replacement) {
     return replacement.operationId() != Replacement.REPAIR
         && !getOperations().isRunning(replacement.operationId());
+  }
+
+  /** Returns how long a node must have served before it is given a leadership. */
+  long getLeadershipDelayNanos(int nodeId) {
+    return nodes
+        .getFlappingNodes()
+        .getDelayNanos(nodeId, 2 * tuning.leaderBalanceIntervalNanos(), scheduler.getNanoTime());
+  }
+
+  @Override
+  public List<Integer> listStoppedGroupIds() {
+    return stoppedGroups.listGroupIds();
   }
 
   ReplicaPlacer createPlacer() {

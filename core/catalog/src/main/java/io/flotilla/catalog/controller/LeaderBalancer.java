@@ -43,7 +43,8 @@ final class LeaderBalancer {
     long now = context.scheduler().getNanoTime();
     context.getNodeGroupTable().listGroups().forEach(group -> avoidFailedLink(group, now));
     if (now - lastRoundNanos >= context.tuning().leaderBalanceIntervalNanos()
-        && context.getPartitions().listOpenMoves().isEmpty()) {
+        && context.getPartitions().listOpenMoves().stream()
+            .allMatch(context.stoppedGroups()::blocksMove)) {
       lastRoundNanos = now;
       balanceDataLeaders();
       moveCatalogLeader();
@@ -171,7 +172,7 @@ final class LeaderBalancer {
                     && context.getMaintenance().mayLead(voter.nodeId())
                     && !nodes.hasResignedRecently(voter.nodeId())
                     && nodes.isServingFor(
-                        voter.nodeId(), 2 * context.tuning().leaderBalanceIntervalNanos()));
+                        voter.nodeId(), context.getLeadershipDelayNanos(voter.nodeId())));
   }
 
   private void transferLeadership(CatalogGroup group, Member successor) {

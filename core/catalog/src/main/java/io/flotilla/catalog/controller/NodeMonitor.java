@@ -58,6 +58,7 @@ final class NodeMonitor {
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Leader> leaders = new Int2ObjectOpenHashMap<>();
   private final AbsentNodes absences = new AbsentNodes();
+  private final FlappingNodes flappingNodes = new FlappingNodes();
   private final IntSet unreachableIds = new IntOpenHashSet();
   private final Int2LongMap fullSinceNanos = new Int2LongOpenHashMap();
   private final Int2LongMap lastResigningNanos = new Int2LongOpenHashMap();
@@ -84,6 +85,11 @@ final class NodeMonitor {
     int nodeId = report.node().nodeId();
     long now = scheduler.getNanoTime();
     Contact last = contacts.get(nodeId);
+    if (last != null
+        && !last.report().stopping()
+        && (isDown(nodeId) || last.report().processId() != report.processId())) {
+      flappingNodes.recordReturn(nodeId, now);
+    }
     boolean changed;
     if (last != null && last.report().processId() == report.processId()) {
       changed = !listReplicaIds(last.report()).equals(listReplicaIds(report));
@@ -120,6 +126,10 @@ final class NodeMonitor {
 
   private static List<Long> listReplicaIds(NodeReport report) {
     return report.replicas().stream().map(NodeReport.Replica::replicaId).toList();
+  }
+
+  FlappingNodes getFlappingNodes() {
+    return flappingNodes;
   }
 
   AbsentNodes getAbsences() {

@@ -4,30 +4,60 @@ import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogOperation;
+import io.flotilla.catalog.state.PartitionTable;
+import io.flotilla.catalog.state.Plan;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which operations may overlap. A node replacement, or the retirement of nodes that are down, is a
- * repair and overtakes unrelated work. A move overlaps with the copying of history. Everything else
- * runs in submission order.
+ * repair and overtakes unrelated work. A move overlaps with the copying of history. Only a resize
+ * waits for an operation that needs a stopped group. Everything else runs in submission order.
  */
 final class OperationOrder {
   private OperationOrder() {}
 
   /** Returns the first of {@code earlier} that {@code spec} must wait for, or null. */
   static @Nullable CatalogOperation findPredecessor(
-      List<CatalogOperation> earlier, OperationSpec spec, NodeMonitor nodes) {
-    boolean isRepair =
-        spec instanceof OperationSpec.ReplaceNode
-            || (spec instanceof OperationSpec.RetireNodes retire
-                && retire.nodes().stream().allMatch(nodes::isDown));
+      List<CatalogOperation> earlier, OperationSpec spec, ControllerContext context) {
+    Set<Long> blockedIds = new HashSet<>();
+    if (!context.listStoppedGroupIds().isEmpty()) {
+      for (int index = 0; index < earlier.size(); index++) {
+        CatalogOperation operation = earlier.get(index);
+        if (operation.plan() != null
+            ? needsStoppedGroup(operation.plan(), context)
+            : earlier.subList(0, index).stream()
+                .anyMatch(
+                    other ->
+                        blockedIds.contains(other.operationId())
+                            && mustWaitFor(other, operation.spec(), blockedIds, context))) {
+          blockedIds.add(operation.operationId());
+        }
+      }
+    }
     return earlier.stream()
-        .filter(
-            operation -> isRepair ? namesSameNode(operation, spec) : mustWaitFor(operation, spec))
+        .filter(operation -> mustWaitFor(operation, spec, blockedIds, context))
         .findFirst()
         .orElse(null);
+  }
+
+  /** The catalog does not know which group holds unadopted history, so any stopped one can. */
+  private static boolean needsStoppedGroup(Plan plan, ControllerContext context) {
+    StoppedGroups stopped = context.stoppedGroups();
+    PartitionTable partitions = context.getPartitions();
+    return plan.droppedGroupIds().stream().anyMatch(stopped::isStopped)
+        || plan.newGroups().stream().anyMatch(group -> stopped.isStopped(group.groupId()))
+        || plan.replicaMoves().stream().anyMatch(move -> stopped.isStopped(move.groupId()))
+        || plan.partitionMoves().stream()
+            .filter(move -> !partitions.isDeleted(move.partitionId()))
+            .anyMatch(
+                move ->
+                    stopped.isStopped(move.destinationGroupId())
+                        || stopped.isStopped(partitions.getOwner(move.partitionId()))
+                        || context.hasUnsettledHistory(move.partitionId()));
   }
 
   static boolean movesPartitions(OperationSpec spec) {
@@ -40,7 +70,20 @@ final class OperationOrder {
         SpecChecks.listNamedNodes(earlier.spec()), SpecChecks.listNamedNodes(spec));
   }
 
-  private static boolean mustWaitFor(CatalogOperation earlier, OperationSpec spec) {
+  private static boolean mustWaitFor(
+      CatalogOperation earlier,
+      OperationSpec spec,
+      Set<Long> blockedIds,
+      ControllerContext context) {
+    boolean isRepair =
+        spec instanceof OperationSpec.ReplaceNode
+            || (spec instanceof OperationSpec.RetireNodes retire
+                && retire.nodes().stream().allMatch(context.nodes()::isDown));
+    if (isRepair
+        || (blockedIds.contains(earlier.operationId())
+            && !(spec instanceof OperationSpec.Resize))) {
+      return namesSameNode(earlier, spec);
+    }
     if (spec instanceof OperationSpec.Move || earlier.spec() instanceof OperationSpec.Move) {
       return earlier.handoff() == null || earlier.state() == OperationState.PAUSED;
     }

@@ -86,19 +86,31 @@ final class OperationStarter {
             .filter(other -> other.operationId() < operation.operationId())
             .toList();
     CatalogOperation predecessor =
-        OperationOrder.findPredecessor(earlier, operation.spec(), context.nodes());
+        OperationOrder.findPredecessor(earlier, operation.spec(), context);
     if (predecessor != null) {
       return "Waiting for operation %d, which is %s"
           .formatted(
               predecessor.operationId(), predecessor.state().name().toLowerCase(Locale.ROOT));
     }
-    List<OpenMove> openMoves = context.getPartitions().listOpenMoves();
-    if (OperationOrder.movesPartitions(operation.spec()) && !openMoves.isEmpty()) {
-      OpenMove move = openMoves.getFirst();
-      return "Waiting for the outcome of a cancelled move from group %d to group %d"
-          .formatted(move.sourceGroupId(), move.destinationGroupId());
-    }
-    return null;
+    return context.getPartitions().listOpenMoves().stream()
+        .filter(move -> needsOutcome(operation.spec(), move))
+        .findFirst()
+        .map(
+            move ->
+                "Waiting for the outcome of a%s move from group %d to group %d"
+                    .formatted(
+                        context.getOperations().findUnfinished(move.operationId()) == null
+                            ? " cancelled"
+                            : "",
+                        move.sourceGroupId(),
+                        move.destinationGroupId()))
+        .orElse(null);
+  }
+
+  /** A plan needs the owners of its partitions. That of a rebalance omits the blocked ones. */
+  private boolean needsOutcome(OperationSpec spec, OpenMove move) {
+    return OperationOrder.movesPartitions(spec)
+        && (spec instanceof OperationSpec.Resize || !context.stoppedGroups().blocksMove(move));
   }
 
   private void startOperation(CatalogOperation operation, Runnable onComplete) {

@@ -18,11 +18,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the problems that only the controller knows to those of the status. */
 final class ProblemReporter {
+  private static final int MIN_FLAPPING_FAILURE_COUNT = 3;
+
   private final ControllerContext context;
   private final StatusReporter status;
   private final OperationReporter operations;
@@ -62,6 +65,10 @@ final class ProblemReporter {
         .listNodes()
         .forEach(node -> addHungStateDisk(problems, node.getNodeId()));
     context.getNodeGroupTable().listNodes().forEach(node -> addOutdatedRelease(problems, node));
+    context
+        .getNodeGroupTable()
+        .listNodes()
+        .forEach(node -> addFlapping(problems, node.getNodeId()));
     addConsumerGroupLimits(problems);
     context
         .getNodeGroupTable()
@@ -194,6 +201,23 @@ final class ProblemReporter {
             .formatted(nodeId, description),
         problems.selectPartitionsOfNode(nodeId),
         "flotilla node retire " + nodeId);
+  }
+
+  private void addFlapping(ProblemCollector problems, int nodeId) {
+    int failureCount =
+        context.nodes().getFlappingNodes().countFailures(nodeId, context.scheduler().getNanoTime());
+    long delayNanos = context.getLeadershipDelayNanos(nodeId);
+    if (failureCount >= MIN_FLAPPING_FAILURE_COUNT
+        && messenger.getFormatVersion() >= 4
+        && context.isServing(nodeId)
+        && !context.nodes().isServingFor(nodeId, delayNanos)) {
+      problems.addProblem(
+          AdminResponse.ProblemKind.NODE_FLAPPING,
+          "Node %d has failed and returned %d times, so it gets leaderships only after %d s without a failure. Check its machine and its link, and retire the node if that lasts"
+              .formatted(nodeId, failureCount, TimeUnit.NANOSECONDS.toSeconds(delayNanos)),
+          problems.selectPartitionsOfNode(nodeId),
+          "flotilla node retire " + nodeId);
+    }
   }
 
   private void addHungStateDisk(ProblemCollector problems, int nodeId) {

@@ -75,7 +75,9 @@ public final class TopicChanges {
       StepExecutor steps = context.steps();
       steps.commitPartitions(
           new CatalogCommand.ChangeTopics(
-              pending, /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4),
+              pending,
+              /* recordsNames= */ steps.getMessenger().getFormatVersion() >= 4,
+              context.listStoppedGroupIds()),
           addedCount,
           limit,
           applied ->

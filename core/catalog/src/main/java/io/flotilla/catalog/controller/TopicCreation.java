@@ -52,7 +52,8 @@ public final class TopicCreation {
           .steps()
           .commitPartitions(
               makeIdsUnique(
-                  new CatalogCommand.CreateTopics(validTopics, request.command().atomic()),
+                  new CatalogCommand.CreateTopics(
+                      validTopics, request.command().atomic(), context.listStoppedGroupIds()),
                   state.getTopicsVersion()),
               addedCount,
               limit,
@@ -85,7 +86,7 @@ public final class TopicCreation {
           new CatalogCommand.TopicDefinition(
               topic.name(), topicId, topic.partitionCount(), topic.retention(), topic.importId()));
     }
-    return new CatalogCommand.CreateTopics(topics, command.atomic());
+    return new CatalogCommand.CreateTopics(topics, command.atomic(), command.stoppedGroupIds());
   }
 
   /** Without {@code unavailableReason}, a valid topic that does not exist counts as created. */

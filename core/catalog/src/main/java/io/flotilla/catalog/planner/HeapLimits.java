@@ -41,7 +41,7 @@ public final class HeapLimits {
   /** Assumes that new partitions are spread evenly over the open groups. */
   public static PartitionLimit computePartitionLimit(
       CatalogState state, Measurements measurements) {
-    List<Integer> openGroupIds = state.listOpenGroupIds();
+    List<Integer> openGroupIds = state.selectPartitionOwners(measurements.listStoppedGroupIds());
     Map<Integer, Double> hostedFractions = new HashMap<>();
     for (int groupId : openGroupIds) {
       for (int nodeId : listNodeIds(state.getNodeGroupTable().getGroup(groupId))) {

@@ -3,6 +3,7 @@ package io.flotilla.catalog.planner;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.raft.Member;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows beyond the catalog's state. Values that were not measured are zero. */
@@ -22,6 +23,11 @@ public interface Measurements {
   /** Returns whether the node's disk hangs, or its learner has just been given up as silent. */
   default boolean isStalled(int nodeId) {
     return false;
+  }
+
+  /** Returns the data groups that have no leader and cannot elect one soon. */
+  default List<Integer> listStoppedGroupIds() {
+    return List.of();
   }
 
   /** Returns the free space beyond the node's reserve, which is negative on a full disk. */
@@ -47,6 +53,14 @@ public interface Measurements {
   /** Returns the part of {@link #getStoredBytes} that {@code member} has yet to copy. */
   default long getMissingBytes(CatalogGroup group, Member member) {
     return 0;
+  }
+
+  /**
+   * Returns whether the owner has reported that a move of the partition's history is unfinished.
+   */
+  default boolean hasUnsettledHistory(int partitionId) {
+    GroupResponse.PartitionStatus status = findPartition(partitionId);
+    return status != null && !status.settled();
   }
 
   /** Returns the latest status from the partition's owner. */

@@ -2,6 +2,7 @@ package io.flotilla.catalog.planner;
 
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
+import io.flotilla.catalog.state.OpenMove;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
@@ -40,6 +41,10 @@ final class PlanChecks {
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       groupIds.add(state.getPartitions().getOwner(move.partitionId()));
       groupIds.add(move.destinationGroupId());
+      OpenMove openMove = state.getPartitions().findOpenMove(move.partitionId());
+      if (openMove != null) {
+        groupIds.add(openMove.destinationGroupId());
+      }
     }
     // A group is deleted when its leader confirms that it holds nothing, or if it never had one.
     plan.droppedGroupIds().stream()

@@ -5,6 +5,7 @@ import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.NodeGroupTable;
+import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.BootstrapRecord;
@@ -12,11 +13,13 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.raft.Member;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Turns the goal of an operation into a {@link Plan}. It changes nothing. */
 public final class Planner {
@@ -89,7 +92,8 @@ public final class Planner {
       newIds.add(groupId);
       keptIds.add(groupId);
     }
-    List<Plan.PartitionMove> partitionMoves = balancePartitions(keptIds);
+    List<Plan.PartitionMove> partitionMoves =
+        balancePartitions(state.getPartitions().streamPartitionIds(), keptIds);
     budget.reserveHistory(partitionMoves);
     List<Plan.NewGroup> newGroups = new ArrayList<>();
     for (int groupId : newIds) {
@@ -100,9 +104,33 @@ public final class Planner {
   }
 
   private Plan planRebalance() {
-    List<Plan.PartitionMove> partitionMoves = balancePartitions(listDataGroupIds());
+    List<Plan.PartitionMove> partitionMoves =
+        measurements.listStoppedGroupIds().isEmpty()
+            ? balancePartitions(state.getPartitions().streamPartitionIds(), listDataGroupIds())
+            : balanceServingGroups();
     budget.reserveHistory(partitionMoves);
     return new Plan(List.of(), List.of(), List.of(), partitionMoves, balanceReplicas());
+  }
+
+  /** A stopped group can hold the history of any unsettled partition, so those stay too. */
+  private List<Plan.PartitionMove> balanceServingGroups() {
+    PartitionTable partitions = state.getPartitions();
+    IntSet groupIds = new IntLinkedOpenHashSet(state.listOpenGroupIds());
+    measurements.listStoppedGroupIds().forEach(groupId -> groupIds.remove((int) groupId));
+    if (groupIds.isEmpty()) {
+      return List.of();
+    }
+    return balancePartitions(
+            partitions
+                .streamPartitionIds()
+                .filter(id -> groupIds.contains(partitions.getOwner(id))),
+            List.copyOf(groupIds))
+        .stream()
+        .filter(
+            move ->
+                !partitions.isMoving(move.partitionId())
+                    && !measurements.hasUnsettledHistory(move.partitionId()))
+        .toList();
   }
 
   private Plan planMove(OperationSpec.Move move) throws RefusalException {
@@ -249,20 +277,22 @@ public final class Planner {
     voters.removeIf(
         voter ->
             placer.hasSuccessor(voter)
+                || measurements.listStoppedGroupIds().contains(group.groupId())
+                || state.getOperations().isDraining(group.groupId())
                 || group.findReplacement(voter.replicaId()) != null
                 || state.getMaintenance().isInMaintenance(voter.nodeId()));
     return voters;
   }
 
-  private List<Plan.PartitionMove> balancePartitions(List<Integer> groupIds) {
-    List<PartitionBalancer.Item> items =
-        state.getPartitions().streamPartitionIds().mapToObj(this::createItem).toList();
+  private List<Plan.PartitionMove> balancePartitions(
+      IntStream partitionIds, List<Integer> groupIds) {
+    List<PartitionBalancer.Item> items = partitionIds.mapToObj(this::createItem).toList();
     List<Plan.PartitionMove> moves = new ArrayList<>(PartitionBalancer.planMoves(items, groupIds));
     IntSet movedIds = new IntOpenHashSet();
     moves.forEach(move -> movedIds.add(move.partitionId()));
     for (PartitionBalancer.Item item : items) {
-      GroupResponse.PartitionStatus status = measurements.findPartition(item.partitionId());
-      if (status != null && !status.settled() && !movedIds.contains(item.partitionId())) {
+      if (measurements.hasUnsettledHistory(item.partitionId())
+          && !movedIds.contains(item.partitionId())) {
         moves.add(createRemainingCopy(item.partitionId()));
       }
     }
@@ -271,7 +301,7 @@ public final class Planner {
 
   private boolean isKnownAsSettled(int partitionId) {
     GroupResponse.PartitionStatus status = measurements.findPartition(partitionId);
-    return status != null && status.settled();
+    return status != null && status.settled() && !state.getPartitions().isMoving(partitionId);
   }
 
   /** Returns a move to the present owner, which only waits for the history of an earlier move. */

@@ -70,7 +70,13 @@ public sealed interface CatalogCommand {
 
   /** With {@code atomic}, creates nothing unless every topic is new and within the limits. */
   @Tag(0x66c30d60)
-  record CreateTopics(List<TopicDefinition> topics, boolean atomic) implements CatalogCommand {}
+  record CreateTopics(
+      List<TopicDefinition> topics, boolean atomic, @Since(4) List<Integer> stoppedGroupIds)
+      implements CatalogCommand {
+    public CreateTopics(List<TopicDefinition> topics, boolean atomic) {
+      this(topics, atomic, List.of());
+    }
+  }
 
   /** {@code topicId} is chosen by the requester, which recognizes its own topic by it. */
   record TopicDefinition(
@@ -160,15 +166,22 @@ public sealed interface CatalogCommand {
       List<TopicChange> changes,
       @Since(3) boolean recordsDeletions,
       @Since(3) long leadershipId,
-      @Since(4) boolean recordsNames)
+      @Since(4) boolean recordsNames,
+      @Since(4) List<Integer> stoppedGroupIds)
       implements CatalogCommand {
     public ChangeTopics(List<TopicChange> changes) {
-      this(changes, /* recordsNames= */ false);
+      this(changes, /* recordsNames= */ false, List.of());
     }
 
     /** See {@link CatalogState#wasNameDeleted} for {@code recordsNames}. */
-    public ChangeTopics(List<TopicChange> changes, boolean recordsNames) {
-      this(changes, /* recordsDeletions= */ true, ChangeId.NO_LEADERSHIP_ID, recordsNames);
+    public ChangeTopics(
+        List<TopicChange> changes, boolean recordsNames, List<Integer> stoppedGroupIds) {
+      this(
+          changes,
+          /* recordsDeletions= */ true,
+          ChangeId.NO_LEADERSHIP_ID,
+          recordsNames,
+          stoppedGroupIds);
     }
   }
 

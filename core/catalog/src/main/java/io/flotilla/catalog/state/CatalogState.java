@@ -210,6 +210,14 @@ public final class CatalogState {
         .toList();
   }
 
+  /** Returns the groups for new partitions. Stopped ones get them only if there are no others. */
+  public List<Integer> selectPartitionOwners(List<Integer> stoppedGroupIds) {
+    List<Integer> openIds = listOpenGroupIds();
+    List<Integer> servingIds =
+        openIds.stream().filter(id -> !stoppedGroupIds.contains(id)).toList();
+    return servingIds.isEmpty() ? openIds : servingIds;
+  }
+
   public Topology createTopology() {
     List<CatalogNode> nodes = nodeGroupTable.listNodes();
     return new Topology(
@@ -352,13 +360,13 @@ public final class CatalogState {
   }
 
   private void createTopics(CatalogCommand.CreateTopics command) {
-    if (topics.createTopics(command, listOpenGroupIds())) {
+    if (topics.createTopics(command, selectPartitionOwners(command.stoppedGroupIds()))) {
       topicsVersion = getNextVersion();
     }
   }
 
   private void changeTopics(CatalogCommand.ChangeTopics command) {
-    List<Integer> groupIds = listOpenGroupIds();
+    List<Integer> groupIds = selectPartitionOwners(command.stoppedGroupIds());
     for (TopicChange change : command.changes()) {
       Topic topic = topics.findTopic(change);
       topics.changeTopic(change, groupIds);

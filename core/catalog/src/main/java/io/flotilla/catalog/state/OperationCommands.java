@@ -4,7 +4,9 @@ import io.flotilla.catalog.admin.OperationState;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Validates and applies the commands that advance an operation. */
 final class OperationCommands {
@@ -31,7 +33,31 @@ final class OperationCommands {
       return;
     }
     plan.newGroups().forEach(group -> nodeGroupTable.addGroup(group.nodeIds()));
+    operations.listUnfinished().forEach(earlier -> supersedeMoves(earlier, plan));
     operations.putOperation(operation.withPlan(addMissingMoves(plan)));
+  }
+
+  /**
+   * An operation that was overtaken before its handoff must not move partitions of {@code
+   * laterPlan} back. It still empties its dropped groups, also if the later one is cancelled.
+   */
+  private void supersedeMoves(CatalogOperation earlier, Plan laterPlan) {
+    Plan plan = earlier.plan();
+    if (plan == null || earlier.handoff() != null || laterPlan.partitionMoves().isEmpty()) {
+      return;
+    }
+    Map<Integer, Plan.PartitionMove> laterMoves = new HashMap<>();
+    laterPlan.partitionMoves().forEach(move -> laterMoves.put(move.partitionId(), move));
+    List<Plan.PartitionMove> moves = new ArrayList<>();
+    for (Plan.PartitionMove move : plan.partitionMoves()) {
+      Plan.PartitionMove laterMove = laterMoves.get(move.partitionId());
+      if (laterMove == null) {
+        moves.add(move);
+      } else if (plan.droppedGroupIds().contains(partitions.getOwner(move.partitionId()))) {
+        moves.add(laterMove);
+      }
+    }
+    operations.putOperation(earlier.withPlan(plan.withPartitionMoves(List.copyOf(moves))));
   }
 
   private boolean isApplicable(Plan plan) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner and ownership epoch of every partition, and the moves between owners. A deleted
@@ -110,6 +111,10 @@ public final class PartitionTable {
 
   public List<Integer> listUnconfirmedIds() {
     return List.copyOf(unconfirmedIds);
+  }
+
+  public @Nullable OpenMove findOpenMove(int partitionId) {
+    return openMoves.get(partitionId);
   }
 
   public boolean isMoving(int partitionId) {
