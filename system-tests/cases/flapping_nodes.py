@@ -1,6 +1,5 @@
 """A node that fails repeatedly stops getting leaderships back."""
 
-import signal
 import time
 
 from harness.promise import check_equal, check_promise
@@ -16,9 +15,9 @@ def test_repeated_freezes(cluster):
     for _ in range(6):
         groups = cluster.get_status()["groups"]
         leadership_counts.append(sum(group["leader"] == node_id for group in groups))
-        cluster.get_node(node_id).send_signal(signal.SIGSTOP)
+        cluster.get_node(node_id).pause_process()
         time.sleep(3)
-        cluster.get_node(node_id).send_signal(signal.SIGCONT)
+        cluster.get_node(node_id).resume_process()
         time.sleep(8)
     check_promise(not any(leadership_counts[2:]), "no third leadership", leadership_counts)
     check_equal(cluster.count_problems("node_flapping"), 1)

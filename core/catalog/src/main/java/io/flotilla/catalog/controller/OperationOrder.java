@@ -60,6 +60,15 @@ final class OperationOrder {
                         || context.hasUnsettledHistory(move.partitionId()));
   }
 
+  /** A move to a stopped group keeps its turn, because an earlier resize can create it anew. */
+  private static boolean canOvertake(OperationSpec spec, ControllerContext context) {
+    return spec instanceof OperationSpec.Move move
+        ? !context
+            .stoppedGroups()
+            .isStopped(context.getNodeGroupTable().resolveSubstitute(move.toGroup()))
+        : !(spec instanceof OperationSpec.Resize);
+  }
+
   static boolean movesPartitions(OperationSpec spec) {
     return !(spec instanceof OperationSpec.ReplaceNode
         || spec instanceof OperationSpec.RetireNodes);
@@ -79,9 +88,7 @@ final class OperationOrder {
         spec instanceof OperationSpec.ReplaceNode
             || (spec instanceof OperationSpec.RetireNodes retire
                 && retire.nodes().stream().allMatch(context.nodes()::isDown));
-    if (isRepair
-        || (blockedIds.contains(earlier.operationId())
-            && !(spec instanceof OperationSpec.Resize))) {
+    if (isRepair || (blockedIds.contains(earlier.operationId()) && canOvertake(spec, context))) {
       return namesSameNode(earlier, spec);
     }
     if (spec instanceof OperationSpec.Move || earlier.spec() instanceof OperationSpec.Move) {
