@@ -18,6 +18,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [A new group gets its partitions in waves](slow-start.md)
 - [A catalog that has lost entries stops instead of merging](stopped-catalog.md)
 - [Reports that were wrong or revealed too much](true-status.md)
+- [Work beside a stopped group](work-beside-a-stopped-group.md)
 - [Placement keeps its zone spread](zone-spread.md)
 
 ## Storage and memory

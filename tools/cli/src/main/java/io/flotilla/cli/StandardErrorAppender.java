@@ -7,6 +7,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import ch.qos.logback.core.encoder.Encoder;
 import io.flotilla.security.AuditLog;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -22,9 +23,10 @@ import org.slf4j.Marker;
 /**
  * Writes log lines on its own thread, so that a blocked standard error stops no other thread.
  *
- * <p>While writes finish, a caller waits for its line, so an exit loses none. After one timeout,
- * lines are buffered until the output has caught up, and dropped if the buffer is half full. The
- * other half is for lines with {@link AuditLog#REQUIRED}, whose callers wait for space.
+ * <p>While writes finish, a caller waits for its line, so an exit loses none. An event loop waits
+ * only for errors and required lines. After one timeout, lines are buffered until the output has
+ * caught up, and dropped if the buffer is half full. The other half is for lines with {@link
+ * AuditLog#REQUIRED}, whose callers wait for space.
  */
 public final class StandardErrorAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
   private static final int BUFFER_BYTES = 4 << 20;
@@ -69,11 +71,18 @@ public final class StandardErrorAppender extends UnsynchronizedAppenderBase<ILog
           freeBytes.release(reservedBytes);
           write.countDown();
         });
-    if (overdueWrite.getCount() == 0) {
+    if (overdueWrite.getCount() == 0 && !delaysAppends(event)) {
       awaitWrite(
           write,
           event.getLevel().equals(Level.ERROR) ? ERROR_WRITE_TIMEOUT_MILLIS : WRITE_TIMEOUT_MILLIS);
     }
+  }
+
+  /** An event loop serves appends. Its lines precede the last one of the process in the queue. */
+  private static boolean delaysAppends(ILoggingEvent event) {
+    return Thread.currentThread() instanceof FastThreadLocalThread
+        && !event.getLevel().equals(Level.ERROR)
+        && !isRequired(event);
   }
 
   private static boolean isRequired(ILoggingEvent event) {

@@ -133,7 +133,9 @@ public final class NodeThread implements Scheduler, AutoCloseable {
     }
   }
 
-  /** Returns how long each task, timer and peer frame has occupied the node thread. Call it there. */
+  /**
+   * Returns how long each task, timer and peer frame has occupied the node thread. Call it there.
+   */
   public DurationHistogram copyTaskDurations() {
     return taskDurations.createCopy();
   }
