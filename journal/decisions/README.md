@@ -47,6 +47,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [Forwarding for a client without sequences that switches by itself](clients-that-switch-leaders.md)
 - [Any node forwards, and kafkajs sees one leader](forwarding.md)
+- [Clients migrate gradually after a planned change of the leader](gradual-migration.md)
 - [A batch is stored only when it is known to be new](identity-of-a-batch.md)
 - [Bounding the memory of client connections](kafka-memory-bounds.md)
 - [The Produce path](kafka-produce-path.md)

@@ -43,6 +43,7 @@ final class FakeNode implements Cluster.Listener {
   private final SimulatedMachine machine;
   private final Map<Integer, Long> tombstones = new HashMap<>();
   private FakeCatalogReplica catalogReplica;
+  boolean migratingClients;
   private long reportCount;
 
   FakeNode(FakeCluster cluster, int nodeId) {
@@ -217,7 +218,8 @@ final class FakeNode implements Cluster.Listener {
               TopologySummary.create(membership.getTopology()),
               maxHeapBytes,
               /* stateDiskHung= */ false,
-              /* stallCause= */ null);
+              /* stallCause= */ null,
+              migratingClients);
       membership
           .getGroupClient()
           .call(

@@ -58,6 +58,9 @@ public final class Node {
   private static final long SHUTDOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long SHUTDOWN_POLL_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Ends the wait for migrating clients, which have all been redirected a second earlier. */
+  private static final long SHUTDOWN_MIGRATION_NANOS = SECONDS.toNanos(21);
+
   /** After the last leadership has left, held requests get this long for their redirects. */
   private static final long SHUTDOWN_REDIRECT_NANOS = MILLISECONDS.toNanos(100);
 
@@ -72,6 +75,7 @@ public final class Node {
   private final MembershipHandler membership;
   private final NodeReporter reporter;
   private final NodeObserver observer;
+  private final Forwarder forwarder;
   private final LogService logService;
   private final CatalogHost catalog;
   private final Coordinator consumerGroups;
@@ -98,9 +102,11 @@ public final class Node {
             context.getMessenger(),
             context.getRuntime().getRandom(),
             context.getTuning(),
+            context.getMetrics(),
             router,
             appends,
             reads);
+    forwarder = new Forwarder(forwarding, cluster.getProcessId());
     logService =
         new NodeLogService(
             context,
@@ -109,7 +115,7 @@ public final class Node {
             new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
             reads,
             new ProducerIdAllocator(context),
-            new Forwarder(forwarding, cluster.getProcessId()));
+            forwarder);
     catalog =
         CatalogHost.create(
             cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
@@ -128,7 +134,13 @@ public final class Node {
                 context.getTuning().coordinator()));
     consumerGroups.connectPeers(context.getMessenger());
     reporter =
-        new NodeReporter(context, host, storage.getWal(), cluster.getProcessId(), consumerGroups);
+        new NodeReporter(
+            context,
+            host,
+            storage.getWal(),
+            cluster.getProcessId(),
+            consumerGroups,
+            forwarder::hasMigratingClients);
   }
 
   /** See {@link NodeStarter#startNode}. */
@@ -192,10 +204,26 @@ public final class Node {
     return context.getStore();
   }
 
-  /** Transfers all leaderships, or gives up after a timeout, and then runs {@code onComplete}. */
+  /**
+   * Transfers all leaderships and waits until their clients have left, each with a timeout, and
+   * then runs {@code onComplete}.
+   */
   public void shutDown(Runnable onComplete) {
     reporter.reportStopping();
-    resignLeaderships(context.getNanoTime() + SHUTDOWN_TIMEOUT_NANOS, onComplete);
+    long startNanos = context.getNanoTime();
+    resignLeaderships(
+        startNanos + SHUTDOWN_TIMEOUT_NANOS,
+        () -> waitForMigration(startNanos + SHUTDOWN_MIGRATION_NANOS, onComplete));
+  }
+
+  private void waitForMigration(long deadlineNanos, Runnable onComplete) {
+    if (forwarder.hasMigratingClients() && context.getNanoTime() - deadlineNanos < 0) {
+      context
+          .getScheduler()
+          .schedule(SHUTDOWN_POLL_NANOS, () -> waitForMigration(deadlineNanos, onComplete));
+    } else {
+      onComplete.run();
+    }
   }
 
   private void startServices(RecoveredStorage storage) throws IOException {
@@ -211,6 +239,7 @@ public final class Node {
         .getRoutes()
         .addListener(
             routes -> routes.forEach(route -> router.handleRouteChange(route.partitionId())));
+    router.addHandoverListener(_ -> reporter.requestReport());
     context.getStore().setCorruptionListener(this::repairSegment);
     host.start(storage, this::createGroup, reporter::requestReport);
     host.getDiskVerifier().start(host::listReplicas, getTopicService());

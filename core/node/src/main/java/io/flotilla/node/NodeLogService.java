@@ -3,6 +3,7 @@ package io.flotilla.node;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.RedirectPolicy;
@@ -39,6 +40,11 @@ record NodeLogService(
   @Override
   public PartitionService createForwardingService(RedirectPolicy policy) {
     return forwarder.createService(policy);
+  }
+
+  @Override
+  public PartitionService createMigratingService(MigratingClient client) {
+    return forwarder.createMigratingService(client);
   }
 
   @Override

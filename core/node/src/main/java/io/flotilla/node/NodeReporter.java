@@ -10,6 +10,7 @@ import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.log.GroupHealth;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.coordinator.Coordinator;
@@ -27,6 +28,7 @@ import io.flotilla.storage.wal.Wal;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ final class NodeReporter {
   private final long processId;
   private final Wal wal;
   private final Coordinator coordinator;
+  private final BooleanSupplier migrationCheck;
   private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
@@ -53,7 +56,13 @@ final class NodeReporter {
   private @Nullable TopologySummary topologySummary;
 
   NodeReporter(
-      NodeContext context, ReplicaHost host, Wal wal, long processId, Coordinator coordinator) {
+      NodeContext context,
+      ReplicaHost host,
+      Wal wal,
+      long processId,
+      Coordinator coordinator,
+      BooleanSupplier migrationCheck) {
+    this.migrationCheck = migrationCheck;
     this.wal = wal;
     this.context = context;
     this.host = host;
@@ -141,7 +150,9 @@ final class NodeReporter {
             summarizeTopology(),
             context.getTuning().catalog().maxHeapBytes(),
             wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
-            stallCause);
+            stallCause,
+            context.getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
+                && migrationCheck.getAsBoolean());
     context
         .getGroupClient()
         .call(

@@ -52,6 +52,7 @@ final class LeadershipTransfer {
       }
       nextTimeoutNowNanos = nowNanos + options.heartbeatIntervalNanos();
       context.outbox().addMessage(target.getMember(), new TimeoutNow(context.getTerm()));
+      context.output().handleLeadershipTransfer();
     }
     return true;
   }

@@ -54,4 +54,7 @@ public interface RaftOutput {
 
   /** Returns whether {@code learner} has fsynced all data that the log references. */
   boolean hasCompleteHistory(Member learner);
+
+  /** This leader has asked the target of a transfer to campaign. */
+  default void handleLeadershipTransfer() {}
 }

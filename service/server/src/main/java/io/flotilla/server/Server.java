@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** A running node with its directories, threads and three ports. */
 public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 23;
 
   private record AdminBackend(@Nullable NodeTls tls, NodeThread nodeThread, Node node)
       implements AdminServer.Backend {
@@ -113,7 +113,7 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  /** Transfers the node's leaderships, within a timeout, and stops it. Idempotent. */
+  /** Transfers the node's leaderships and clients, within a timeout, and stops it. Idempotent. */
   @Override
   public synchronized void close() {
     while (!components.isEmpty()) {

@@ -12,6 +12,7 @@ import io.flotilla.simulator.workload.ProducerExpiryWorkload;
 import io.flotilla.simulator.workload.ProducerWorkload;
 import io.flotilla.simulator.workload.ReaderWorkload;
 import io.flotilla.simulator.workload.StaleRouteWorkload;
+import io.flotilla.simulator.workload.SwitchingProducerWorkload;
 import io.flotilla.simulator.workload.TopicWorkload;
 import io.flotilla.simulator.workload.Workload;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ final class Workloads {
     startWorkload(new ReaderWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(new StaleRouteWorkload(cluster, partitionCheckers, partitionId));
     startWorkload(
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
           case 0 ->
               new ProducerWorkload(
                       cluster,
@@ -139,6 +140,7 @@ final class Workloads {
                       retainsRecords())
                   .withForwarding();
           case 1 -> new ReaderWorkload(cluster, partitionCheckers, partitionId).withForwarding();
+          case 2 -> new SwitchingProducerWorkload(cluster, partitionCheckers, partitionId);
           default -> new ForwardedProducerWorkload(cluster, partitionCheckers, partitionId);
         });
   }

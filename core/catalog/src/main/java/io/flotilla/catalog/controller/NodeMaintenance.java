@@ -192,6 +192,9 @@ final class NodeMaintenance {
       if (!enabled && !nodes.isServing(nodeId)) {
         return "node %d is down".formatted(nodeId);
       }
+      if (enabled && nodes.mayHaveMigratingClients(nodeId)) {
+        return "clients are leaving node %d".formatted(nodeId);
+      }
     }
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());

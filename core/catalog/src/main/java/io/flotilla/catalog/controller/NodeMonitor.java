@@ -202,6 +202,12 @@ final class NodeMonitor {
     return isUp(nodeId) ? contacts.get(nodeId).report().nearlyFullOffsetsPartitions() : Map.of();
   }
 
+  /** Is true also for a node that has not had the time to report to this leader. */
+  boolean mayHaveMigratingClients(int nodeId) {
+    return !isDown(nodeId)
+        && (!hasReported(nodeId) || contacts.get(nodeId).report().migratingClients());
+  }
+
   boolean hasHungStateDisk(int nodeId) {
     return isUp(nodeId) && contacts.get(nodeId).report().stateDiskHung();
   }

@@ -46,7 +46,8 @@ final class OperationFinisher {
     long handoffIndex = operation.handoff().logIndex();
     if (pollUntilSettled(plan, handoffIndex)
         && deleteDrainedGroups(plan, handoffIndex)
-        && hasFinalMembers(plan)) {
+        && hasFinalMembers(plan)
+        && plan.retiredNodeIds().stream().noneMatch(context.nodes()::mayHaveMigratingClients)) {
       int moveCount = plan.partitionMoves().size();
       Progress progress =
           new Progress(moveCount, moveCount, plan.getBytesTotal(), plan.getBytesTotal());

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param producerLimitReached the groups of the node refuse new producers for lack of its memory
  * @param stateDiskHung a sync in the state directory has not returned for 10 s
  * @param stallCause why a replica of the node should not lead, or null
+ * @param migratingClients clients still send requests for partitions that the node has handed over
  */
 public record NodeReport(
     NodeInfo node,
@@ -43,7 +44,8 @@ public record NodeReport(
     @Since(2) @Nullable TopologySummary topology,
     @Since(3) long maxHeapBytes,
     @Since(3) boolean stateDiskHung,
-    @Since(3) @Nullable StallCause stallCause) {
+    @Since(3) @Nullable StallCause stallCause,
+    @Since(4) boolean migratingClients) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

@@ -75,6 +75,16 @@ public interface LogService extends PartitionService {
     return this;
   }
 
+  /**
+   * Returns a service for one connection of a client that follows the leaders. After a leadership
+   * transfer or a move, it forwards appends for a limited time, so that the clients reach the new
+   * leader gradually. An acknowledgment has a route if the client is to switch. Needs {@link
+   * #FORWARDING_FORMAT_VERSION}, and no closing.
+   */
+  default PartitionService createMigratingService(MigratingClient client) {
+    return this;
+  }
+
   /** The requests that other nodes forward are refused until this has been called. */
   default void serveForwardedRequests(RecordParser parser) {}
 

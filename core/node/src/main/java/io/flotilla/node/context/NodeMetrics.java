@@ -19,7 +19,10 @@ public final class NodeMetrics {
       long readBytes,
       Map<LogError, Long> appendErrorCounts,
       Map<LogError, Long> readErrorCounts,
-      long electionCount) {}
+      long electionCount,
+      long forwardedAppendCount,
+      long migratedAppendCount,
+      long migrationRedirectCount) {}
 
   private final DurationHistogram appendLatency = new DurationHistogram();
   private final DurationHistogram readLatency = new DurationHistogram();
@@ -30,6 +33,9 @@ public final class NodeMetrics {
   private long appendedBytes;
   private long readBytes;
   private long electionCount;
+  private long forwardedAppendCount;
+  private long migratedAppendCount;
+  private long migrationRedirectCount;
 
   /** Records the batches of one committed log entry, which was proposed at the given time. */
   public void recordAppends(
@@ -57,6 +63,19 @@ public final class NodeMetrics {
     sealDuration.recordDuration(durationNanos);
   }
 
+  /** Records a batch that was sent to another node, for a {@code migrating} or another client. */
+  public void recordForwardedAppend(boolean migrating) {
+    if (migrating) {
+      migratedAppendCount++;
+    } else {
+      forwardedAppendCount++;
+    }
+  }
+
+  public void recordMigrationRedirect() {
+    migrationRedirectCount++;
+  }
+
   public void recordElection() {
     electionCount++;
   }
@@ -74,7 +93,10 @@ public final class NodeMetrics {
         readBytes,
         copyErrorCounts(appendOutcomeCounts),
         copyErrorCounts(readOutcomeCounts),
-        electionCount);
+        electionCount,
+        forwardedAppendCount,
+        migratedAppendCount,
+        migrationRedirectCount);
   }
 
   private static Map<LogError, Long> copyErrorCounts(long[] outcomeCounts) {

@@ -25,6 +25,7 @@ public final class PartitionRouter {
 
   private final List<IntConsumer> changeListeners = new ArrayList<>();
   private final List<IntConsumer> routeListeners = new ArrayList<>();
+  private final List<IntConsumer> handoverListeners = new ArrayList<>();
 
   /** Finds the local replica of a group. */
   public interface ReplicaLookup {
@@ -44,6 +45,17 @@ public final class PartitionRouter {
   /** Registers a listener for partitions that have a new leader or owner. */
   public void addRouteListener(IntConsumer listener) {
     routeListeners.add(listener);
+  }
+
+  public void addHandoverListener(IntConsumer listener) {
+    handoverListeners.add(listener);
+  }
+
+  /** Precedes {@link #clearServingGroup} in a leadership transfer or a move. */
+  public void announceHandover(int partitionId, ServingGroup group) {
+    if (group.equals(servingGroups.get(partitionId))) {
+      handoverListeners.forEach(listener -> listener.accept(partitionId));
+    }
   }
 
   public @Nullable ServingGroup findServingGroup(int partitionId) {

@@ -16,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 abstract class AppendAttempt implements ForwardedAppendCallback {
   private static final byte[] NO_BATCH = {};
 
+  enum Purpose {
+    /** The client depends on the forwarding. */
+    PROXY,
+    /** The client can be redirected instead, so the attempt has a short timeout. */
+    MIGRATION,
+    /** As {@link #MIGRATION}, and the leader is asked for one of its {@link RedirectPermits}. */
+    PERMIT_REQUEST
+  }
+
   final int partitionId;
   final int sizeBytes;
   final boolean idempotent;
@@ -25,6 +34,8 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
 
   /** Identifies the attempt in the messages to another node. */
   long sequence = AppendProtocol.UNSENT_SEQUENCE;
+
+  Purpose purpose = Purpose.PROXY;
 
   private byte[] batch;
   private @Nullable AppendAttempt predecessor;
@@ -54,6 +65,10 @@ abstract class AppendAttempt implements ForwardedAppendCallback {
   /** Returns the predecessor, unless it is known to be stored. */
   final @Nullable AppendAttempt findUnstoredPredecessor() {
     return predecessor == null || predecessor.outcome == LogError.NONE ? null : predecessor;
+  }
+
+  final boolean isMigrating() {
+    return purpose != Purpose.PROXY;
   }
 
   final byte[] getBatch() {

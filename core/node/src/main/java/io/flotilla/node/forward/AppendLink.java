@@ -167,6 +167,7 @@ final class AppendLink {
               attempt.partitionId,
               attempt.getTimeoutNanos(),
               attempt.origin,
+              attempt.purpose == AppendAttempt.Purpose.PERMIT_REQUEST,
               attempt.getBatch()));
     }
     return appends;
@@ -199,7 +200,10 @@ final class AppendLink {
     } else if (getSilenceNanos() >= SUSPICION_NANOS) {
       // The new leader can tell whether a batch with sequences is stored.
       abandonAttempts(
-          attempt -> attempt.idempotent && context.findTargetNodeId(attempt.partitionId) != nodeId);
+          attempt ->
+              attempt.idempotent
+                  && (attempt.isMigrating()
+                      || context.findTargetNodeId(attempt.partitionId) != nodeId));
     }
     if (!openAttempts.isEmpty()) {
       sendFrame(

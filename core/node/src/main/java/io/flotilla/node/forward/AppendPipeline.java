@@ -28,6 +28,10 @@ final class AppendPipeline {
     void sendAttempt(int nodeId, AppendAttempt attempt);
 
     void removePipeline(int partitionId, AppendPipeline pipeline);
+
+    default AppendAttempt.Purpose getPurpose() {
+      return AppendAttempt.Purpose.PROXY;
+    }
   }
 
   private static final class Append {
@@ -143,6 +147,7 @@ final class AppendPipeline {
 
   private void sendAppend(Append append) {
     var attempt = new Attempt(append);
+    attempt.purpose = owner.getPurpose();
     if (targetNodeId != context.getNodeId()) {
       append.forwardedOrigin = attempt.origin;
     }
@@ -160,7 +165,7 @@ final class AppendPipeline {
     // Outcomes can arrive inside sendAppend(), so the loop itself counts as in flight.
     inFlightCount++;
     for (Append append : appends) {
-      if (context.getNanoTime() - append.arrivalNanos >= ForwardingContext.TIMEOUT_NANOS) {
+      if (isExpired(append)) {
         completeAppend(
             append, LogError.NOT_LEADER, -1, -1, context.router().findRemoteRoute(partitionId));
       } else {
@@ -168,6 +173,15 @@ final class AppendPipeline {
       }
     }
     finishAttempt();
+  }
+
+  /** A migrating client retries by itself, and in order if all its later appends fail too. */
+  private boolean isExpired(Append append) {
+    long ageNanos = context.getNanoTime() - append.arrivalNanos;
+    return owner.getPurpose() == AppendAttempt.Purpose.PROXY
+        ? ageNanos >= ForwardingContext.TIMEOUT_NANOS
+        : !append.redirected
+            && (ageNanos >= context.tuning().holdTimeoutNanos() || shouldRedirect());
   }
 
   private void finishAttempt() {

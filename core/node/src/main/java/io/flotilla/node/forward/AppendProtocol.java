@@ -24,13 +24,17 @@ final class AppendProtocol {
   /** {@code sessionId} is random, so no later process of the server accepts it. */
   record Session(long sessionId) {}
 
-  /** {@code timeoutNanos} is the client's timeout. */
+  /**
+   * @param timeoutNanos the client's timeout
+   * @param requestsPermit an acknowledgment with a route permits the redirect of the client
+   */
   record Append(
       long sequence,
       long predecessorSequence,
       int partitionId,
       long timeoutNanos,
       SwitchFence.@Nullable Origin origin,
+      boolean requestsPermit,
       byte[] batch) {}
 
   /**

@@ -128,10 +128,19 @@ final class AppendServer {
       if (entry == null) {
         return;
       }
+      int partitionId = append.partitionId();
+      boolean requestsPermit = append.requestsPermit();
       LogService.AppendCallback callback =
           (error, baseOffset, startOffset, route) -> {
             entry.result =
-                new AppendProtocol.Result(sequence, error, baseOffset, startOffset, route);
+                new AppendProtocol.Result(
+                    sequence,
+                    error,
+                    baseOffset,
+                    startOffset,
+                    error == LogError.NONE && requestsPermit
+                        ? resources.tryGrantPermit(partitionId)
+                        : route);
             unsentResults.add(entry.result);
             scheduleFlush();
           };

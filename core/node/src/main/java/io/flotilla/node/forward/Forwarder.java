@@ -2,6 +2,7 @@ package io.flotilla.node.forward;
 
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.RedirectPolicy;
@@ -20,16 +21,24 @@ public final class Forwarder {
   private final Version3Forwarding version3;
   private final LookupForwarder lookups;
   private final PollClient polls;
+  private final MigrationContext migration;
   private final Int2ObjectMap<AppendLink> linksByNode = new Int2ObjectOpenHashMap<>();
 
   /** {@code processId} differs between the starts of the node. */
   public Forwarder(ForwardingContext context, long processId) {
     this.context = context;
-    fence = SwitchFence.create(context.router());
+    fence = SwitchFence.create(context.router(), context::getNanoTime);
     resources = new ServerResources(context, fence);
     version3 = new Version3Forwarding(context, resources, processId);
     lookups = new LookupForwarder(context);
     polls = new PollClient(context);
+    migration =
+        new MigrationContext(
+            context,
+            Handovers.create(context.router(), context::getNanoTime),
+            fence,
+            resources,
+            this::sendAttempt);
     AppendServer.start(context, resources);
     ReadServer.start(context, resources);
     context
@@ -44,6 +53,17 @@ public final class Forwarder {
     return new ConnectionService(policy);
   }
 
+  /** See {@link LogService#createMigratingService}. */
+  public PartitionService createMigratingService(MigratingClient client) {
+    resources.getPermits().recordConnection(context.getNanoTime());
+    return new MigratingService(context, new MigratingAppender(migration, client));
+  }
+
+  /** Returns whether clients still send requests for partitions that this node has handed over. */
+  public boolean hasMigratingClients() {
+    return migration.handovers().hasMigratingClients();
+  }
+
   /** See {@link LogService#serveForwardedRequests}. */
   public void serveRequests(RecordParser parser) {
     resources.setParser(parser);
@@ -52,7 +72,10 @@ public final class Forwarder {
   private void sendAttempt(int nodeId, AppendAttempt attempt) {
     if (nodeId == context.getNodeId()) {
       attempt.submitLocally(context, fence);
-    } else if (context.isUpgradePending()) {
+      return;
+    }
+    context.metrics().recordForwardedAppend(attempt.isMigrating());
+    if (context.isUpgradePending()) {
       version3.sendAttempt(nodeId, attempt);
     } else {
       getLink(nodeId).addAttempt(attempt);

@@ -8,6 +8,7 @@ import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.append.AppendService;
+import io.flotilla.node.context.NodeMetrics;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.read.ReadService;
@@ -19,6 +20,7 @@ public record ForwardingContext(
     Messenger messenger,
     RandomGenerator random,
     NodeTuning tuning,
+    NodeMetrics metrics,
     PartitionRouter router,
     AppendService appends,
     ReadService reads) {

@@ -6,6 +6,9 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.Route;
+import io.flotilla.node.data.ServingGroup;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,34 @@ final class ServerResources {
   private final SwitchFence fence;
   private @Nullable RecordParser parser;
   private long appendBytes;
+  private final RedirectPermits permits;
+
+  /** By partition ID, the arrival of the latest forwarded append. */
+  private final Int2LongMap forwardingNanos = new Int2LongOpenHashMap();
 
   ServerResources(ForwardingContext context, SwitchFence fence) {
     this.fence = fence;
     this.context = context;
+    permits = new RedirectPermits(context.getNanoTime());
+  }
+
+  RedirectPermits getPermits() {
+    return permits;
+  }
+
+  /** Returns the local route of {@code partitionId} if one more client may be redirected to it. */
+  @Nullable Route tryGrantPermit(int partitionId) {
+    ServingGroup group = context.router().findServingGroup(partitionId);
+    return group != null && permits.tryAcquirePermit(context.getNanoTime())
+        ? group.getRoute(partitionId)
+        : null;
+  }
+
+  /** Returns whether another node can still be forwarding appends for {@code partitionId}. */
+  boolean hasRecentForwarding(int partitionId) {
+    return forwardingNanos.containsKey(partitionId)
+        && context.getNanoTime() - forwardingNanos.get(partitionId)
+            < ForwardingContext.TIMEOUT_NANOS;
   }
 
   void setParser(RecordParser parser) {
@@ -71,6 +98,7 @@ final class ServerResources {
             return timeoutNanos;
           }
         };
+    forwardingNanos.put(partitionId, context.getNanoTime());
     boolean admitted = canAdmitAppend();
     appendBytes += attempt.sizeBytes + APPEND_OVERHEAD_BYTES;
     if (admitted) {

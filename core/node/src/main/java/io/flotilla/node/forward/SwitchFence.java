@@ -5,8 +5,12 @@ import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ServingGroup;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the order of a client without sequences that turns from a partition's previous leader to
@@ -40,12 +44,21 @@ final class SwitchFence {
    */
   private final Int2IntMap evictedEpochsByPartition = new Int2IntOpenHashMap();
 
-  private SwitchFence(PartitionRouter router) {
+  /** The latest forwarded append of each client that has not switched yet, oldest first. */
+  private final SequencedMap<Switch, Long> forwardingNanos = new LinkedHashMap<>();
+
+  /** By partition ID, the direct appends that wait for an epoch that is not known yet. */
+  private final Int2IntOpenHashMap heldAppendCounts = new Int2IntOpenHashMap();
+
+  private final LongSupplier clock;
+
+  private SwitchFence(PartitionRouter router, LongSupplier clock) {
+    this.clock = clock;
     this.router = router;
   }
 
-  static SwitchFence create(PartitionRouter router) {
-    var fence = new SwitchFence(router);
+  static SwitchFence create(PartitionRouter router, LongSupplier clock) {
+    var fence = new SwitchFence(router, clock);
     router.addRouteListener(fence::recordLeadership);
     return fence;
   }
@@ -53,7 +66,11 @@ final class SwitchFence {
   private void recordLeadership(int partitionId) {
     ServingGroup group = router.findServingGroup(partitionId);
     if (group != null) {
-      ledEpochsByPartition.put(partitionId, group.getRoute(partitionId).leaderEpoch());
+      int leaderEpoch = group.getRoute(partitionId).leaderEpoch();
+      ledEpochsByPartition.put(partitionId, leaderEpoch);
+      if (heldAppendCounts.containsKey(partitionId)) {
+        evictedEpochsByPartition.mergeInt(partitionId, leaderEpoch, Math::max);
+      }
     }
   }
 
@@ -65,16 +82,68 @@ final class SwitchFence {
   /** Returns whether the local leader of {@code route} may take an append from {@code origin}. */
   boolean tryAdmitAppend(Origin origin, Route route) {
     var clientSwitch = new Switch(origin.clientKey, route.partitionId(), route.leaderEpoch());
-    if (origin.leaderEpoch != route.leaderEpoch()) {
-      return origin.leaderEpoch + 1 == route.leaderEpoch()
-          && !switches.contains(clientSwitch)
-          && evictedEpochsByPartition.getOrDefault(route.partitionId(), NO_EPOCH)
-              < route.leaderEpoch();
+    if (origin.leaderEpoch == route.leaderEpoch()) {
+      recordSwitch(clientSwitch);
+      return true;
     }
-    if (switches.add(clientSwitch) && switches.size() > MAX_SWITCH_COUNT) {
+    if (origin.leaderEpoch + 1 != route.leaderEpoch()
+        || switches.contains(clientSwitch)
+        || evictedEpochsByPartition.getOrDefault(route.partitionId(), NO_EPOCH)
+            >= route.leaderEpoch()) {
+      return false;
+    }
+    forwardingNanos.putLast(clientSwitch, clock.getAsLong());
+    if (forwardingNanos.size() > MAX_SWITCH_COUNT) {
+      forwardingNanos.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a direct append would be the client's first, and follows one that was forwarded
+   * after {@code sinceNanos}.
+   */
+  boolean isSwitching(long clientKey, int partitionId, long sinceNanos) {
+    Switch clientSwitch = forwardingNanos.isEmpty() ? null : findSwitch(clientKey, partitionId);
+    Long nanos = clientSwitch == null ? null : forwardingNanos.get(clientSwitch);
+    return nanos != null && nanos - sinceNanos > 0;
+  }
+
+  /**
+   * Precedes an append that a client has sent to this node. Returns true if the partition is not
+   * served yet, in which case {@link #finishHeldAppend} must follow.
+   */
+  boolean recordDirectAppend(long clientKey, int partitionId) {
+    Switch clientSwitch = findSwitch(clientKey, partitionId);
+    if (clientSwitch == null) {
+      heldAppendCounts.addTo(partitionId, 1);
+    } else {
+      recordSwitch(clientSwitch);
+    }
+    return clientSwitch == null;
+  }
+
+  void finishHeldAppend(int partitionId) {
+    if (heldAppendCounts.addTo(partitionId, -1) == 1) {
+      heldAppendCounts.remove(partitionId);
+    }
+  }
+
+  private @Nullable Switch findSwitch(long clientKey, int partitionId) {
+    ServingGroup group = router.findServingGroup(partitionId);
+    return group == null
+        ? null
+        : new Switch(clientKey, partitionId, group.getRoute(partitionId).leaderEpoch());
+  }
+
+  private void recordSwitch(Switch clientSwitch) {
+    if (!switches.add(clientSwitch)) {
+      return;
+    }
+    forwardingNanos.remove(clientSwitch);
+    if (switches.size() > MAX_SWITCH_COUNT) {
       Switch evicted = switches.removeFirst();
       evictedEpochsByPartition.mergeInt(evicted.partitionId, evicted.leaderEpoch, Math::max);
     }
-    return true;
   }
 }

@@ -58,6 +58,9 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   private final IntArrayList changedPartitionIds = new IntArrayList();
   private GroupState state;
 
+  /** A loss of the leadership before this time is the planned end of a transfer. */
+  private long transferDeadlineNanos;
+
   /** The drivers of the current leadership; null on a follower. */
   private @Nullable LeaderDrivers drivers;
 
@@ -72,6 +75,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     this.context = context;
     this.replica = replica;
     this.router = router;
+    transferDeadlineNanos = context.getNanoTime();
     state = new GroupState(replica.getGroupId(), context.getStore(), new byte[0]);
     this.appendService = appendService;
     appends = appendService.openQueue(this);
@@ -215,10 +219,18 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   }
 
   @Override
+  public void handleLeadershipTransfer() {
+    transferDeadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+  }
+
+  @Override
   public void stopLeading() {
     requireNonNull(drivers).handoff.stop();
     drivers.adoption.stop();
     drivers = null;
+    if (context.getNanoTime() - transferDeadlineNanos < 0) {
+      state.getPartitions().forEach(owned -> router.announceHandover(owned.getPartitionId(), this));
+    }
     state.getPartitions().forEach(owned -> router.clearServingGroup(owned.getPartitionId(), this));
     appends.handleLeadershipLoss();
   }
@@ -363,6 +375,10 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     List<Route> routes = new ArrayList<>();
     for (int partitionId : changedPartitionIds.toIntArray()) {
       if (state.findPartition(partitionId) == null || state.getRecovery().isSuspended()) {
+        if (state.getMoveTable().getUndeliveredHandoffs().keySet().stream()
+            .anyMatch(move -> move.partitionId() == partitionId)) {
+          router.announceHandover(partitionId, this);
+        }
         router.clearServingGroup(partitionId, this);
       } else {
         routes.add(getRoute(partitionId));

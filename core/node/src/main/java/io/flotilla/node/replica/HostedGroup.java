@@ -93,6 +93,9 @@ public interface HostedGroup extends StateMachine {
     }
   }
 
+  /** The leader has asked another voter to take over. */
+  default void handleLeadershipTransfer() {}
+
   /** Proposes what has accumulated. Called once per burst, before Raft emits its output. */
   default void flushProposals() {}
 

@@ -477,6 +477,11 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     }
 
     @Override
+    public void handleLeadershipTransfer() {
+      getGroup().handleLeadershipTransfer();
+    }
+
+    @Override
     public void handleSnapshotNeeded(Member currentLeader, long minIndex) {
       host.startCatchUp(Replica.this, currentLeader.nodeId());
     }

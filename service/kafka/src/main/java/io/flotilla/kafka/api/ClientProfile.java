@@ -15,6 +15,7 @@ public final class ClientProfile {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final Pattern LIBRDKAFKA_NAME = Pattern.compile("rdkafka|confluent-kafka");
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
+  private static final int FIRST_PRODUCE_VERSION_WITH_HINT = 10;
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final int KAFKAJS_METADATA_VERSION = 6;
 
@@ -99,6 +100,14 @@ public final class ClientProfile {
   /** librdkafka infers from an acknowledgment that the producer's earlier batches are stored. */
   public boolean canInferAcknowledgments() {
     return software == Software.LIBRDKAFKA || software == Software.OTHER_NAMED;
+  }
+
+  /**
+   * librdkafka waits for its retry backoff after every error, but also takes the leader hint of an
+   * acknowledgment. The Java client ignores such a hint, and has no backoff after a redirect.
+   */
+  boolean followsHintsOfAcknowledgments(Request request) {
+    return software == Software.LIBRDKAFKA && request.version() >= FIRST_PRODUCE_VERSION_WITH_HINT;
   }
 
   /** OUT_OF_ORDER_SEQUENCE_NUMBER stops a librdkafka producer for all its topics. */

@@ -2,6 +2,7 @@ package io.flotilla.kafka.api;
 
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.Route;
@@ -29,13 +30,20 @@ public final class ConnectionPolicy implements RedirectPolicy {
   /** How a request for a partition of another leader is served. */
   public enum Mode {
     REDIRECT,
+    /** As {@link #REDIRECT}, but after a planned change of the leader only in the client's turn. */
+    MIGRATE,
     /** The client knows no other leader. */
     FORWARD,
     /**
      * The client can turn to the real leader at any time. See {@link
      * RedirectPolicy#findSwitchingClientKey}.
      */
-    FORWARD_UNTIL_SWITCH
+    FORWARD_UNTIL_SWITCH;
+
+    /** Returns whether the client cannot be relied on to follow a redirect. */
+    public boolean dependsOnForwarding() {
+      return this == FORWARD || this == FORWARD_UNTIL_SWITCH;
+    }
   }
 
   private final Connection connection;
@@ -43,6 +51,12 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** Confined to the node thread. */
   private @Nullable PartitionService forwardingService;
+
+  /** Confined to the node thread. */
+  private @Nullable PartitionService migratingService;
+
+  /** See {@link ClientProfile#followsHintsOfAcknowledgments}. Set before the first append. */
+  private boolean followsHints;
 
   /** Confined to the node thread. Set once per request, so that all its partitions agree. */
   private boolean redirecting;
@@ -104,11 +118,16 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** Selects the mode of a Produce request by its first, possibly malformed, {@code batch}. */
   public Mode selectMode(Request request, byte[] batch) {
-    if (!request.client().profile.failsAtRedirect(request, batch)
-        || wasShownSingleLeader(request)) {
-      return selectMode(request);
+    ClientProfile profile = request.client().profile;
+    boolean failsAtRedirect = profile.failsAtRedirect(request, batch);
+    if (wasShownSingleLeader(request) || (!failsAtRedirect && profile.needsSingleLeader(request))) {
+      return Mode.FORWARD;
     }
-    return isUpgradePending(backend.getView()) ? Mode.REDIRECT : Mode.FORWARD_UNTIL_SWITCH;
+    if (isUpgradePending(backend.getView())) {
+      return Mode.REDIRECT;
+    }
+    followsHints = profile.followsHintsOfAcknowledgments(request);
+    return failsAtRedirect ? Mode.FORWARD_UNTIL_SWITCH : Mode.MIGRATE;
   }
 
   private boolean wasShownSingleLeader(Request request) {
@@ -121,6 +140,15 @@ public final class ConnectionPolicy implements RedirectPolicy {
     mode = requestMode;
     if (mode == Mode.REDIRECT) {
       return backend.logService();
+    }
+    if (mode == Mode.MIGRATE) {
+      if (migratingService == null) {
+        migratingService =
+            backend
+                .logService()
+                .createMigratingService(new MigratingClient(clientKey, followsHints));
+      }
+      return migratingService;
     }
     redirecting = !splitCalls && isLeaving(backend.getView());
     if (forwardingService == null) {

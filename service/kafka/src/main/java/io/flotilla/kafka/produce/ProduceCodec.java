@@ -104,7 +104,7 @@ final class ProduceCodec {
 
   private static @Nullable Route getLeaderHint(PartitionAppend append, short version) {
     return version >= FIRST_VERSION_WITH_LEADER_HINT
-            && append.error == Errors.NOT_LEADER_OR_FOLLOWER
+            && (append.error == Errors.NOT_LEADER_OR_FOLLOWER || !append.hasError())
         ? append.route
         : null;
   }

@@ -66,7 +66,7 @@ final class ProduceOperation extends PipelinedResponse {
     if (!appends.isEmpty()) {
       mode = client.policy.selectMode(request, appends.getFirst().batch);
     }
-    if (mode != ConnectionPolicy.Mode.REDIRECT) {
+    if (mode.dependsOnForwarding()) {
       errors.recordRequest(appends);
       // A disconnection would leave outcomes unknown, so a stopping node waits for the client to
       // leave.
@@ -116,7 +116,7 @@ final class ProduceOperation extends PipelinedResponse {
     for (int i = 0; i < appends.size(); i++) {
       errors.adaptError(
           appends.get(i),
-          /* deferringRefusals= */ !transactional && mode == ConnectionPolicy.Mode.REDIRECT,
+          /* deferringRefusals= */ !transactional && !mode.dependsOnForwarding(),
           arrivalNanos,
           nowNanos);
     }

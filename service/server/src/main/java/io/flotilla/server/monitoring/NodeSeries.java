@@ -66,6 +66,15 @@ final class NodeSeries {
         "elections",
         "Elections that this node has won, including leadership transfers.",
         totals.electionCount());
+    String forwardedHelp = "Batches that this node has passed to the leader of their partition.";
+    output.addCounter(
+        "forwarded_appends", forwardedHelp, totals.migratedAppendCount(), "reason", "migration");
+    output.addCounter(
+        "forwarded_appends", forwardedHelp, totals.forwardedAppendCount(), "reason", "client");
+    output.addCounter(
+        "migration_redirects",
+        "Responses that have named the new leader of a partition that this node has handed over.",
+        totals.migrationRedirectCount());
   }
 
   private static void addDisk(Exposition output, NodeSample sample) {

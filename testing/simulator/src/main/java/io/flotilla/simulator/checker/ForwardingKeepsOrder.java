@@ -1,7 +1,6 @@
 package io.flotilla.simulator.checker;
 
 import io.flotilla.common.log.LogError;
-import io.flotilla.simulator.cluster.ClientConnection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,23 +10,27 @@ import java.util.TreeMap;
 
 /**
  * A forwarded batch without a producer ID is stored at most once, and not at all after a refusal.
- * The acknowledged batches of one connection have the order in which they were sent.
+ * The acknowledged batches of one client have the order in which they were sent.
  */
 public final class ForwardingKeepsOrder implements Checker {
-  /** {@code offsetsByIndex} has the acknowledged batches of the connection. */
+  /** {@code offsetsByIndex} has the acknowledged batches of the client. */
   private record Origin(TreeMap<Integer, Long> offsetsByIndex, int index) {}
 
-  private final Map<ClientConnection, TreeMap<Integer, Long>> offsetsByConnection = new HashMap<>();
+  private final Map<Object, TreeMap<Integer, Long>> offsetsByClient = new HashMap<>();
   private final Map<BatchId, Origin> origins = new HashMap<>();
   private final Set<BatchId> refusedBatches = new HashSet<>();
   private final Map<BatchId, Long> storedOffsets = new HashMap<>();
 
-  /** Called before the only attempt of {@code batch}. {@code connection} has one partition. */
-  public void recordBatch(ClientConnection connection, ProducedBatch batch) {
+  /** Called before the only attempt of {@code batch}. {@code client} has one partition. */
+  public void recordBatch(Object client, ProducedBatch batch) {
     origins.put(
         batch.getId(),
-        new Origin(
-            offsetsByConnection.computeIfAbsent(connection, _ -> new TreeMap<>()), origins.size()));
+        new Origin(offsetsByClient.computeIfAbsent(client, _ -> new TreeMap<>()), origins.size()));
+  }
+
+  /** Called before the end of the attempt. The other rules still apply to {@code batch}. */
+  public void excludeFromOrder(ProducedBatch batch) {
+    origins.put(batch.getId(), new Origin(new TreeMap<>(), 0));
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.flotilla.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.node.Node;
@@ -25,6 +27,7 @@ public final class ClientConnection {
   private long lastResponseArrivalNanos;
   private boolean broken;
   private @Nullable PartitionService forwardingService;
+  private @Nullable PartitionService migratingService;
 
   public ClientConnection(SimulatedCluster cluster, SimulatedNode target) {
     this.cluster = cluster;
@@ -44,6 +47,20 @@ public final class ClientConnection {
       forwardingService = node.getLogService().createForwardingService(policy);
     }
     return forwardingService;
+  }
+
+  /** Returns the service of a client that follows the leaders. Called on the node thread. */
+  public PartitionService getMigratingService(Node node, long clientKey) {
+    if (node.getClusterView().getFormatVersion() < LogService.FORWARDING_FORMAT_VERSION) {
+      return node.getLogService();
+    }
+    if (migratingService == null) {
+      migratingService =
+          node.getLogService()
+              .createMigratingService(
+                  new MigratingClient(clientKey, /* followsHints= */ clientKey % 2 == 0));
+    }
+    return migratingService;
   }
 
   /** Returns whether the client has seen a reset: the process is dead or a message was lost. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's route and connection for one partition. It changes the route only after an error, so
- * after every election and move it first reaches the previous leader. A forwarded client uses any
- * node instead.
+ * after every election and move it first reaches the previous leader, which can forward its
+ * requests. A forwarded client uses any node instead.
  */
 final class PartitionClient {
   private static final long METADATA_TIMEOUT_MILLIS = 500;
@@ -49,7 +49,9 @@ final class PartitionClient {
 
   /** Returns the service for a request that {@code node} has received on {@code source}. */
   PartitionService getService(Node node, ClientConnection source) {
-    return forwarded ? source.getForwardingService(node, _ -> false) : node.getLogService();
+    return forwarded
+        ? source.getForwardingService(node, _ -> false)
+        : source.getMigratingService(node, /* clientKey= */ partitionId);
   }
 
   int getLeaderEpoch() {

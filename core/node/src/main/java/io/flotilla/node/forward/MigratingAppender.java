@@ -1,0 +1,280 @@
+package io.flotilla.node.forward;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.MigratingClient;
+import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.RedirectPolicy;
+import io.flotilla.common.log.Route;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The appends of one connection whose client follows the leaders. They go to the local leader.
+ * After a handover of their partition, they are forwarded until the {@link RedirectSchedule} ends
+ * that. Any other refusal reaches the client at once.
+ */
+final class MigratingAppender {
+  /** Lets the previous leader deliver the appends that a client has sent before its switch. */
+  private static final long SWITCH_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private final MigrationContext migration;
+  private final ForwardingContext context;
+  private final MigratingClient client;
+  private final GapRetrier gaps;
+
+  /** By partition ID. Has only the partitions with open appends. */
+  private final Int2ObjectMap<OpenAppends> partitions = new Int2ObjectOpenHashMap<>(2);
+
+  /** Not null during the delay after a switch to this node. */
+  private @Nullable ArrayDeque<Runnable> delayedAppends;
+
+  /** The end of the latest delay, or a time before the connection. */
+  private long switchNanos;
+
+  private @Nullable RedirectSchedule schedule;
+
+  MigratingAppender(MigrationContext migration, MigratingClient client) {
+    this.migration = migration;
+    this.client = client;
+    context = migration.forwarding();
+    gaps = new GapRetrier(context);
+    switchNanos = context.getNanoTime() - Handovers.RETENTION_NANOS;
+  }
+
+  void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    migration.handovers().recordRequest();
+    if (delayedAppends == null
+        && !ClientAppend.isIdempotent(batch)
+        && migration.fence().isSwitching(client.clientKey(), partitionId, switchNanos)) {
+      startSwitchDelay();
+    }
+    if (delayedAppends == null) {
+      routeAppend(partitionId, batch, callback);
+    } else {
+      delayedAppends.add(() -> routeAppend(partitionId, batch, callback));
+    }
+  }
+
+  private void startSwitchDelay() {
+    var appends = new ArrayDeque<Runnable>();
+    delayedAppends = appends;
+    context
+        .scheduler()
+        .schedule(
+            SWITCH_DELAY_NANOS,
+            () -> {
+              switchNanos = context.getNanoTime();
+              delayedAppends = null;
+              appends.forEach(Runnable::run);
+            });
+  }
+
+  private void routeAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+    OpenAppends open = partitions.get(partitionId);
+    if (open == null) {
+      open = new OpenAppends(partitionId, batch);
+      partitions.put(partitionId, open);
+    }
+    open.addAppend(batch, callback);
+  }
+
+  /**
+   * The open appends to one partition. Local refusals can come in any order, so forwarding starts
+   * when all local attempts have ended.
+   */
+  private final class OpenAppends implements RedirectPolicy, AppendPipeline.Owner {
+    private final int partitionId;
+    private final long producerId;
+    private final boolean idempotent;
+    private long nextIndex;
+    private int localCount;
+
+    /** An earlier append is not forwarded, because it could be stored behind this one. */
+    private long lastAcceptedIndex = -1;
+
+    private @Nullable PriorityQueue<LocalAppend> refusedAppends;
+    private @Nullable AppendPipeline pipeline;
+
+    OpenAppends(int partitionId, byte[] firstBatch) {
+      this.partitionId = partitionId;
+      producerId = RecordBatches.getProducerId(firstBatch, 0);
+      idempotent = ClientAppend.isIdempotent(firstBatch);
+    }
+
+    void addAppend(byte[] batch, LogService.AppendCallback callback) {
+      var append = new LocalAppend(nextIndex++, batch, callback);
+      if (pipeline != null
+          || refusedAppends != null
+          || (context.router().findServingGroup(partitionId) == null && isHandedOver())) {
+        addRefusedAppend(append);
+        advanceAppends();
+      } else {
+        localCount++;
+        if (!idempotent) {
+          append.held = migration.fence().recordDirectAppend(client.clientKey(), partitionId);
+        }
+        context.appends().append(partitionId, batch, append);
+      }
+    }
+
+    private boolean isHandedOver() {
+      return migration.handovers().findHandoverNanos(partitionId) != null;
+    }
+
+    private void addRefusedAppend(LocalAppend append) {
+      if (refusedAppends == null) {
+        refusedAppends = new PriorityQueue<>(1, Comparator.comparingLong(other -> other.index));
+      }
+      refusedAppends.add(append);
+    }
+
+    private void advanceAppends() {
+      while (localCount == 0 && refusedAppends != null) {
+        LocalAppend append = refusedAppends.remove();
+        if (refusedAppends.isEmpty()) {
+          refusedAppends = null;
+        }
+        if (append.index < lastAcceptedIndex) {
+          append.callback.completeAppend(
+              LogError.NOT_LEADER, -1, -1, context.router().findRemoteRoute(partitionId));
+        } else {
+          forwardAppend(append);
+        }
+      }
+      removeIfIdle();
+    }
+
+    private void forwardAppend(LocalAppend append) {
+      migration.handovers().recordForwardedRequest();
+      if (pipeline == null) {
+        pipeline = new AppendPipeline(context, migration.fence(), this, this, partitionId);
+      }
+      pipeline.addAppend(append.batch, new ForwardedAppend(append));
+    }
+
+    private void removeIfIdle() {
+      if (localCount == 0 && refusedAppends == null && pipeline == null) {
+        partitions.remove(partitionId, this);
+      }
+    }
+
+    private RedirectSchedule getSchedule() {
+      if (schedule == null) {
+        schedule =
+            new RedirectSchedule(
+                idempotent ? producerId : context.random().nextLong(),
+                idempotent && client.followsHints(),
+                context.getNanoTime());
+      }
+      return schedule;
+    }
+
+    private boolean isDue() {
+      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      return handoverNanos == null || getSchedule().isDue(handoverNanos, context.getNanoTime());
+    }
+
+    @Override
+    public boolean shouldRedirect(int partitionId) {
+      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      return handoverNanos == null
+          || getSchedule().shouldRedirect(handoverNanos, context.getNanoTime());
+    }
+
+    @Override
+    public OptionalLong findSwitchingClientKey() {
+      return idempotent ? OptionalLong.empty() : OptionalLong.of(client.clientKey());
+    }
+
+    @Override
+    public AppendAttempt.Purpose getPurpose() {
+      return isDue() ? AppendAttempt.Purpose.MIGRATION : AppendAttempt.Purpose.PERMIT_REQUEST;
+    }
+
+    @Override
+    public void sendAttempt(int nodeId, AppendAttempt attempt) {
+      migration.sender().sendAttempt(nodeId, attempt);
+    }
+
+    @Override
+    public void removePipeline(int partitionId, AppendPipeline idlePipeline) {
+      pipeline = null;
+      removeIfIdle();
+    }
+
+    private final class LocalAppend extends ClientAppend {
+      final long index;
+      boolean held;
+
+      LocalAppend(long index, byte[] batch, LogService.AppendCallback callback) {
+        super(OpenAppends.this.partitionId, batch, callback);
+        this.index = index;
+      }
+
+      @Override
+      public void completeAppend(
+          LogError error, long baseOffset, long startOffset, @Nullable Route route) {
+        if (error == LogError.SEQUENCE_GAP
+            && migration.resources().hasRecentForwarding(partitionId)
+            && gaps.tryScheduleRetry(this)) {
+          return;
+        }
+        localCount--;
+        if (held) {
+          migration.fence().finishHeldAppend(partitionId);
+        }
+        if (error == LogError.NOT_LEADER && isHandedOver()) {
+          addRefusedAppend(this);
+        } else {
+          if (error == LogError.NONE || error == LogError.OUTCOME_UNKNOWN) {
+            lastAcceptedIndex = Math.max(lastAcceptedIndex, index);
+          }
+          callback.completeAppend(error, baseOffset, startOffset, route);
+        }
+        advanceAppends();
+      }
+    }
+
+    private final class ForwardedAppend extends ClientAppend {
+      ForwardedAppend(LocalAppend append) {
+        super(append.partitionId, append.batch, append.callback);
+      }
+
+      /** The {@code route} of an acknowledgment is the leader's permit for a redirect. */
+      @Override
+      public void completeAppend(
+          LogError error, long baseOffset, long startOffset, @Nullable Route route) {
+        Route reportedRoute = route;
+        switch (error) {
+          case NONE -> {
+            if (route != null) {
+              getSchedule().recordPermit(context.getNanoTime());
+            }
+            reportedRoute = findHint();
+          }
+          case NOT_LEADER, FENCED_LEADER_EPOCH, OUTCOME_UNKNOWN ->
+              getSchedule().recordFailure(context.getNanoTime());
+          default -> {}
+        }
+        if (reportedRoute != null) {
+          context.metrics().recordMigrationRedirect();
+        }
+        callback.completeAppend(error, baseOffset, startOffset, reportedRoute);
+      }
+
+      private @Nullable Route findHint() {
+        return idempotent && client.followsHints() && isDue()
+            ? context.router().findRemoteRoute(partitionId)
+            : null;
+      }
+    }
+  }
+}
