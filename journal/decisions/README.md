@@ -52,6 +52,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Bounding the memory of client connections](kafka-memory-bounds.md)
 - [The Produce path](kafka-produce-path.md)
 - [The light client](light-client.md)
+- [Paced client event loops](paced-event-loops.md)
 - [A node's budget for producer state](producer-budget.md)
 - [Producer state: 64-byte rows, copied on write](producer-state.md)
 - [Retried batches: compare the records, and refuse everything else](retried-batches.md)

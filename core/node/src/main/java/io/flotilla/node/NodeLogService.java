@@ -97,6 +97,11 @@ record NodeLogService(
   }
 
   @Override
+  public long getSyncLatencyNanos() {
+    return host.getSyncLatencyNanos();
+  }
+
+  @Override
   public LogReader openReader() {
     return reads.openReader();
   }

@@ -8,6 +8,7 @@ import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ForwardingStatus;
 import io.flotilla.kafka.batch.BackgroundRecordParser;
 import io.flotilla.kafka.dispatch.ApiHandlers;
+import io.flotilla.kafka.network.BurstPacer;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
 import io.flotilla.kafka.network.SharedBudgets;
@@ -86,11 +87,12 @@ public final class KafkaServer implements AutoCloseable {
       @Nullable NodeTls tls,
       KafkaServerOptions options)
       throws IOException {
+    var pacer = new BurstPacer(nodeThread, logService::getSyncLatencyNanos);
     var eventLoops =
         new MultiThreadIoEventLoopGroup(
             options.eventLoopCount(),
             new DefaultThreadFactory("kafka-network"),
-            EpollIoHandler.newFactory());
+            pacer.createFactory(EpollIoHandler.newFactory()));
     var handshakeLoops =
         new MultiThreadIoEventLoopGroup(
             tls == null ? 1 : options.handshakeThreadCount(),
@@ -124,6 +126,7 @@ public final class KafkaServer implements AutoCloseable {
           new ConnectionGroup(
               eventLoop,
               nodeThread,
+              pacer,
               options.connectionLimits(),
               sharedBudgets,
               options.eventLoopCount()),
@@ -135,6 +138,7 @@ public final class KafkaServer implements AutoCloseable {
             new ConnectionGroup(
                 eventLoop,
                 nodeThread,
+                pacer,
                 options.connectionLimits(),
                 sharedBudgets,
                 HANDSHAKE_BUDGET_DIVISOR * options.handshakeThreadCount()),

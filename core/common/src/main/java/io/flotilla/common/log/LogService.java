@@ -100,6 +100,11 @@ public interface LogService extends PartitionService {
 
   DiskUsage getDiskUsage();
 
+  /** Returns how long this node currently takes to make a write durable, or 0 if it is idle. */
+  default long getSyncLatencyNanos() {
+    return 0;
+  }
+
   /** Returns a producer ID that the cluster never issued before, or none if unavailable. */
   void allocateProducerId(Consumer<OptionalLong> callback);
 }

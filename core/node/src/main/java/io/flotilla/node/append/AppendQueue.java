@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's appends from arrival to acknowledgment. All that arrive in one burst of the node thread
- * share a log entry; there is no batching timer.
+ * share a log entry.
  */
 public final class AppendQueue {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(5);

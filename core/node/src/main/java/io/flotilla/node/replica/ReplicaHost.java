@@ -184,6 +184,10 @@ public final class ReplicaHost {
     checkpointer.publishDeletion(groupId, replicaId, deleted, retainedIds, callback);
   }
 
+  public long getSyncLatencyNanos() {
+    return log.getWal().getSyncLatencyNanos();
+  }
+
   public DiskVerifier getDiskVerifier() {
     return diskVerifier;
   }

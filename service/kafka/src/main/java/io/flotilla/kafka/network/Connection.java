@@ -38,6 +38,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final @Nullable ConnectionHandover handover;
 
   private int suspensionCount;
+  private long lastProduceNanos = System.nanoTime();
 
   /** The earliest time at which the oldest unprocessed input can have arrived. */
   private long inputArrivalNanos;
@@ -78,6 +79,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     group.appendBudget.charge(requestBytes);
     responses.addPipelined(response);
+    long nowNanos = System.nanoTime();
+    group.pacingPolicy.recordRequest(nowNanos, nowNanos - lastProduceNanos);
+    lastProduceNanos = nowNanos;
   }
 
   /** Sends the timeout frame of the added {@code response} unless it is complete in time. */

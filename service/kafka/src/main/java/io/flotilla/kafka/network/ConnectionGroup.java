@@ -42,6 +42,7 @@ public final class ConnectionGroup {
   final MemoryBudget responseBudget;
   final Executor nodeThread;
   final StallDetector stalls;
+  final BurstPacer.Policy pacingPolicy;
   final BurstQueue toNodeThread;
   final BurstQueue fromNodeThread;
 
@@ -55,6 +56,7 @@ public final class ConnectionGroup {
   public ConnectionGroup(
       EventExecutor eventLoop,
       Executor nodeThread,
+      BurstPacer pacer,
       ConnectionLimits limits,
       SharedBudgets sharedBudgets,
       int groupCount) {
@@ -68,7 +70,8 @@ public final class ConnectionGroup {
     responseBudget = new MemoryBudget(eventLoop, shareBytes);
     this.nodeThread = nodeThread;
     stalls = StallDetector.start(eventLoop);
-    toNodeThread = new BurstQueue(eventLoop, nodeThread);
+    pacingPolicy = pacer.policy;
+    toNodeThread = pacer.createQueue(eventLoop);
     fromNodeThread = new BurstQueue(nodeThread, eventLoop);
     var _ =
         eventLoop.scheduleWithFixedDelay(
