@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import ctypes
+import getpass
 import os
 import re
 import subprocess
@@ -31,7 +32,11 @@ def set_up_router():
     """Prepares new namespaces for the nodes."""
     if os.getpid() != 2:
         raise RuntimeError(f"Expected process 2 of private namespaces: pid={os.getpid()}")
-    for path in ("/run", "/dev/shm"):
+    # A JVM names its file here by its process ID, which repeats in other namespaces. It reports a
+    # collision on standard output, where tests expect only its results.
+    performance_data_directory = f"/tmp/hsperfdata_{getpass.getuser()}"
+    os.makedirs(performance_data_directory, mode=0o755, exist_ok=True)
+    for path in ("/run", "/dev/shm", performance_data_directory):
         run_command("mount", "-t", "tmpfs", "tmpfs", path)
     run_ip_commands("link set lo up")
     run_command("sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
