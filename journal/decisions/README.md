@@ -4,6 +4,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 ## Replication, operations and routing
 
+- [A window for appends that follows the node's rate](append-window.md)
 - [Founding a cluster](cluster-init.md)
 - [The controller and the planner](controller-and-planner.md)
 - [A directed test for each known failure mode](failure-mode-scenarios.md)
@@ -45,6 +46,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 ## Producers and clients
 
+- [Shares and quotas of clients](client-shares-and-quotas.md)
 - [Forwarding for a client without sequences that switches by itself](clients-that-switch-leaders.md)
 - [Any node forwards, and kafkajs sees one leader](forwarding.md)
 - [Clients migrate gradually after a planned change of the leader](gradual-migration.md)

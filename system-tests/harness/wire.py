@@ -51,7 +51,8 @@ def encode_produce(topic, partition_indexes, batch):
 
 
 class KafkaConnection:
-    def __init__(self, node, timeout_seconds=8, tls_context=None):
+    def __init__(self, node, timeout_seconds=8, tls_context=None, client_id="test"):
+        self._client_id = encode_string(client_id)
         self.socket = socket.create_connection((node.host, node.ports["kafka"]), timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls_context:
@@ -65,9 +66,9 @@ class KafkaConnection:
         self._input.close()
         self.socket.close()
 
-    def send_request(self, api_key, version, body):
-        request = struct.pack(">hhi", api_key, version, 1) + encode_string("test") + body
-        self.socket.sendall(struct.pack(">i", len(request)) + request)
+    def send_request(self, api_key, version, body, count=1):
+        request = struct.pack(">hhi", api_key, version, 1) + self._client_id + body
+        self.socket.sendall(count * (struct.pack(">i", len(request)) + request))
 
     def read_response(self):
         """Returns the response without its length and correlation ID."""

@@ -25,6 +25,8 @@ import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.quota.Quota;
+import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +106,8 @@ public final class AdminClient implements TopicService {
       createCaller().runIfSenderWaits(() -> initCluster(init, callback), callback);
     } else if (!cluster.isJoined()) {
       callback.accept(cluster.findBootstrapRecord() == null ? NOT_INITIALIZED : NO_CATALOG);
+    } else if (request instanceof AdminRequest.ListBusiestClients list) {
+      ClientSurvey.surveyNodes(messenger, cluster.getTopology(), list, callback);
     } else if (needsFormatVersion4(request) && messenger.getFormatVersion() < 4) {
       callback.accept(
           new AdminResponse.Failure(
@@ -145,6 +149,26 @@ public final class AdminClient implements TopicService {
     } else {
       forwardRequest(request, callback);
     }
+  }
+
+  /** Makes this node answer {@link AdminRequest.ListBusiestClients} from {@code source}. */
+  public void serveClientSurveys(ClientSurvey.Source source) {
+    ClientSurvey.serveEndpoint(messenger, source);
+  }
+
+  @Override
+  public void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
+    execute(
+        new AdminRequest.ChangeAccess(new AccessChange.SetQuotas(changes)),
+        response ->
+            callback.accept(
+                response instanceof AdminResponse.Failure(var kind, String message)
+                    ? new QuotaResult(
+                        kind == AdminResponse.FailureKind.REFUSED
+                            ? QuotaResult.Outcome.REFUSED
+                            : QuotaResult.Outcome.UNAVAILABLE,
+                        message)
+                    : new QuotaResult(QuotaResult.Outcome.APPLIED, "")));
   }
 
   @Override
@@ -204,6 +228,8 @@ public final class AdminClient implements TopicService {
 
   private static boolean needsFormatVersion4(AdminRequest request) {
     return request instanceof AdminRequest.GetMaintenanceProgress
+        || request instanceof AdminRequest.ListQuotas
+        || request instanceof AdminRequest.ChangeAccess(AccessChange.SetQuotas _)
         || request instanceof AdminRequest.ChangeAccess(AccessChange.RevokeCertificates _);
   }
 
@@ -267,6 +293,7 @@ public final class AdminClient implements TopicService {
           AdminRequest.GetRecovery _,
           AdminRequest.GetMaintenanceProgress _,
           AdminRequest.ListSettings _,
+          AdminRequest.ListQuotas _,
           AdminRequest.ListUsers _ ->
           true;
       default -> false;

@@ -65,6 +65,7 @@ public record ClientLimits(
             connections.maxPendingRequestCount(),
             selectLimit(maxConnectionBufferBytes, connections.maxPendingBytes()),
             connections.budgetBytes(),
+            connections.minAppendWindowBytes(),
             connections.stallTimeout()),
         new ApiLimits(
             api.maxControlRequestBytes(),

@@ -4,6 +4,8 @@ import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.quota.ClientRanking;
+import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ForwardingStatus;
 import io.flotilla.kafka.batch.BackgroundRecordParser;
@@ -12,6 +14,7 @@ import io.flotilla.kafka.network.BurstPacer;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
 import io.flotilla.kafka.network.SharedBudgets;
+import io.flotilla.kafka.quota.QuotaTable;
 import io.flotilla.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -26,11 +29,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +56,8 @@ public final class KafkaServer implements AutoCloseable {
   private final ExecutorService validationExecutor;
   private final ConnectionAcceptor acceptor;
   private final Channel listener;
-  private final ForwardingStatus forwardingStatus;
+  private final Backend backend;
+  private final List<ConnectionGroup> groups;
 
   private KafkaServer(
       EventLoopGroup handshakeLoops,
@@ -58,13 +65,15 @@ public final class KafkaServer implements AutoCloseable {
       ExecutorService validationExecutor,
       ConnectionAcceptor acceptor,
       Channel listener,
-      ForwardingStatus forwardingStatus) {
+      Backend backend,
+      List<ConnectionGroup> groups) {
     this.handshakeLoops = handshakeLoops;
     this.eventLoops = eventLoops;
     this.validationExecutor = validationExecutor;
     this.acceptor = acceptor;
     this.listener = listener;
-    this.forwardingStatus = forwardingStatus;
+    this.backend = backend;
+    this.groups = groups;
   }
 
   /**
@@ -121,16 +130,19 @@ public final class KafkaServer implements AutoCloseable {
             backend, options.apiLimits(), eventLoops.next(), validationExecutor, recordParser);
     var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
+    var quotaTable = new QuotaTable(backend::listQuotas);
+    List<ConnectionGroup> groups = new ArrayList<>();
     for (EventExecutor eventLoop : eventLoops) {
-      acceptor.addServingGroup(
+      groups.add(
           new ConnectionGroup(
               eventLoop,
               nodeThread,
               pacer,
               options.connectionLimits(),
               sharedBudgets,
-              options.eventLoopCount()),
-          handlers.createProcessorFactory());
+              quotaTable,
+              options.eventLoopCount()));
+      acceptor.addServingGroup(groups.getLast(), handlers.createProcessorFactory());
     }
     if (tls != null) {
       for (EventExecutor eventLoop : handshakeLoops) {
@@ -141,6 +153,7 @@ public final class KafkaServer implements AutoCloseable {
                 pacer,
                 options.connectionLimits(),
                 sharedBudgets,
+                quotaTable,
                 HANDSHAKE_BUDGET_DIVISOR * options.handshakeThreadCount()),
             handlers.createProcessorFactory());
       }
@@ -157,7 +170,8 @@ public final class KafkaServer implements AutoCloseable {
             validationExecutor,
             acceptor,
             binding.channel(),
-            backend.forwardingStatus());
+            backend,
+            groups);
     if (!binding.isSuccess()) {
       server.close();
       throw new IOException(
@@ -188,12 +202,25 @@ public final class KafkaServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /** Passes the busiest clients to {@code callback} on the node thread, unless the server stops. */
+  public void rankClients(ClientRanking ranking, Consumer<List<ClientUsage>> callback) {
+    List<CompletableFuture<List<ClientUsage>>> futures =
+        groups.stream().map(ConnectionGroup::listUsage).toList();
+    var _ =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+            .thenApplyAsync(
+                _ ->
+                    ranking.rankClients(futures.stream().flatMap(future -> future.join().stream())),
+                validationExecutor)
+            .thenAcceptAsync(callback, backend.nodeThread());
+  }
+
   /** Closes all connections and stops the threads. Call it before the node thread stops. */
   @Override
   public void close() {
     if (listener.isActive()) {
       listener.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      forwardingStatus.recordStop();
+      backend.forwardingStatus().recordStop();
       acceptor.drainConnections();
     }
     // In this order, no connection moves to a loop that has stopped.

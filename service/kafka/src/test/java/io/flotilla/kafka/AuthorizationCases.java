@@ -13,6 +13,7 @@ import io.flotilla.kafka.protocol.Api;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -82,7 +84,7 @@ final class AuthorizationCases {
       case FIND_COORDINATOR, LIST_GROUPS, DESCRIBE_GROUPS -> List.of(grantGroup(DESCRIBE));
       case DELETE_GROUPS, OFFSET_DELETE -> List.of(grantGroup(MANAGE));
       // No grant suffices, but only the operator role.
-      case BACKUP -> List.of();
+      case BACKUP, DESCRIBE_CLIENT_QUOTAS, ALTER_CLIENT_QUOTAS -> List.of();
       // These name no topic and no group.
       case INIT_PRODUCER_ID, DESCRIBE_CLUSTER, API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
           List.of();
@@ -152,6 +154,20 @@ final class AuthorizationCases {
                       new DescribeConfigsResource()
                           .setResourceType(TOPIC_RESOURCE)
                           .setResourceName(TOPIC)));
+      case DESCRIBE_CLIENT_QUOTAS -> new DescribeClientQuotasRequestData();
+      case ALTER_CLIENT_QUOTAS -> {
+        var entry = new AlterClientQuotasRequestData.EntryData();
+        entry
+            .entity()
+            .add(
+                new AlterClientQuotasRequestData.EntityData()
+                    .setEntityType("user")
+                    .setEntityName("bob"));
+        entry
+            .ops()
+            .add(new AlterClientQuotasRequestData.OpData().setKey("request_rate").setValue(1));
+        yield new AlterClientQuotasRequestData().setEntries(List.of(entry));
+      }
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
       case CREATE_TOPICS -> {
         var body = new CreateTopicsRequestData();

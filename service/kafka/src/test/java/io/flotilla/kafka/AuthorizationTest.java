@@ -162,6 +162,20 @@ class AuthorizationTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void quotaApisRequireOperatorRole(Role role) throws IOException {
+    servers.cluster.setAccessPolicy(
+        new AccessPolicy(Map.of("alice", new User("alice", role, List.of(), List.of()))));
+    try (RawClient client = connectClient(/* withCertificate= */ true)) {
+      for (Api api : List.of(Api.ALTER_CLIENT_QUOTAS, Api.DESCRIBE_CLIENT_QUOTAS)) {
+        assertThat(callApi(client, api).matches(DENIAL_PATTERN)).isEqualTo(role != Role.OPERATOR);
+      }
+    }
+    assertThat(servers.cluster.getView().findAccessPolicy().getQuotas())
+        .hasSize(role == Role.OPERATOR ? 1 : 0);
+  }
+
   @Test
   void revocationAppliesToOpenConnectionsAndFetchSessions() throws IOException {
     setGrants(List.of(createGrant("secr*", Permission.WRITE), createGrant("*", Permission.READ)));

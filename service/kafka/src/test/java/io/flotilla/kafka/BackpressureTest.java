@@ -45,6 +45,7 @@ class BackpressureTest {
               MAX_PENDING_REQUEST_COUNT,
               MAX_PENDING_BYTES,
               BUDGET_BYTES,
+              /* minAppendWindowBytes= */ BUDGET_BYTES,
               /* stallTimeout= */ Duration.ofSeconds(1)),
           TestServers.DEFAULT_OPTIONS.apiLimits());
 
@@ -53,10 +54,11 @@ class BackpressureTest {
 
   @ParameterizedTest(name = "clientCount={0} valueBytes={2}")
   @CsvSource({
-    // The limit is the request count, the bytes of the connection, and the budget of the server.
+    // The limit is the request count, the bytes of the connection, and the client's half of the
+    // budget.
     "1, 50, 10, 8, 8",
     "1, 50, 300000, 4, 4",
-    "8, 6, 300000, 7, 15"
+    "8, 6, 300000, 4, 4"
   })
   void appendsWaitInTheSocketAtEachLimit(
       int clientCount, int requestCount, int valueBytes, int minHeldCount, int maxHeldCount)
@@ -125,6 +127,7 @@ class BackpressureTest {
             MAX_PENDING_REQUEST_COUNT,
             MAX_PENDING_BYTES,
             BUDGET_BYTES,
+            /* minAppendWindowBytes= */ BUDGET_BYTES,
             /* stallTimeout= */ Duration.ofHours(1));
     try (var stalledServers = new TestServers(limits, TestServers.DEFAULT_OPTIONS.apiLimits())) {
       Topic backlog = stalledServers.cluster.createTopic("backlog", 2);
@@ -157,6 +160,32 @@ class BackpressureTest {
     assertThat(otherClient.appendBatch("auth", 0, createBatch(10)).baseOffset()).isZero();
     assertThat(otherClient.appendBatch("auth", 0, createBatch(900_000)).baseOffset()).isOne();
     assertThat(stalledClient.readUntilClosed()).isZero();
+  }
+
+  @Test
+  void slowSenderThatExhaustsTheBudgetIsKeptWhileItProgresses() throws Exception {
+    RawClient client = servers.connectClient();
+    byte[] request = client.prepareRequest(createProduce("auth", 0, createBatch(3 * MIB)), 11);
+    for (int start = 0; start < request.length; start += 100_000) {
+      client.sendBytes(
+          Arrays.copyOfRange(request, start, Math.min(request.length, start + 100_000)));
+      Thread.sleep(50);
+    }
+    assertThat(client.receiveAppendResult().errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+  }
+
+  @Test
+  void exhaustedShareOfAppendsDelaysNoOtherClientAndNoOtherApi() throws IOException {
+    cluster.holdAppends = true;
+    for (int i = 0; i < 8; i++) {
+      startClient(createProduce("auth", 0, createBatch(300_000)), 11, 6);
+    }
+    await().during(Duration.ofMillis(300)).until(() -> cluster.getHeldAppendCount() == 4);
+    servers
+        .connectClient()
+        .call(TestRequests.createFetch(topic, 0, 1), 16, FetchResponseData.class);
+    servers.connectClient("other").sendRequest(createProduce("auth", 1, createBatch(10)), 11);
+    await().until(() -> cluster.getHeldAppendCount() == 5);
   }
 
   @Test

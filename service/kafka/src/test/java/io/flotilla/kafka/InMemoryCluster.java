@@ -15,6 +15,8 @@ import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.quota.Quota;
+import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.schema.FormatVersion;
 import java.util.ArrayList;
@@ -169,6 +171,13 @@ final class InMemoryCluster implements TopicService {
           policy = newPolicy;
           publishView();
         });
+  }
+
+  @Override
+  public void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
+    policy = policy.withChangedQuotas(changes);
+    publishView();
+    callback.accept(new QuotaResult(QuotaResult.Outcome.APPLIED, ""));
   }
 
   void setReplicationFactor(int newFactor) {

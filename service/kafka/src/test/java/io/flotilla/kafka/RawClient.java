@@ -31,6 +31,7 @@ final class RawClient implements AutoCloseable {
   private final DataInputStream input;
   private final List<PendingRequest> pendingRequests = new ArrayList<>();
   private int nextCorrelationId;
+  String clientId = "test";
 
   RawClient(int port) throws IOException {
     this(port, new Socket());
@@ -47,12 +48,17 @@ final class RawClient implements AutoCloseable {
   }
 
   static byte[] encodeRequest(ApiMessage body, int version, int correlationId) {
+    return encodeRequest(body, version, correlationId, "test");
+  }
+
+  private static byte[] encodeRequest(
+      ApiMessage body, int version, int correlationId, String clientId) {
     var header =
         new RequestHeaderData()
             .setRequestApiKey(body.apiKey())
             .setRequestApiVersion((short) version)
             .setCorrelationId(correlationId)
-            .setClientId("test");
+            .setClientId(clientId);
     short headerVersion = ApiKeys.forId(body.apiKey()).requestHeaderVersion((short) version);
     ByteBuffer frame = RequestUtils.serialize(header, headerVersion, body, (short) version);
     return ByteBuffer.allocate(4 + frame.remaining()).putInt(frame.remaining()).put(frame).array();
@@ -63,11 +69,23 @@ final class RawClient implements AutoCloseable {
     int correlationId = nextCorrelationId++;
     pendingRequests.add(
         new PendingRequest(ApiKeys.forId(body.apiKey()), (short) version, correlationId));
-    return encodeRequest(body, version, correlationId);
+    return encodeRequest(body, version, correlationId, clientId);
   }
 
   void sendRequest(ApiMessage body, int version) throws IOException {
     sendBytes(prepareRequest(body, version));
+  }
+
+  /** For bytes that the server may leave unread, or answer by closing the connection. */
+  void sendInBackground(byte[] bytes) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            sendBytes(bytes);
+          } catch (IOException _) {
+            // The next read fails too.
+          }
+        });
   }
 
   void sendBytes(byte[] bytes) throws IOException {

@@ -57,6 +57,7 @@ class RequestMemoryTest {
               /* maxPendingRequestCount= */ 1024,
               /* maxPendingBytes= */ 8 * MIB,
               /* budgetBytes= */ MIB / 2,
+              /* minAppendWindowBytes= */ MIB,
               /* stallTimeout= */ Duration.ofMinutes(10)),
           new ApiLimits(
               MIB, MIB, MIB, /* maxSessionPartitionCount= */ PARTITION_COUNT, Duration.ZERO));

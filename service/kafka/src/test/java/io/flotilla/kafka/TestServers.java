@@ -79,6 +79,12 @@ final class TestServers implements AutoCloseable {
     return clients.getLast();
   }
 
+  RawClient connectClient(String clientId) throws IOException {
+    RawClient client = connectClient();
+    client.clientId = clientId;
+    return client;
+  }
+
   Map<String, Object> createClientConfig(Map<String, Object> overrides) {
     Map<String, Object> config = new HashMap<>(overrides);
     config.put("bootstrap.servers", "127.0.0.1:" + getPort(1));

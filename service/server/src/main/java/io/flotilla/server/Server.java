@@ -147,7 +147,8 @@ public final class Server implements AutoCloseable {
     if (tls != null) {
       tls.setPolicySource(() -> node.getClusterView().findAccessPolicy());
     }
-    components.add(startKafkaServer(tls, nodeThread, node));
+    KafkaServer kafkaServer = addComponent(startKafkaServer(tls, nodeThread, node));
+    nodeThread.execute(() -> node.getAdminClient().serveClientSurveys(kafkaServer::rankClients));
     components.add(
         AdminServer.start(
             getListenAddress(options.adminPort()), new AdminBackend(tls, nodeThread, node)));

@@ -5,6 +5,7 @@ import io.flotilla.bench.DurationConverter;
 import io.flotilla.bench.VerifyCommand;
 import io.flotilla.cli.admin.AclCommand;
 import io.flotilla.cli.admin.BackupCommand;
+import io.flotilla.cli.admin.ClientCommand;
 import io.flotilla.cli.admin.ConfigCommand;
 import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
@@ -12,6 +13,7 @@ import io.flotilla.cli.admin.MoveCommand;
 import io.flotilla.cli.admin.NodeCommand;
 import io.flotilla.cli.admin.OperationCommand;
 import io.flotilla.cli.admin.PartitionCommand;
+import io.flotilla.cli.admin.QuotaCommand;
 import io.flotilla.cli.admin.RebalanceCommand;
 import io.flotilla.cli.admin.ResizeCommand;
 import io.flotilla.cli.admin.RestoreCommand;
@@ -67,6 +69,8 @@ public final class Main {
           NodeCommand.class,
           OperationCommand.class,
           PartitionCommand.class,
+          ClientCommand.class,
+          QuotaCommand.class,
           GroupCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.quota.Quota;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Revocations;
@@ -8,7 +9,7 @@ import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 
-/** A change to one user, or to the revoked certificates. */
+/** A change to one user, to the revoked certificates, or to quotas. */
 public sealed interface AccessChange {
   String user();
 
@@ -43,4 +44,15 @@ public sealed interface AccessChange {
 
   @Tag(0xc24f289b)
   record RemoveGrants(String user, List<Grant> grants) implements AccessChange {}
+
+  /** Replaces the quotas with the same entity and key. */
+  @Tag(5720)
+  @Since(4)
+  record SetQuotas(List<Quota> quotas) implements AccessChange {
+    /** Returns a name that no user has. */
+    @Override
+    public String user() {
+      return "";
+    }
+  }
 }

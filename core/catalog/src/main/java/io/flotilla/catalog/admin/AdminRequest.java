@@ -1,6 +1,7 @@
 package io.flotilla.catalog.admin;
 
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.quota.ClientRanking;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
@@ -218,6 +219,19 @@ public sealed interface AdminRequest {
   /** Answered with {@link AdminResponse.AccessChanged}. */
   @Tag(0xe49d8554)
   record ChangeAccess(AccessChange change) implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.QuotaList}. */
+  @Tag(5721)
+  @Since(4)
+  record ListQuotas() implements AdminRequest {}
+
+  /** Answered with {@link AdminResponse.ClientList}, by the node that receives it. */
+  @Tag(5722)
+  @Since(4)
+  record ListBusiestClients(List<ClientRanking.Field> by, ClientRanking.Order sort, int limit)
+      implements AdminRequest {
+    public static final int MAX_LIMIT = 1000;
+  }
 
   /** A change to an unfinished operation. */
   enum Action {

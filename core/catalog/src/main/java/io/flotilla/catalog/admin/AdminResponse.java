@@ -1,5 +1,7 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.quota.ClientUsage;
+import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
@@ -426,5 +428,16 @@ public sealed interface AdminResponse {
       @Nullable Long handoffMs,
       long durationMs,
       long submittedAtMs)
+      implements AdminResponse {}
+
+  /** All quotas, in the order of their creation. */
+  @Tag(5723)
+  @Since(4)
+  record QuotaList(List<Quota> quotas) implements AdminResponse {}
+
+  /** The busiest clients of the nodes, apart from {@code missingNodes}, which did not answer. */
+  @Tag(5724)
+  @Since(4)
+  record ClientList(List<ClientUsage> clients, List<Integer> missingNodes)
       implements AdminResponse {}
 }

@@ -263,6 +263,9 @@ public final class Controller {
         case AdminRequest.ListUsers _ ->
             callback.handleResponse(
                 AdminResponse.UserList.create(context.state().getAccessPolicy()));
+        case AdminRequest.ListQuotas _ ->
+            callback.handleResponse(
+                new AdminResponse.QuotaList(context.state().getAccessPolicy().getQuotas()));
         case AdminRequest.ChangeAccess access ->
             AccessRequests.changeAccess(requestContext, access.change(), callback);
         case AdminRequest.ListOperations _ ->
@@ -273,6 +276,7 @@ public final class Controller {
             operationRequests.controlOperation(control, requestContext.steps(), callback);
         case AdminRequest.Init _,
             AdminRequest.ScrubNode _,
+            AdminRequest.ListBusiestClients _,
             AdminRequest.ConfirmDisks _,
             AdminRequest.FinishUpgrade _,
             AdminRequest.CreateTopics _,

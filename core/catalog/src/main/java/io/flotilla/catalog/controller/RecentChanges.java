@@ -4,6 +4,7 @@ import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
+import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +107,13 @@ public final class RecentChanges {
                           formatTopic(topic.name()), topic.topicId().getMostSignificantBits()));
       case CatalogCommand.ChangeTopics c ->
           c.changes().forEach(change -> values.put(formatTopic(change.name()), change));
+      case CatalogCommand.ChangeAccess c
+          when c.change() instanceof AccessChange.SetQuotas(List<Quota> quotas) ->
+          quotas.forEach(
+              quota ->
+                  values.put(
+                      "the quota %s of %s".formatted(quota.key().getKey(), quota.entity()),
+                      quota.value()));
       case CatalogCommand.ChangeAccess c ->
           values.put("user '" + c.change().user() + "'", getAccessValue(c));
       case CatalogCommand.SetSetting c -> values.put("the setting " + c.setting().getKey(), c);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.catalog.admin.AccessChange;
+import io.flotilla.common.quota.Quota;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
@@ -50,6 +51,9 @@ public final class AccessRules {
     if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
       return findRevocationError(policy, added);
     }
+    if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
+      return findQuotaError(policy, quotas);
+    }
     if (!USER_NAME.matcher(change.user()).matches()) {
       return "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
           .formatted(change.user());
@@ -64,7 +68,10 @@ public final class AccessRules {
       case AccessChange.SetPassword set -> findVerifierError(set.verifiers());
       case AccessChange.AddGrants add -> findGrantError(policy, add.grants());
       case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
-      case AccessChange.SetRole _, AccessChange.DeleteUser _, AccessChange.RevokeCertificates _ ->
+      case AccessChange.SetRole _,
+          AccessChange.DeleteUser _,
+          AccessChange.RevokeCertificates _,
+          AccessChange.SetQuotas _ ->
           null;
     };
   }
@@ -96,6 +103,9 @@ public final class AccessRules {
     if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
       return policy.getRevocations().addAll(added).equals(policy.getRevocations());
     }
+    if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
+      return policy.withChangedQuotas(quotas).getQuotas().equals(policy.getQuotas());
+    }
     User user = policy.findUser(change.user());
     if (user == null) {
       return change instanceof AccessChange.DeleteUser;
@@ -112,6 +122,9 @@ public final class AccessRules {
     }
     if (change instanceof AccessChange.RevokeCertificates(Revocations added)) {
       return policy.withAddedRevocations(added);
+    }
+    if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
+      return policy.withChangedQuotas(quotas);
     }
     AccessPolicy changed = applyUncheckedChanges(policy, List.of(change));
     return change instanceof AccessChange.DeleteUser && atMillis != 0
@@ -142,7 +155,8 @@ public final class AccessRules {
   /** Returns null for a deletion. */
   private static @Nullable User changeUser(User user, AccessChange change) {
     return switch (change) {
-      case AccessChange.CreateUser _, AccessChange.RevokeCertificates _ -> user;
+      case AccessChange.CreateUser _, AccessChange.RevokeCertificates _, AccessChange.SetQuotas _ ->
+          user;
       case AccessChange.DeleteUser _ -> null;
       case AccessChange.SetRole set ->
           new User(user.name(), set.role(), user.verifiers(), user.grants());
@@ -199,6 +213,18 @@ public final class AccessRules {
                 && all.deletedAtMsByUser().size() > MAX_DELETED_USER_COUNT + MAX_USER_COUNT)
         ? "The cluster would exceed maxSerialNumberCount=%d or maxDeletedUserCount=%d; replace the authority instead"
             .formatted(MAX_SERIAL_NUMBER_COUNT, MAX_DELETED_USER_COUNT)
+        : null;
+  }
+
+  private static @Nullable String findQuotaError(AccessPolicy policy, List<Quota> changes) {
+    for (Quota change : changes) {
+      if (change.findError() != null) {
+        return change.findError();
+      }
+    }
+    return policy.withChangedQuotas(changes).getQuotas().size() > Quota.MAX_COUNT
+        ? "The cluster would exceed maxQuotaCount=%d; replace names by '*'"
+            .formatted(Quota.MAX_COUNT)
         : null;
   }
 

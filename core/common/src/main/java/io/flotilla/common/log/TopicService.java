@@ -1,5 +1,7 @@
 package io.flotilla.common.log;
 
+import io.flotilla.common.quota.Quota;
+import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.schema.Tag;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +9,10 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Topic administration for the client protocol. Called, and calling back, on the node thread. */
+/**
+ * The administration of topics and quotas for the client protocol. Called, and calling back, on the
+ * node thread.
+ */
 public interface TopicService {
   /** The outcome for one topic. */
   enum Outcome {
@@ -75,4 +80,9 @@ public interface TopicService {
    * @param maxIndexesByName the highest partition index that the caller needs of each topic
    */
   void resolveNames(Map<String, Integer> maxIndexesByName, Consumer<ResolvedTopics> callback);
+
+  /** Completes when every reachable node has {@code changes}. */
+  default void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
+    callback.accept(new QuotaResult(QuotaResult.Outcome.REFUSED, "This server stores no quotas"));
+  }
 }

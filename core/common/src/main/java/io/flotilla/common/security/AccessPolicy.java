@@ -1,14 +1,16 @@
 package io.flotilla.common.security;
 
+import io.flotilla.common.quota.Quota;
 import io.flotilla.schema.Since;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All users of a cluster, ordered by name, and its {@link Revocations}. Immutable.
+ * All users of a cluster, ordered by name, its {@link Revocations} and its quotas. Immutable.
  *
  * @param decoyKey the key of the salts of unknown users, unless the founding record has a secret
  *     one
@@ -16,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 public record AccessPolicy(
     Map<String, User> usersByName,
     @Since(4) @Nullable Revocations revocations,
-    @Since(4) @Nullable UUID decoyKey) {
+    @Since(4) @Nullable UUID decoyKey,
+    @Since(4) @Nullable List<Quota> quotas) {
   public static final AccessPolicy EMPTY = new AccessPolicy(Map.of());
 
   public AccessPolicy(Map<String, User> usersByName) {
-    this(usersByName, null, null);
+    this(usersByName, null, null, null);
   }
 
   public Revocations getRevocations() {
@@ -28,24 +31,34 @@ public record AccessPolicy(
   }
 
   public AccessPolicy withUsers(Map<String, User> users) {
-    return new AccessPolicy(Collections.unmodifiableMap(users), revocations, decoyKey);
+    return new AccessPolicy(Collections.unmodifiableMap(users), revocations, decoyKey, quotas);
   }
 
   public AccessPolicy withAddedRevocations(Revocations added) {
-    return new AccessPolicy(usersByName, getRevocations().addAll(added), decoyKey);
+    return new AccessPolicy(usersByName, getRevocations().addAll(added), decoyKey, quotas);
   }
 
   public AccessPolicy withDecoyKey(UUID key) {
-    return new AccessPolicy(usersByName, revocations, key);
+    return new AccessPolicy(usersByName, revocations, key, quotas);
+  }
+
+  public List<Quota> getQuotas() {
+    return quotas == null ? List.of() : quotas;
+  }
+
+  public AccessPolicy withChangedQuotas(List<Quota> changes) {
+    List<Quota> changed = Quota.applyChanges(getQuotas(), changes);
+    return new AccessPolicy(usersByName, revocations, decoyKey, changed.isEmpty() ? null : changed);
   }
 
   public @Nullable User findUser(String name) {
     return usersByName.get(name);
   }
 
-  /** Returns the number of users plus that of their grants. */
+  /** Returns the number of users plus those of their grants and of the quotas. */
   public int countElements() {
-    return usersByName.values().stream().mapToInt(user -> 1 + user.grants().size()).sum();
+    return usersByName.values().stream().mapToInt(user -> 1 + user.grants().size()).sum()
+        + getQuotas().size();
   }
 
   /** Returns an equal policy that shares the unchanged users with {@code previous}. */

@@ -5,7 +5,10 @@ import io.flotilla.common.consumer.OffsetService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.quota.Quota;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.kafka.protocol.InvalidRequestException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,5 +43,10 @@ public record Backend(
 
   public ClusterView getView() {
     return clusterViews.get();
+  }
+
+  public List<Quota> listQuotas() {
+    AccessPolicy policy = getView().findAccessPolicy();
+    return policy == null ? List.of() : policy.getQuotas();
   }
 }

@@ -1,7 +1,5 @@
 package io.flotilla.kafka.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
@@ -10,6 +8,7 @@ import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.ElementLimits;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.flotilla.kafka.protocol.OffsetCommitV1;
+import io.flotilla.kafka.protocol.RequestPrefix;
 import io.flotilla.kafka.protocol.WireReader;
 import io.flotilla.kafka.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public record Request(
     ClientSession client, Api api, short version, int correlationId, ByteBuf frame) {
   private static final int MAX_RESPONSE_HEADER_BYTES = 9;
-
-  private static final int MAX_STORED_CLIENT_ID_BYTES = 255;
 
   public Connection getConnection() {
     return client.connection;
@@ -60,16 +57,7 @@ public record Request(
 
   /** Reads the header field without consuming it. The parser refuses an invalid length later. */
   public String getClientId() {
-    int availableBytes = frame.readableBytes() - Short.BYTES;
-    if (availableBytes < 0) {
-      return "";
-    }
-    int length =
-        Math.clamp(
-            frame.getShort(frame.readerIndex()),
-            0,
-            Math.min(availableBytes, MAX_STORED_CLIENT_ID_BYTES));
-    return frame.toString(frame.readerIndex() + Short.BYTES, length, UTF_8);
+    return RequestPrefix.getClientId(frame, frame.readerIndex());
   }
 
   /** See {@link Authorizer#isOperatorCallAllowed}. */
@@ -180,7 +168,12 @@ public record Request(
     try {
       int framePosition =
           WireWriter.startFrame(output, correlationId, api.hasFlexibleResponseHeader(version));
+      int bodyPosition = output.writerIndex();
       bodyWriter.accept(output);
+      int throttleMillis = connection.getAccount().recordResponse(api, output.readableBytes());
+      if (throttleMillis > 0 && api.startsWithThrottleTime(getBodyVersion())) {
+        output.setInt(bodyPosition, throttleMillis);
+      }
       WireWriter.finishFrame(output, framePosition);
       connection.sendResponse(output.retain(), client.memory.finishRequest());
     } finally {

@@ -28,6 +28,9 @@ public final class RequestMemory {
   /** The same for the requests whose elements have 4 bytes. */
   private static final int DENSE_EXPANSION_FACTOR = 128;
 
+  /** A larger read request names about 1,000 partitions, and is paced. */
+  private static final int MAX_UNPACED_REQUEST_BYTES = 32 * 1024;
+
   private final Connection connection;
   private final List<Reservation> reservations = new ArrayList<>();
   private @Nullable Reservation responseReservation;
@@ -45,7 +48,13 @@ public final class RequestMemory {
       return false;
     }
     connection.suspendProcessing();
-    reserveBytes(selectRequestBudget(api), heapBytes, _ -> connection.resumeProcessing());
+    Runnable start = connection::resumeAtOnce;
+    reserveBytes(
+        selectRequestBudget(api),
+        heapBytes,
+        requestBytes <= MAX_UNPACED_REQUEST_BYTES || api == Api.BACKUP
+            ? _ -> start.run()
+            : _ -> connection.getSharedBudgets().pacer().runInTurn(connection, start));
     return true;
   }
 
@@ -76,6 +85,7 @@ public final class RequestMemory {
           CREATE_PARTITIONS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS,
+          ALTER_CLIENT_QUOTAS,
           DESCRIBE_CONFIGS ->
           budgets.catalogRequests();
       default -> budgets.otherRequests();
@@ -86,6 +96,7 @@ public final class RequestMemory {
   public void reserveBytes(SharedBudget budget, long sizeBytes, Consumer<Reservation> step) {
     reservations.add(
         budget.reserveBytes(
+            connection.getAccount().getIdentity(),
             sizeBytes,
             reservation ->
                 connection.submitFromOtherThread(
@@ -107,7 +118,7 @@ public final class RequestMemory {
         sizeBytes,
         reservation -> {
           responseReservation = reservation;
-          step.run();
+          connection.runInTurn(step);
         });
   }
 

@@ -216,6 +216,7 @@ public final class Authenticator {
           new UserAuthorizer(
               user, channel, monitor.authorizationCache, this::closeIfPolicyIsOutdated);
       client.authorizer = authorizer;
+      connection.setUser(user.name());
       if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
         channel.pipeline().remove(UnauthenticatedLimits.class);
       }

@@ -8,6 +8,7 @@ import io.flotilla.kafka.admin.CreateTopicsHandler;
 import io.flotilla.kafka.admin.DeleteTopicsHandler;
 import io.flotilla.kafka.admin.DescribeConfigsHandler;
 import io.flotilla.kafka.admin.DescribeLogDirsHandler;
+import io.flotilla.kafka.admin.QuotaHandlers;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.api.Backend;
@@ -92,7 +93,7 @@ public final class ApiHandlers {
               sessionPartitionPermits,
               waitingPartitionPermits,
               resultGate,
-              new FetchState(connection.getResponseBudget(), limits.maxFetchBytes()));
+              new FetchState(connection::getResponseBudget, limits.maxFetchBytes()));
       return new RequestDispatcher(
           client,
           handlers,
@@ -142,6 +143,8 @@ public final class ApiHandlers {
       case CREATE_TOPICS -> new CreateTopicsHandler(backend);
       case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend, topicResolver);
+      case DESCRIBE_CLIENT_QUOTAS -> new QuotaHandlers(backend)::describeQuotas;
+      case ALTER_CLIENT_QUOTAS -> new QuotaHandlers(backend)::alterQuotas;
       case BACKUP -> new BackupHandler(backend, validationExecutor);
       case DESCRIBE_CLUSTER -> new DescribeClusterHandler(backend);
     };

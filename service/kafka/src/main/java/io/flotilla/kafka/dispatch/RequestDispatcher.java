@@ -9,6 +9,7 @@ import io.flotilla.kafka.network.RequestProcessor;
 import io.flotilla.kafka.produce.ProduceHandler;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.flotilla.kafka.protocol.RequestPrefix;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import java.util.Objects;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * answered, so a client has at most one response of unknown size outstanding.
  */
 final class RequestDispatcher implements RequestProcessor {
-  /** The API key, the version and the correlation ID. */
-  private static final int HEADER_PREFIX_BYTES = 8;
 
   final ClientSession client;
   private final Map<Api, ApiHandler> sharedHandlers;
@@ -66,7 +65,7 @@ final class RequestDispatcher implements RequestProcessor {
       return;
     }
     int requestBytes = frame.readableBytes();
-    if (requestBytes < HEADER_PREFIX_BYTES) {
+    if (requestBytes < RequestPrefix.FIXED_BYTES) {
       throw new InvalidRequestException(
           "requestBytes=%d is less than a request header".formatted(requestBytes));
     }

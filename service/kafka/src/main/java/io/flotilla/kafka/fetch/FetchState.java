@@ -2,6 +2,7 @@ package io.flotilla.kafka.fetch;
 
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.MemoryBudget;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,17 @@ public final class FetchState {
   /** Whether the latest poll has read so little that its result needed no response budget. */
   boolean readingTail;
 
-  private final MemoryBudget responseBudget;
+  private final Supplier<MemoryBudget> responseBudgets;
   private final int maxFetchBytes;
   private @Nullable FetchSession session;
   private int allowanceBytes = MIN_ALLOWANCE_BYTES;
+  private MemoryBudget responseBudget;
   private long reservedBytes;
   private boolean longPolling;
 
-  public FetchState(MemoryBudget responseBudget, int maxFetchBytes) {
-    this.responseBudget = responseBudget;
+  public FetchState(Supplier<MemoryBudget> responseBudgets, int maxFetchBytes) {
+    this.responseBudgets = responseBudgets;
+    responseBudget = responseBudgets.get();
     this.maxFetchBytes = maxFetchBytes;
   }
 
@@ -60,6 +63,7 @@ public final class FetchState {
   /** Reserves memory for a poll, and returns its byte limit. */
   int startPoll(int requestedBytes, int maxWaitMillis) {
     longPolling = maxWaitMillis > 0;
+    responseBudget = responseBudgets.get();
     int desiredBytes = Math.clamp(requestedBytes, 0, Math.min(allowanceBytes, maxFetchBytes));
     // Half of what is left at most, so that waiting polls alone never exhaust the budget.
     reservedBytes =

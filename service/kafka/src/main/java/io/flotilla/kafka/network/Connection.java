@@ -1,8 +1,10 @@
 package io.flotilla.kafka.network;
 
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.quota.ClientIdentity;
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.flotilla.kafka.quota.ClientQuotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +13,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +36,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ChannelSender.RecentAcknowledgment recentAcknowledgment =
       new ChannelSender.RecentAcknowledgment();
   private final Runnable serviceTask = this::service;
+  private final Runnable flushAndProcessTask = this::flushAndProcess;
+  private final Runnable processTask = this::processRequests;
+
+  private final AppendAdmission appendAdmission;
+  private ClientAccount account;
+  private String user = ClientIdentity.ANONYMOUS;
+
+  /** Null before the first request. */
+  private @Nullable String clientId;
 
   /** Null on a serving loop. */
   private final @Nullable ConnectionHandover handover;
@@ -63,13 +75,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.handover = handover;
     this.channel = channel;
     this.group = group;
+    account = group.unidentifiedAccount;
     input =
         new FrameBuffer(
-            channel.alloc(),
-            group.incompleteRequestBudget,
-            group.controlFrameBudget,
-            group.limits.maxRequestBytes());
-    responses = new ResponseQueue(channel, group.responseBudget, this::scheduleService);
+            channel.alloc(), account.incompleteRequestBudget, group.limits.maxRequestBytes());
+    responses = new ResponseQueue(channel, account.responseBudget, this::scheduleService);
+    appendAdmission = new AppendAdmission(this, group, input, serviceTask);
     processor = processorFactory.createProcessor(this, predecessor);
   }
 
@@ -77,9 +88,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void addPipelinedResponse(PipelinedResponse response, int requestBytes) {
     response.requestBytes = requestBytes;
 
-    group.appendBudget.charge(requestBytes);
+    response.budget = account.appendBudget;
+    response.ticket =
+        group.appendWindow.startRequest(
+            requestBytes, account.appendBudget.getUsedBytes() == 0, response.arrivalNanos);
+    account.appendBudget.charge(requestBytes);
     responses.addPipelined(response);
-    long nowNanos = System.nanoTime();
+    long nowNanos = response.arrivalNanos;
     group.pacingPolicy.recordRequest(nowNanos, nowNanos - lastProduceNanos);
     lastProduceNanos = nowNanos;
   }
@@ -93,8 +108,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void completePipelinedResponse(PipelinedResponse response) {
     response.complete = true;
 
-    group.appendBudget.release(response.requestBytes);
+    MemoryBudget budget = Objects.requireNonNull(response.budget);
+    budget.release(response.requestBytes);
+    AppendWindow.Ticket ticket = Objects.requireNonNull(response.ticket);
+    group.appendWindow.finishRequest(ticket, budget.getUsedBytes() == 0);
+    if (response.hasSucceeded()) {
+      group.appendWindow.recordSuccess(ticket, System.nanoTime());
+    }
     scheduleService();
+    group.scheduleAppendTurns();
   }
 
   /** Sends {@code frame} after all earlier responses, and takes ownership of it. */
@@ -128,7 +150,28 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   public MemoryBudget getResponseBudget() {
-    return group.responseBudget;
+    return account.responseBudget;
+  }
+
+  public ClientAccount getAccount() {
+    return account;
+  }
+
+  /** Charges later requests to the authenticated {@code userName}. */
+  public void setUser(String userName) {
+    if (!user.equals(userName)) {
+      user = userName;
+      if (clientId != null && !closed) {
+        group.accounts.removeConnection(account);
+        openAccount(clientId);
+      }
+    }
+  }
+
+  private void openAccount(String id) {
+    clientId = id;
+    account = group.accounts.addConnection(new ClientIdentity(user, id, getRemoteHost()));
+    responses.replaceBudget(account.responseBudget);
   }
 
   /** Processes no later request until the matching {@link #resumeProcessing}. */
@@ -141,9 +184,29 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     scheduleService();
   }
 
+  /** As {@link #resumeProcessing}, and starts the next request before it returns. */
+  public void resumeAtOnce() {
+    suspensionCount--;
+    service();
+  }
+
+  /** Runs {@code task} as {@link #runGuarded} does, in the client's present or next turn. */
+  public void runInTurn(Runnable task) {
+    Runnable guardedTask =
+        () -> {
+          if (!closed) {
+            runGuarded(task);
+          }
+        };
+    if (account.tryUseTurn(guardedTask)) {
+      guardedTask.run();
+    }
+  }
+
   /** Runs {@code task} on the node thread, after the earlier tasks of this connection. */
   public void submitToNodeThread(Runnable task) {
-    group.toNodeThread.execute(task);
+    ClientQuotas quotas = account.getQuotas();
+    group.toNodeThread.execute(quotas.isLimitingTime() ? () -> quotas.runMeasured(task) : task);
   }
 
   /** Called on the node thread. Runs {@code task} on the event loop; it must not throw. */
@@ -159,7 +222,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Runs {@code task}. A failure closes this connection and does not affect the others. */
   public void runGuarded(Runnable task) {
     try {
-      task.run();
+      account.runTask(task);
     } catch (RuntimeException | OutOfMemoryError e) {
       closeAfterFailure(e);
     }
@@ -240,7 +303,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       inputArrivalNanos = group.stalls.getEarliestArrivalNanos();
     }
     input.addBytes((ByteBuf) message);
-    processRequests();
+    runGuarded(processTask);
   }
 
   @Override
@@ -257,6 +320,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     group.removeConnection(this);
     input.release();
     responses.release();
+    appendAdmission.endRequest();
+    if (clientId != null) {
+      account.removeWaiter(serviceTask);
+      group.accounts.removeConnection(account);
+    }
     processor.close();
   }
 
@@ -294,20 +362,27 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void service() {
-    if (closed) {
-      return;
+    if (!closed) {
+      runGuarded(flushAndProcessTask);
     }
-    try {
-      responses.flush();
-      processRequests();
-      // After the end of its input, a connection stays open only to finish its requests.
-      if ((inputShutDown && (isIdle() || processor.isLongPolling()))
-          || (closing && responses.getEntryCount() == 0 && !responses.isBlocked())) {
-        close();
-      }
-    } catch (RuntimeException | OutOfMemoryError e) {
-      closeAfterFailure(e);
+  }
+
+  private void flushAndProcess() {
+    responses.flush();
+    processRequests();
+    // After the end of its input, a connection stays open only to finish its requests.
+    if ((inputShutDown && (isIdle() || processor.isLongPolling() || isAbandoned()))
+        || (closing && responses.getEntryCount() == 0 && !responses.isBlocked())) {
+      close();
     }
+  }
+
+  /** Returns whether only requests remain that an overload delays, and that need a response. */
+  private boolean isAbandoned() {
+    return responses.getEntryCount() == 0
+        && !responses.isBlocked()
+        && (memoryRequested
+            || (appendAdmission.isWaiting() && input.findProduceTimeoutMillis() > 0));
   }
 
   void startDrain(DuplexChannel duplexChannel) {
@@ -330,7 +405,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void processRequests() {
     while (!closed && !isHandoverDue() && input.hasCompleteFrame() && tryAdmitFrame()) {
       requestArrivalNanos = inputArrivalNanos;
+      account.recordRequest(input.findApi(), input.getFrameLength());
       processor.processRequest(input.readFrame());
+      appendAdmission.endRequest();
     }
     input.discardReadFrames();
     if (handover != null && isHandoverDue() && !closed && !hasPendingWork()) {
@@ -338,7 +415,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       handover.moveConnection(this);
     }
     if (!closed && !inputShutDown) {
-      channel.config().setAutoRead(input.isEmpty() || tryAdmitInput());
+      channel.config().setAutoRead(input.isSmall() || tryAdmitInput());
     }
   }
 
@@ -360,21 +437,32 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (suspensionCount > 0
         || responses.getEntryCount() >= group.limits.maxPendingRequestCount()
         || responses.getPendingBytes() >= group.limits.maxPendingBytes()
-        || (responses.getUnwrittenBytes() > 0 && group.responseBudget.isExhausted())) {
+        || (responses.getUnwrittenBytes() > 0 && account.responseBudget.isExhausted())) {
       return false;
     }
-    if (group.appendBudget.isExhausted()) {
-      group.appendBudget.addWaiter(serviceTask);
+    if (clientId == null) {
+      openAccount(input.getClientId());
+    }
+    Api api = input.findApi();
+    // The user is not known yet, and a client gives a handshake little time.
+    if (api != null && !api.isHandshake() && !account.tryPassQuotas(api, serviceTask)) {
       return false;
     }
-    return true;
+    if (api != Api.PRODUCE) {
+      return account.tryUseTurn(serviceTask);
+    }
+    if (account.appendBudget.isExhausted()) {
+      account.appendBudget.addWaiter(serviceTask);
+      return false;
+    }
+    return appendAdmission.tryAdmitRequest(account);
   }
 
   private boolean tryAdmitInput() {
     if (input.hasCompleteFrame() || (!input.isReserved() && !tryAdmitRequest())) {
       return false;
     }
-    if (!input.tryReserveIncompleteFrame()) {
+    if (!input.tryReserveIncompleteFrame(account)) {
       input.getBudget().addWaiter(serviceTask);
       return false;
     }
@@ -387,10 +475,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    */
   void closeIfStalledSince(long cutoffNanos) {
     boolean holdsRequestBudget = input.isReserved() && input.getBudget().isExhausted();
-    boolean stalledSending = holdsRequestBudget && input.isIncompleteSince(cutoffNanos);
+    boolean stalledSending = holdsRequestBudget && input.isStalledSince(cutoffNanos);
     boolean stalledReading =
         (holdsRequestBudget
-                || group.responseBudget.isExhausted()
+                || account.responseBudget.isExhausted()
                 || (responses.hasReservation()
                     && group.sharedBudgets.largeResponses().hasWaiters()))
             && responses.isBlockedSince(cutoffNanos);
@@ -398,7 +486,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closeWithReason(
           "The client did not %s within stallTimeoutMillis=%d while server memory was exhausted"
               .formatted(
-                  stalledSending ? "complete its request" : "read its responses",
+                  stalledSending ? "continue its request" : "read its responses",
                   group.limits.stallTimeout().toMillis()));
     }
   }

@@ -1,5 +1,8 @@
 package io.flotilla.kafka.network;
 
+import io.flotilla.common.quota.ClientIdentity;
+import io.flotilla.common.quota.ClientUsage;
+import io.flotilla.kafka.quota.QuotaTable;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.util.AttributeKey;
@@ -10,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -19,37 +23,44 @@ import org.slf4j.event.Level;
 /**
  * The connections of one event loop and what they share, confined to that loop.
  *
- * <p>There are three budgets because they have different remedies. Pending appends complete in
- * bounded time, so every connection waits for them. Incomplete requests and unwritten responses
- * depend on a client, so they delay only large requests and fetches, until the stalled connections
- * are closed.
+ * <p>The budgets are separate because they have different remedies. Pending appends complete in
+ * bounded time, so every Produce request waits for them. Incomplete requests and unwritten
+ * responses depend on a client, so they delay only large requests and fetches, until the stalled
+ * connections are closed.
  */
 public final class ConnectionGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
-  private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
+  private static final long TICK_INTERVAL_MILLIS = 100;
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final AttributeKey<Boolean> DRAIN_REQUIRED = AttributeKey.valueOf("drainRequired");
 
   final EventExecutor eventLoop;
   final ConnectionLimits limits;
-  final MemoryBudget incompleteRequestBudget;
+  final LoopBudget incompleteRequestBudget;
 
-  /** For requests other than Produce, which keep their frames while they wait for a budget. */
-  final MemoryBudget controlFrameBudget;
+  final LoopBudget controlFrameBudget;
 
   final SharedBudgets sharedBudgets;
-  final MemoryBudget appendBudget;
-  final MemoryBudget responseBudget;
+  final LoopBudget appendBudget;
+  final LoopBudget responseBudget;
   final Executor nodeThread;
   final StallDetector stalls;
   final BurstPacer.Policy pacingPolicy;
   final BurstQueue toNodeThread;
   final BurstQueue fromNodeThread;
+  final ClientAccounts accounts;
+
+  /** The account of the connections before their first request. */
+  final ClientAccount unidentifiedAccount;
+
+  final AppendWindow appendWindow;
+  final FairWaiters<ClientAccount> appendWaiters = new FairWaiters<>();
 
   private final Set<Connection> connections = new HashSet<>();
   private final Queue<Connection> connectionsToService = new ArrayDeque<>();
   private final Runnable serviceTask = this::serviceConnections;
   private boolean serviceScheduled;
+  private boolean appendTurnsScheduled;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   /** The group gets one of {@code groupCount} equal shares of each budget. */
@@ -59,26 +70,27 @@ public final class ConnectionGroup {
       BurstPacer pacer,
       ConnectionLimits limits,
       SharedBudgets sharedBudgets,
+      QuotaTable quotaTable,
       int groupCount) {
     this.eventLoop = eventLoop;
     this.limits = limits;
     long shareBytes = limits.budgetBytes() / groupCount;
-    incompleteRequestBudget = new MemoryBudget(eventLoop, shareBytes);
-    controlFrameBudget = new MemoryBudget(eventLoop, shareBytes / 2);
+    incompleteRequestBudget = new LoopBudget(eventLoop, shareBytes);
+    controlFrameBudget = new LoopBudget(eventLoop, shareBytes / 2);
     this.sharedBudgets = sharedBudgets;
-    appendBudget = new MemoryBudget(eventLoop, shareBytes);
-    responseBudget = new MemoryBudget(eventLoop, shareBytes);
+    appendBudget = new LoopBudget(eventLoop, shareBytes);
+    responseBudget = new LoopBudget(eventLoop, shareBytes);
     this.nodeThread = nodeThread;
     stalls = StallDetector.start(eventLoop);
     pacingPolicy = pacer.policy;
     toNodeThread = pacer.createQueue(eventLoop);
     fromNodeThread = new BurstQueue(nodeThread, eventLoop);
+    accounts = new ClientAccounts(this, quotaTable);
+    unidentifiedAccount = new ClientAccount(new ClientIdentity("", "", ""), this);
+    appendWindow = new AppendWindow(limits.minAppendWindowBytes(), System.nanoTime());
     var _ =
         eventLoop.scheduleWithFixedDelay(
-            this::closeStalledConnections,
-            STALL_CHECK_INTERVAL_MILLIS,
-            STALL_CHECK_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+            this::runTick, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Makes {@link #drainConnections} include {@code connection}. */
@@ -98,6 +110,32 @@ public final class ConnectionGroup {
             }
           }
         });
+  }
+
+  /** Can be called on any thread. The future never completes once the event loop has stopped. */
+  public CompletableFuture<List<ClientUsage>> listUsage() {
+    return CompletableFuture.supplyAsync(
+        accounts::listUsage, task -> BurstQueue.submitUnlessStopped(eventLoop, task));
+  }
+
+  /** Gives the room in the append window to the waiting connections, after the current burst. */
+  void scheduleAppendTurns() {
+    if (!appendWaiters.isEmpty() && !appendTurnsScheduled) {
+      appendTurnsScheduled = true;
+      BurstQueue.submitUnlessStopped(eventLoop, this::runAppendTurns);
+    }
+  }
+
+  private void runAppendTurns() {
+    appendTurnsScheduled = false;
+    appendWaiters.runWaiters(appendWindow::tryStartTurn, _ -> true);
+  }
+
+  private void runTick() {
+    accounts.runTick();
+    appendWindow.checkProgress(System.nanoTime());
+    scheduleAppendTurns();
+    closeStalledConnections();
   }
 
   void addConnection(Connection connection) {
@@ -126,9 +164,9 @@ public final class ConnectionGroup {
   }
 
   private void closeStalledConnections() {
-    if (incompleteRequestBudget.isExhausted()
-        || controlFrameBudget.isExhausted()
-        || responseBudget.isExhausted()
+    if (incompleteRequestBudget.isContended()
+        || controlFrameBudget.isContended()
+        || responseBudget.isContended()
         || sharedBudgets.largeResponses().hasWaiters()) {
       long cutoffNanos = System.nanoTime() - limits.stallTimeout().toNanos();
       for (Connection connection : List.copyOf(connections)) {

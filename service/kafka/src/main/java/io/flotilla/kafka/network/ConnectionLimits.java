@@ -10,8 +10,9 @@ import java.time.Duration;
  * @param maxPendingBytes per connection: pending appends and unwritten responses together
  * @param budgetBytes for the whole server, the size of each of three budgets: incomplete requests,
  *     pending appends and unwritten responses
- * @param stallTimeout how long a client may take to send a request or to read a response while the
- *     budget that it uses is exhausted
+ * @param minAppendWindowBytes the lowest size of each event loop's {@link AppendWindow}
+ * @param stallTimeout how long a client may pause within a request or a response while the budget
+ *     that it uses is exhausted
  */
 public record ConnectionLimits(
     int maxConnectionCount,
@@ -20,6 +21,7 @@ public record ConnectionLimits(
     int maxPendingRequestCount,
     int maxPendingBytes,
     long budgetBytes,
+    long minAppendWindowBytes,
     Duration stallTimeout) {
   private static final int MIB = 1 << 20;
 
@@ -44,6 +46,7 @@ public record ConnectionLimits(
         /* maxPendingRequestCount= */ 1024,
         /* maxPendingBytes= */ 8 * MIB,
         /* budgetBytes= */ Math.clamp(maxHeapBytes / 16, 8 * MIB, 512 * MIB),
+        /* minAppendWindowBytes= */ 256 << 10,
         /* stallTimeout= */ Duration.ofSeconds(2));
   }
 

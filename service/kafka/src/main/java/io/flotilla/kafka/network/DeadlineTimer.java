@@ -25,7 +25,7 @@ final class DeadlineTimer {
 
   void setTimeout(PipelinedResponse response, int timeoutMillis) {
     response.hasDeadline = true;
-    response.deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    response.deadlineNanos = response.arrivalNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     scheduleTimer(response.deadlineNanos);
   }
 

@@ -2,6 +2,7 @@ package io.flotilla.kafka.network;
 
 import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
+import io.flotilla.kafka.protocol.RequestPrefix;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -18,9 +19,11 @@ final class FrameBuffer {
   /** Netty's largest read, which can extend beyond the end of a frame. */
   private static final int MAX_READ_BYTES = 64 * 1024;
 
+  /** A sender of less within the stall timeout counts as stalled. */
+  private static final int MIN_PROGRESS_BYTES = 64 * 1024;
+
   private final ByteBufAllocator allocator;
-  private final MemoryBudget produceBudget;
-  private final MemoryBudget controlBudget;
+
   private final int maxRequestBytes;
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
 
@@ -28,17 +31,15 @@ final class FrameBuffer {
   private MemoryBudget budget;
 
   private int reservedBytes;
-  private long reservationNanos;
 
-  FrameBuffer(
-      ByteBufAllocator allocator,
-      MemoryBudget produceBudget,
-      MemoryBudget controlBudget,
-      int maxRequestBytes) {
+  /** When the reserved frame last grew by {@link #MIN_PROGRESS_BYTES}, and its size then. */
+  private long progressNanos;
+
+  private int progressBytes;
+
+  FrameBuffer(ByteBufAllocator allocator, MemoryBudget budget, int maxRequestBytes) {
     this.allocator = allocator;
-    this.produceBudget = produceBudget;
-    this.controlBudget = controlBudget;
-    budget = produceBudget;
+    this.budget = budget;
     this.maxRequestBytes = maxRequestBytes;
   }
 
@@ -58,6 +59,9 @@ final class FrameBuffer {
         moveToNewBuffer(Math.max(totalBytes, capacityBytes));
       }
       bytes.writeBytes(received);
+      if (isReserved() && bytes.readableBytes() - progressBytes >= MIN_PROGRESS_BYTES) {
+        recordProgress();
+      }
     } finally {
       received.release();
     }
@@ -79,6 +83,22 @@ final class FrameBuffer {
         : Api.findByKey(bytes.getShort(bytes.readerIndex() + Integer.BYTES));
   }
 
+  /** Returns that of the frame at the front, which is complete or not small. */
+  String getClientId() {
+    return RequestPrefix.getClientId(getFramePrefix(), RequestPrefix.FIXED_BYTES);
+  }
+
+  /** Returns that of the Produce request at the front, or 0 if it expects no response. */
+  int findProduceTimeoutMillis() {
+    return RequestPrefix.readProduceTimeoutMillis(getFramePrefix());
+  }
+
+  private ByteBuf getFramePrefix() {
+    return bytes.slice(
+        bytes.readerIndex() + Integer.BYTES,
+        Math.min(getFrameLength(), bytes.readableBytes() - Integer.BYTES));
+  }
+
   MemoryBudget getBudget() {
     return budget;
   }
@@ -96,26 +116,37 @@ final class FrameBuffer {
   }
 
   /** Returns whether more of the incomplete frame at the front may be received. */
-  boolean tryReserveIncompleteFrame() {
-    if (isReserved() || bytes.readableBytes() < UNBUDGETED_BYTES) {
+  boolean tryReserveIncompleteFrame(ClientAccount account) {
+    if (isReserved()) {
       return true;
     }
-    budget = findApi() == Api.PRODUCE ? produceBudget : controlBudget;
+    budget =
+        findApi() == Api.PRODUCE ? account.incompleteRequestBudget : account.controlFrameBudget;
     if (budget.isExhausted()) {
       return false;
     }
     reservedBytes = Integer.BYTES + getFrameLength();
-    reservationNanos = System.nanoTime();
+    recordProgress();
     budget.charge(reservedBytes);
     return true;
+  }
+
+  private void recordProgress() {
+    progressNanos = System.nanoTime();
+    progressBytes = bytes.readableBytes();
+  }
+
+  /** Returns whether more may be received without a reservation. */
+  boolean isSmall() {
+    return bytes.readableBytes() < UNBUDGETED_BYTES;
   }
 
   boolean isReserved() {
     return reservedBytes > 0;
   }
 
-  boolean isIncompleteSince(long cutoffNanos) {
-    return isReserved() && reservationNanos - cutoffNanos < 0 && !hasCompleteFrame();
+  boolean isStalledSince(long cutoffNanos) {
+    return isReserved() && progressNanos - cutoffNanos < 0 && !hasCompleteFrame();
   }
 
   /** Frees the memory of the frames that were read. */

@@ -1,59 +1,47 @@
 package io.flotilla.kafka.network;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.concurrent.Executor;
-
 /**
- * Counts bytes of one kind on one event loop. Work is admitted while any capacity is left, so a
+ * One client's share of a {@link LoopBudget}. Work is admitted while any of it is left, so a
  * request larger than the whole budget still proceeds, alone.
  */
 public final class MemoryBudget {
-  private final Executor eventLoop;
-  private final long capacityBytes;
-  private final SequencedSet<Runnable> waiters = new LinkedHashSet<>();
+  private final LoopBudget total;
   private long usedBytes;
-  private boolean wakeUpScheduled;
 
-  MemoryBudget(Executor eventLoop, long capacityBytes) {
-    this.eventLoop = eventLoop;
-    this.capacityBytes = capacityBytes;
+  MemoryBudget(LoopBudget total) {
+    this.total = total;
   }
 
   public boolean isExhausted() {
-    return usedBytes >= capacityBytes;
+    return usedBytes >= total.getFreeBytes();
   }
 
-  /** Can be called on any thread. */
+  /** Returns the capacity for all clients together. Can be called on any thread. */
   public long getCapacityBytes() {
-    return capacityBytes;
+    return total.getCapacityBytes();
   }
 
+  /** Returns the charge that would exhaust this share. */
   public long getAvailableBytes() {
-    return Math.max(0, capacityBytes - usedBytes);
+    return Math.max(0, (total.getFreeBytes() - usedBytes) / 2);
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
   }
 
   public void charge(long bytes) {
     usedBytes += bytes;
+    total.charge(bytes);
   }
 
   public void release(long bytes) {
     usedBytes -= bytes;
-    if (!waiters.isEmpty() && !isExhausted() && !wakeUpScheduled) {
-      wakeUpScheduled = true;
-      BurstQueue.submitUnlessStopped(eventLoop, this::runWaiters);
-    }
+    total.release(bytes);
   }
 
-  /** Runs {@code waiter} once, after earlier waiters, when this exhausted budget has capacity. */
+  /** Runs {@code waiter} once, after earlier waiters, when this exhausted share has capacity. */
   public void addWaiter(Runnable waiter) {
-    waiters.add(waiter);
-  }
-
-  private void runWaiters() {
-    wakeUpScheduled = false;
-    while (!waiters.isEmpty() && !isExhausted()) {
-      waiters.removeFirst().run();
-    }
+    total.addWaiter(this, waiter);
   }
 }

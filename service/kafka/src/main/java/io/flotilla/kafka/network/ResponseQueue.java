@@ -16,7 +16,7 @@ final class ResponseQueue {
       implements Entry {}
 
   private final Channel channel;
-  private final MemoryBudget budget;
+  private MemoryBudget budget;
   private final Runnable writeListener;
   private final Queue<Entry> entries = new ArrayDeque<>(4);
   final DeadlineTimer deadlines;
@@ -40,6 +40,13 @@ final class ResponseQueue {
     this.budget = budget;
     this.writeListener = writeListener;
     deadlines = new DeadlineTimer(channel.eventLoop(), entries, writeListener);
+  }
+
+  /** Moves the unwritten bytes to {@code replacement}. */
+  void replaceBudget(MemoryBudget replacement) {
+    budget.release(unwrittenBytes - reservedBytes);
+    budget = replacement;
+    budget.charge(unwrittenBytes - reservedBytes);
   }
 
   void addPipelined(PipelinedResponse response) {

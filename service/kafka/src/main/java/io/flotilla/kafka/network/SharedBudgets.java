@@ -18,7 +18,8 @@ public record SharedBudgets(
     SharedBudget otherRequests,
     SharedBudget timestampBatches,
     SharedBudget copiedState,
-    SharedBudget largeResponses) {
+    SharedBudget largeResponses,
+    LargeRequestPacer pacer) {
   public static SharedBudgets createBudgets(ConnectionLimits limits) {
     long capacityBytes = limits.budgetBytes() / 2;
     return new SharedBudgets(
@@ -27,6 +28,7 @@ public record SharedBudgets(
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
-        new SharedBudget(capacityBytes));
+        new SharedBudget(capacityBytes),
+        new LargeRequestPacer());
   }
 }

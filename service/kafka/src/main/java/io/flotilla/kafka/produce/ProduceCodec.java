@@ -4,6 +4,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.ClusterView.Broker;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.Brokers;
+import io.flotilla.kafka.protocol.Api;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import io.flotilla.kafka.protocol.WireReader;
 import io.flotilla.kafka.protocol.WireWriter;
@@ -75,7 +76,7 @@ final class ProduceCodec {
       }
       writer.writeNoTaggedFields();
     }
-    output.writeInt(0); // Throttle time.
+    output.writeInt(operation.client.connection.getAccount().recordResponse(Api.PRODUCE, 0));
     if (hasLeaderHint) {
       writer.writeOnlyTaggedField(
           NODE_ENDPOINTS_TAG, encodeEndpoints(operation, clusterViews.get()));

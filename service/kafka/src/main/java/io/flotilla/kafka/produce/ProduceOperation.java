@@ -30,7 +30,6 @@ final class ProduceOperation extends PipelinedResponse {
 
   private ConnectionPolicy.Mode mode = ConnectionPolicy.Mode.REDIRECT;
 
-  private final long arrivalNanos = System.nanoTime();
   private final Backend backend;
   private final ProduceErrors errors;
   private int pendingAppendCount;
@@ -108,6 +107,16 @@ final class ProduceOperation extends PipelinedResponse {
       }
     }
     client.connection.completePipelinedResponse(this);
+  }
+
+  @Override
+  protected boolean hasSucceeded() {
+    for (int i = 0; i < appends.size(); i++) {
+      if (!appends.get(i).hasError()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.flotilla.kafka.protocol;
 
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.types.BoundField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public enum Api {
   DESCRIBE_LOG_DIRS(ApiKeys.DESCRIBE_LOG_DIRS, 1, 4),
   DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 1, 4),
   DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2),
+  DESCRIBE_CLIENT_QUOTAS(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1),
+  ALTER_CLIENT_QUOTAS(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1),
   /**
    * Carries the requests of backups and restores. No Kafka client uses its key, which is not
    * advertised.
@@ -94,5 +97,19 @@ public enum Api {
   /** Differs from {@link #isFlexible} for ApiVersions, whose response header never changes. */
   public boolean hasFlexibleResponseHeader(short version) {
     return key.responseHeaderVersion(version) >= 1;
+  }
+
+  /** Returns whether clients send it before they are authenticated. */
+  public boolean isHandshake() {
+    return this == API_VERSIONS || this == SASL_HANDSHAKE || this == SASL_AUTHENTICATE;
+  }
+
+  /** Returns whether the first field of the response is {@code throttle_time_ms}. */
+  public boolean startsWithThrottleTime(short version) {
+    if (isHandshake()) {
+      return false;
+    }
+    BoundField[] fields = key.messageType.responseSchemas()[version].fields();
+    return fields.length > 0 && fields[0].def.name.equals("throttle_time_ms");
   }
 }

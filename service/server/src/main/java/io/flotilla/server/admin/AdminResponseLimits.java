@@ -65,7 +65,7 @@ final class AdminResponseLimits extends ChannelDuplexHandler {
     request.release();
     reservation =
         budget.reserveBytes(
-            sizeBytes, _ -> context.executor().execute(() -> startRequest(context, waiting)));
+            this, sizeBytes, _ -> context.executor().execute(() -> startRequest(context, waiting)));
   }
 
   private void startRequest(ChannelHandlerContext context, FullHttpRequest request) {

@@ -93,6 +93,13 @@ final class AdminRoutes {
               .withDefault("plan_id", null)
               .withDefault("lost_nodes", List.of()),
 
+          // Clients
+          createCommand("/v1/clients/top", AdminRequest.ListBusiestClients.class)
+              .withDefault("by", List.of("user", "client_id", "address"))
+              .withDefault("sort", "bytes")
+              .withDefault("limit", 20),
+          createQuery("/v1/quotas", AdminRequest.ListQuotas.class)
+              .withResponseSize((view, _) -> ResponseSizes.estimateQuotaList(view)),
           // Users
           createQuery("/v1/users", AdminRequest.ListUsers.class)
               .withResponseSize((view, _) -> ResponseSizes.estimateUserList(view)),

@@ -55,4 +55,9 @@ final class ResponseSizes {
                 .mapToLong(user -> 1 + user.grants().size())
                 .sum();
   }
+
+  static long estimateQuotaList(ClusterView view) {
+    AccessPolicy policy = view.findAccessPolicy();
+    return policy == null ? 0 : ELEMENT_BYTES * policy.getQuotas().size();
+  }
 }

@@ -101,6 +101,9 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!savedPolicy.getRevocations().equals(AccessPolicy.EMPTY.getRevocations())) {
       changeAccess(connection, new AccessChange.RevokeCertificates(savedPolicy.getRevocations()));
     }
+    if (!savedPolicy.getQuotas().isEmpty() && currentPolicy.getQuotas().isEmpty()) {
+      changeAccess(connection, new AccessChange.SetQuotas(savedPolicy.getQuotas()));
+    }
     for (User user : savedPolicy.usersByName().values()) {
       User existing = currentPolicy.findUser(user.name());
       if (existing == null) {

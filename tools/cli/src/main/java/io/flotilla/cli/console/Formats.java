@@ -54,4 +54,9 @@ public final class Formats {
         };
     return text.isEmpty() ? "-" : text;
   }
+
+  /** Keeps text that a client has chosen from controlling the terminal. */
+  public static String replaceControlCharacters(String text) {
+    return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+  }
 }

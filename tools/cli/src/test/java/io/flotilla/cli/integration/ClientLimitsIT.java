@@ -214,7 +214,7 @@ class ClientLimitsIT {
     byte[] incompleteRequest = Arrays.copyOf(request, request.length - 1);
     openSockets("127.0.0.2", 150);
     sockets.forEach(socket -> executor.execute(() -> trySendBytes(socket, incompleteRequest)));
-    waitForLogMessage("did not complete its request", () -> {});
+    waitForLogMessage("did not continue its request", () -> {});
   }
 
   @Test

@@ -1,0 +1,94 @@
+package io.flotilla.kafka;
+
+import static io.flotilla.kafka.TestBatches.createBatch;
+import static io.flotilla.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flotilla.common.log.Topic;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** While appends are held, the window of 256 KiB admits one large request per 100 to 200 ms. */
+@Timeout(120)
+class OverloadTest {
+  private static final int FLOOD_COUNT = 60;
+
+  @AutoClose private final TestServers servers = new TestServers();
+  private final InMemoryCluster cluster = servers.cluster;
+  private final Topic topic = cluster.createTopic("auth", 3);
+
+  @Test
+  void floodWaitsInItsSocketsAndLosesNothing() throws IOException {
+    RawClient other = servers.connectClient("other");
+    List<RawClient> flood = startFlood(30_000);
+    other.call(TestRequests.createMetadata("auth"), 12, MetadataResponseData.class);
+    // Less than the client's share of the memory, which is 27 requests.
+    assertThat(cluster.getHeldAppendCount()).isLessThan(20);
+
+    cluster.releaseAppends();
+    for (RawClient client : flood) {
+      assertThat(client.receiveAppendResult().errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void requestOfAClientThatHasLeftIsDropped() throws IOException {
+    List<RawClient> flood = startFlood(30_000);
+    RawClient leaver = servers.connectClient();
+    leaver.sendRequest(createProduce("auth", 1, createBatch(10)).setTimeoutMs(30_000), 11);
+    leaver.close();
+    RawClient unacknowledged = servers.connectClient();
+    unacknowledged.sendRequest(createProduce("auth", 2, createBatch(10)).setAcks((short) 0), 11);
+    unacknowledged.close();
+    waitForHeldAppends(2);
+    cluster.releaseAppends();
+    for (RawClient client : flood) {
+      client.receiveAppendResult();
+    }
+    await().until(() -> cluster.getEndOffset(topic.partitionIds()[2]) == 1);
+    assertThat(cluster.getEndOffset(topic.partitionIds()[1])).isZero();
+  }
+
+  @Test
+  void requestNearItsTimeoutYieldsToLaterOnes() throws IOException {
+    List<RawClient> flood = startFlood(400);
+    int closedCount = 0;
+    for (RawClient client : flood) {
+      try {
+        client.receiveAppendResult();
+      } catch (IOException _) {
+        closedCount++;
+      }
+    }
+    assertThat(closedCount).isPositive();
+    assertThat(cluster.getHeldAppendCount()).isEqualTo(FLOOD_COUNT - closedCount);
+  }
+
+  private void waitForHeldAppends(int additionalCount) {
+    int expectedCount = cluster.getHeldAppendCount() + additionalCount;
+    await().until(() -> cluster.getHeldAppendCount() >= expectedCount);
+  }
+
+  private List<RawClient> startFlood(int timeoutMillis) throws IOException {
+    cluster.holdAppends = true;
+    var produce = createProduce("auth", 0, createBatch(300_000)).setTimeoutMs(timeoutMillis);
+    List<RawClient> clients = new ArrayList<>();
+    for (int i = 0; i < FLOOD_COUNT; i++) {
+      RawClient client = servers.connectClient();
+      byte[] request = client.prepareRequest(produce, 11);
+      // The first part puts the request in the queue. The rest can block.
+      client.sendBytes(Arrays.copyOf(request, 20_000));
+      client.sendInBackground(Arrays.copyOfRange(request, 20_000, request.length));
+      clients.add(client);
+    }
+    waitForHeldAppends(1);
+    return clients;
+  }
+}
