@@ -20,6 +20,24 @@ Only the chosen options were built. The others were rejected from reading the co
 | A rolled-back source | Read each partition's last saved batch again, and compare it | Trusting the offsets, which would join two histories |
 | Deleted topics | Every run stays restorable | Only the latest: a scheduled run would remove what an operator has just deleted by mistake |
 
+## Offsets after a restore
+
+A restored partition first continued at the backup's end. With 100 saved records and 100 later ones, a consumer that keeps its position outside its group would continue at
+offset 200, and skip the first 100 new records without notice. The last import of a restore now leaves a gap of 5 * 10^11 offsets, plus 1,000 for each millisecond of the backup's age.
+
+| Option | Why not |
+| --- | --- |
+| No gap, and advice to reset consumers | The loss is silent, and deduplication by offset would drop new records too |
+| A flag for the gap | Nobody can tell from a backup whether the source took appends after it |
+| A fixed gap | A second restore of the same backup would reuse the offsets of the first |
+| The gap at `partition resume` | A consumer beyond the backup's end would be out of range until then, and would reset |
+
+The price is that of a recovery: Kafka's tools count the gap as lag until a consumer commits beyond it. If the source was recovered after the backup, its consumers can be above the
+gap. They then get `OFFSET_OUT_OF_RANGE`.
+
+We suspected that a recovery raises a start offset, and so hides saved records from later backups. It does not: a rebuilt partition starts at the start offset of its last seal,
+or at 0. `backups.empty_restarts_before_and_after_restore` checks that.
+
 ## Cost in availability
 
 A backup takes no lock in the cluster, but is not paced, and its effect on append latency was not measured. It needs the catalog and a leader of every

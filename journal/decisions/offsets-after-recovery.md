@@ -24,7 +24,11 @@ The skip happens before the group serves reads, and not at `partition resume`. O
 read-only, and would reset. For the same reason a rebuilt partition keeps its last known start offset.
 
 Offsets stay below 2^53 until n is 9,007. A recovery of a group adds 1 to n, and one of the catalog about 1,000. Beyond that they stay unique, but JavaScript numbers round them.
-For a partition that is over 5 * 10^11 offsets ahead of n * 10^12, the promise needs a surviving replica or seal from after its last recovery.
+
+That rule alone failed for a partition that is ahead of n * 10^12: an empty restart knows no end, and went back below it. One partition gets there after 58 days at 100,000 records/s,
+and at once if it is restored from a recovered cluster. Leaders therefore report their highest end offset, and the catalog raises the fence epoch of its next recovery when
+that is less than 5 * 10^11 below the resume offset. A restore does so in the entry that publishes its topics. A stored end offset per partition was rejected, because the catalog would have
+to record each one repeatedly. The raised epoch is lost only if no replica of the catalog survives either; that recovery resumes above 10^15.
 
 ## The survivor's last entries
 
@@ -65,10 +69,15 @@ The lost nodes are now in the catalog's log, and a report of such a node revokes
 
 - A recovery needs format version 4. One that release 0.3 has begun waits for `upgrade finish`.
 - `partition resume` waits for one read of each partition that has remote history in a recovered group, or that was rebuilt.
-- It also waits until a quorum has the history that was salvaged from one voter. It does not wait if a voter is silent and no other one has everything, because the only copy can be lost.
+- `group recover` waits until a quorum has the history that was salvaged from one voter. It does not wait if a voter is silent and no other one has everything, because the only copy can be lost.
 
-## Withdrawn: a resume that waits for salvaged history
+## Salvaged history
 
 "Name and replicate the lost nodes of a recovery, and resume after salvaged history is copied" made `partition resume` wait for the copies. In
-`RecoveredHistoryScenarioTest.prefersLongerReplayToCopiedPrefixOnlyIfTheyAgree` the resume then did not finish within a minute. The cause was not traced, and the
-wait was removed, so salvaged history still has one copy for a while.
+`RecoveredHistoryScenarioTest.prefersLongerReplayToCopiedPrefixOnlyIfTheyAgree` the resume then did not finish, and the wait was removed. That scenario drops all segment
+chunks until after the resume, so the wait was correct, but in the wrong step: appends do not depend on old history, and a partition that lost nothing is not resumed at all.
+The command that reports the end of the recovery now waits instead, and the copies have the priority of a repair.
+
+## The order of refusals
+
+A request that omits a lost node is told to name it. That check came first, so it advised naming the only survivor after 3 s of silence. It now follows the checks for silent nodes.

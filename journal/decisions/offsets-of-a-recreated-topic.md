@@ -26,3 +26,8 @@ No rule can refuse only the first while both topics use the same offsets. The sa
 
 **Tests.** `RecreatedTopicTest.positionInPredecessorIsOutOfRangeOnce`, and the cases `recreated_topics.consumers_without_epochs` and `busy_consumer_without_epochs`.
 `reconnected_consumer_without_epochs` is expected to fail.
+
+## kafkajs
+
+kafkajs handles only the first error of a Fetch response. After one report, a consumer that was paused during the recreation continued at its old positions in all other partitions.
+It now gets the error until its position changes. Other clients still get it once, because an application can seek to the same offset on purpose.

@@ -14,3 +14,7 @@ A model-made review listed these. The rejected options were compared on paper.
 
 Each change takes one more round trip. The fence assumes that a client waits at least 1.5 s. Kafka's admin requests have no field for a time or a version, so
 behind a proxy they keep only the probe.
+
+No server can close that for a request by name. In one run, a proxy forwards a request whose client has left. In another, a new client behind the same proxy sends the same bytes
+at that moment, and waits. The node receives the same packets in both, and must execute the second. Its timeout field is a duration, which starts on arrival. Refusing every name
+that was ever deleted, as the HTTP API does, would make such topics undeletable for the clients that cannot send a topic ID. Kafka was not run for this case.

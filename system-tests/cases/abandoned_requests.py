@@ -83,8 +83,8 @@ def check_later_change_stays(cluster, request, later_requests, get_state):
     ):
         cluster.wait_until_healthy()
         with delay_request(cluster, cluster.nodes[4], request):
-            for later_request in later_requests:
-                cluster.require_admin(*later_request)
+            for path, body in later_requests:
+                cluster.require_admin(path, body() if callable(body) else body)
             expected = get_state()
         time.sleep(OBSERVATION_SECONDS)
         if (actual := get_state()) != expected:
@@ -169,13 +169,17 @@ def test_maintenance_without_retry(cluster):
 @mark_slow
 def test_extension(cluster):
     """The topic is deleted, and created again with one partition."""
+
+    def create_deletion():
+        return {"name": "auth", "topic_id": cluster.require_admin("/v1/topics/auth")["topic_id"]}
+
     cluster.initialize(4, 1)
     cluster.create_topic("auth")
     check_later_change_stays(
         cluster,
         ("/v1/topics/extend", {"name": "auth", "partition_count": 4}),
         [
-            ("/v1/topics/delete", {"name": "auth"}),
+            ("/v1/topics/delete", create_deletion),
             ("/v1/topics", {"names": ["auth"], "partition_count": 1}),
         ],
         lambda: len(cluster.list_partitions("auth")),

@@ -1,6 +1,7 @@
 """`flotilla restore` returns all that was acknowledged before `flotilla backup` began."""
 
 import json
+import time
 
 from confluent_kafka import TopicPartition
 
@@ -20,6 +21,7 @@ from harness.support import check_condition, wait_until
 from harness.users import encode_creation, encode_grants
 
 PARTITIONS = range(4)
+MIN_GAP_OFFSET_COUNT = 5 * 10**11
 
 
 def load_cluster(cluster, record_count, record_bytes=1000, partitions=PARTITIONS):
@@ -36,6 +38,17 @@ def check_refusal(cluster, command_line, expected_text):
 def list_bounds(cluster):
     partitions = cluster.list_partitions("auth")
     return [(entry["start_offset"], entry["end_offset"]) for entry in partitions]
+
+
+def check_restored_bounds(cluster, saved_bounds):
+    """Each partition has its start offset, and continues above a gap."""
+    differences = [
+        (start - saved_start, (end - saved_end) // 10**10 * 10**10)
+        for (start, end), (saved_start, saved_end) in zip(
+            list_bounds(cluster), saved_bounds, strict=True
+        )
+    ]
+    check_equal(differences, [(0, MIN_GAP_OFFSET_COUNT)] * len(saved_bounds))
 
 
 def read_records(cluster, partitions):
@@ -74,8 +87,10 @@ def test_incremental_backup_into_smaller_cluster(cluster):
     )
     check_equal(wire.append_values(cluster, 0, [b"early"], 2), {})
     check_equal(cluster.count_problems("read_only"), 1)
+    check_restored_bounds(cluster, [(0, 1100)] * len(PARTITIONS))
+    _, end_offset = list_bounds(cluster)[0]
     cluster.run_command("partition resume --all")
-    check_equal(wire.append_values(cluster, 0, [b"later"]), {1100: b"later"})
+    check_equal(wire.append_values(cluster, 0, [b"later"]), {end_offset: b"later"})
     check_equal(cluster.count_problems("read_only"), 0)
     check_refusal(cluster, f"restore {get_target(cluster)}", "already exists")
 
@@ -151,7 +166,8 @@ def test_deleted_and_recreated_topic(cluster):
     wait_until("the consumer is a member", lambda: consumer.poll(0.1) or consumer.assignment(), 60)
 
     check_equal(restore_backup(cluster, "--topic auth")["number"], 2)
-    check_equal((second_producer.find_violations(), list_bounds(cluster)), ([], [(0, 10)] * 2))
+    check_equal(second_producer.find_violations(), [])
+    check_restored_bounds(cluster, [(0, 10)] * 2)
     cluster.run_command("topic delete auth --yes")
     restore_backup(cluster, "--number 1 --topic auth")
     check_equal(first_producer.find_violations(), [])
@@ -212,7 +228,8 @@ def test_retention_between_backups(cluster):
     bounds, records = list_bounds(cluster), read_records(cluster, [0])
     replace_cluster(cluster, 1, 1)
     restore_backup(cluster)
-    check_equal((list_bounds(cluster), read_records(cluster, [0]) == records), (bounds, True))
+    check_restored_bounds(cluster, bounds)
+    check_equal(read_records(cluster, [0]) == records, True)
 
 
 @mark_slow
@@ -236,5 +253,68 @@ def test_recovery_between_backups(cluster):
     bounds, records = list_bounds(cluster), records | read_records(cluster, [partition])
     replace_cluster(cluster, 3, 1)
     restore_backup(cluster)
-    check_equal((len(records), list_bounds(cluster)), (350, bounds))
+    check_equal(len(records), 350)
+    check_restored_bounds(cluster, bounds)
     check_equal(read_records(cluster, [partition]) == records, True)
+
+
+def restart_second_group_empty(cluster):
+    cluster.kill_nodes([4, 5, 6])
+    time.sleep(12)  # A voter counts as lost after 10 s of silence.
+    cluster.recover_group(2)
+    cluster.run_command("partition resume --all")
+
+
+@mark_slow
+def test_empty_restarts_before_and_after_restore(cluster):
+    """The backup keeps what the first restart loses. The second one knows no end offset."""
+    partition = cluster.create_separate_partition()
+    acknowledged = wire.append_values(cluster, partition, wire.create_values("first", 10))
+    create_backup(cluster)
+    restart_second_group_empty(cluster)
+    acknowledged |= wire.append_values(cluster, partition, wire.create_values("second", 10))
+    create_backup(cluster)
+
+    replace_cluster(cluster, 6, 2)
+    restore_backup(cluster)
+    check_equal((len(acknowledged), wire.read_values(cluster, partition)), (20, acknowledged))
+    cluster.run_command("partition resume --all")
+    check_condition(cluster.find_partition("auth", 2) == partition, "Group 1 has the partition")
+    (lost_offset,) = wire.append_values(cluster, partition, [b"lost"])
+    restart_second_group_empty(cluster)
+    (offset,) = wire.append_values(cluster, partition, [b"later"])
+    check_promise(offset > lost_offset, f"an offset above {lost_offset}", offset)
+
+
+def test_position_beyond_backup(cluster):
+    """A consumer has stored its position elsewhere, after records that no backup has."""
+    producer = load_cluster(cluster, 100, partitions=[0])
+    create_backup(cluster)
+    producer.append_records(100)
+    cluster.run_command("topic delete auth --yes")
+    restore_backup(cluster)
+    cluster.run_command("partition resume --all")
+    values = wire.create_values("later", 150)
+    wire.append_values(cluster, 0, values)
+    consumer = create_consumer(cluster, "unused", {"auto.offset.reset": "error"})
+    consumer.assign([TopicPartition("auth", 0, 200)])
+    check_equal([message.value() for message in consumer.consume(150, 30)], values)
+
+
+def test_full_restore_after_restore_of_topics(cluster):
+    """The full restore adds the rest, and keeps what consumers have committed meanwhile."""
+    load_cluster(cluster, 400)
+    cluster.create_topic("other")
+    cluster.run_command("config set dead_node_delay 7m")
+    consumer = create_consumer(cluster, "settlement")
+    consumer.commit(offsets=[TopicPartition("auth", 0, 50)], asynchronous=False)
+    create_backup(cluster)
+    settings = cluster.run_command("config get")
+    for topics in ("auth", "auth other"):
+        replace_cluster(cluster, 1, 1)
+        restore_backup(cluster, f"--topic {topics}")
+        consumer = create_consumer(cluster, "settlement")
+        consumer.commit(offsets=[TopicPartition("auth", 0, 80)], asynchronous=False)
+        restore_backup(cluster)
+        check_equal(cluster.run_command("config get"), settings)
+        check_equal(consumer.committed([TopicPartition("auth", 0)], 30)[0].offset, 80)

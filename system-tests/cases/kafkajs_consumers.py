@@ -7,7 +7,7 @@ import time
 from cases.recreated_topics import append_records, recreate_topic
 from harness import wire
 from harness.drivers import start_kafkajs
-from harness.promise import check_equal, mark_expected_failure
+from harness.promise import check_equal
 from harness.support import poll_until, wait_until
 
 
@@ -45,7 +45,6 @@ def test_metadata_refresh_repeats_no_record(cluster):
     check_equal(list_counts(consumers, "later"), [100] * 6)
 
 
-@mark_expected_failure
 def test_recreated_topic_with_several_partitions(cluster):
     """The consumer is paused meanwhile. kafkajs handles only the first error of a response."""
     cluster.initialize(1, 1)

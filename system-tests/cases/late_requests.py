@@ -1,16 +1,19 @@
 """A request that its sender has given up must not take effect later."""
 
 import re
+import socket
+import struct
 import time
 
 from harness import network, wire
 from harness.drivers import JavaAdmin
 from harness.librdkafka import RecordingProducer
 from harness.pausing_proxy import PausingProxy
-from harness.promise import check_equal, mark_ci, mark_slow
+from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 RECORD_COUNT = 1000
+DELETE_TOPICS = 20
 
 
 def find_last_used_node(cluster, process):
@@ -162,3 +165,22 @@ def test_retry_of_accepted_move(cluster):
     cluster.require_admin(f"/v1/operations/{resize_id}/resume", {})
     state = cluster.wait_for_operation(first_response["operation_id"], 90)["state"]
     check_equal((second_response, state), (first_response, "succeeded"))
+
+
+@mark_expected_failure
+def test_delete_topics_behind_proxy(cluster):
+    """A proxy forwards a request whose client has left. That of a control run discards it."""
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    body = wire.encode_array([wire.encode_string("auth")]) + struct.pack(">i", 5000)
+    with socket.create_server((network.CLIENT_HOST, 0)) as proxy:
+        with socket.create_connection(proxy.getsockname()) as client:
+            client.sendall(body)
+        held_body = proxy.accept()[0].recv(len(body), socket.MSG_WAITALL)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    RecordingProducer(cluster, "auth").append_records(RECORD_COUNT)
+    if not cluster.is_control:
+        with wire.KafkaConnection(cluster.nodes[1]) as connection:
+            connection.call_api(DELETE_TOPICS, 1, held_body)
+    check_equal(cluster.count_records("auth"), RECORD_COUNT)

@@ -101,7 +101,6 @@ def test_new_group_on_restored_node(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_single_copy_of_salvaged_history(cluster):
     """Only node 3 has a move's history when its source is lost. Its disk fails after the recovery.
 

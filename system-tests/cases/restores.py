@@ -86,7 +86,11 @@ def test_appends_after_restore(cluster):
     restore_nodes(cluster, NODE_IDS, "state")
     check_recovery(cluster, producer, 1)
     cluster.wait_until_healthy(40)
-    check_equal(append_records(cluster, 2000).find_violations(15, allows_gaps=True), [])
+    later_producer = append_records(cluster, 2000)
+    check_equal(later_producer.find_violations(15, allows_gaps=True), [])
+    for partition in PARTITIONS:
+        offsets = [at for index, at in later_producer.positions.values() if index == partition]
+        check_equal(max(offsets) - min(offsets) + 1, len(offsets))
 
 
 @mark_ci
@@ -316,10 +320,11 @@ def test_names_of_lost_offsets(cluster):
         cluster.run_command(f"group recover 2 {option}")
         for option in ("--dry-run", "--accept-data-loss")
     ]
+    saved_offsets = set(range(2000 // len(PARTITIONS)))
     expected = [
-        f"auth:{entry['index']} offsets 0 to {entry['start_offset'] - 1}"
-        for entry in cluster.list_partitions("auth")
-        if entry["start_offset"]
+        f"auth:{index} offsets {min(lost_offsets)} to {max(lost_offsets)}"
+        for index in PARTITIONS
+        if (lost_offsets := saved_offsets - wire.read_values(cluster, index).keys())
     ]
     check_condition(expected or cluster.is_control, "No history is lost")
     named = [re.findall(r"auth:\d+ offsets \d+ to \d+", output) for output in outputs]

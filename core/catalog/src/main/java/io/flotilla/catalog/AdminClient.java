@@ -332,20 +332,23 @@ public final class AdminClient implements TopicService {
       AdminRequest.RecoverGroup request,
       AdminResponse.RecoveryPlan plan,
       Consumer<AdminResponse> callback) {
-    try {
-      ReplicaSurvey.checkLostNodes(request, plan);
-      forwardRequest(
-          new AdminRequest.RecoverGroup(
-              request.group(),
-              true,
-              /* dryRun= */ false,
-              request.generation(),
-              plan.planId(),
-              request.lostNodes()),
-          callback);
-    } catch (RefusalException e) {
-      callback.accept(e.toFailure());
+    // The controller checks a list that is not empty, and takes the plan ID for an empty one.
+    if (request.lostNodes().isEmpty() && !plan.lostNodes().isEmpty()) {
+      callback.accept(
+          new AdminResponse.Failure(
+              AdminResponse.FailureKind.REFUSED,
+              "The request has lost_nodes=[] and no plan_id. Start the members whose disks exist, switch the others off, and name those in lost_nodes"));
+      return;
     }
+    forwardRequest(
+        new AdminRequest.RecoverGroup(
+            request.group(),
+            true,
+            /* dryRun= */ false,
+            request.generation(),
+            plan.planId(),
+            request.lostNodes()),
+        callback);
   }
 
   private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {

@@ -115,7 +115,8 @@ final class FakeGroup {
         partitions.size() * PARTITION_BYTES,
         remoteCount * PARTITION_BYTES,
         appendsPerSecond,
-        List.of());
+        List.of(),
+        0);
   }
 
   GroupResponse handleRequest(GroupRequest request) {
@@ -254,6 +255,6 @@ final class FakeGroup {
                   0));
         });
     return new GroupResponse.Partitions(
-        statuses, heldCount * PARTITION_BYTES, new int[0], isDrained(), List.of());
+        statuses, heldCount * PARTITION_BYTES, new int[0], isDrained(), List.of(), false);
   }
 }

@@ -1,5 +1,6 @@
 package io.flotilla.node;
 
+import io.flotilla.cluster.protocol.Recovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -223,7 +224,8 @@ final class NodeReporter {
         usage.storedBytes(),
         usage.remoteBytes(),
         usage.appendsPerSecond(),
-        SupersededEntries.listCommittedEntries(replica));
+        SupersededEntries.listCommittedEntries(replica),
+        context.getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION ? 0 : usage.maxEndOffset());
   }
 
   /** An unknown lag does not count as current, so the report is repeated soon. */

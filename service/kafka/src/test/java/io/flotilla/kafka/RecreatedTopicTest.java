@@ -1,5 +1,7 @@
 package io.flotilla.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.consumer.OffsetsTopic;
@@ -94,8 +96,10 @@ final class RecreatedTopicTest {
     assertThat(response.errorCode()).isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
   }
 
-  @Test
-  void positionInPredecessorIsOutOfRangeOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionInPredecessorIsOutOfRangeOnceExceptForKafkajs(boolean isKafkajs) throws IOException {
+    client.call(new ApiVersionsRequestData(), isKafkajs ? 2 : 3, ApiVersionsResponseData.class);
     client.appendBatch("auth", 0, TestBatches.createBatch(10));
     assertThat(fetchError(predecessor, 0)).isEqualTo(Errors.NONE);
     Topic successor = cluster.createTopic("auth", 1);
@@ -103,6 +107,9 @@ final class RecreatedTopicTest {
     client.appendBatch("auth", 0, TestBatches.createBatch(10));
 
     assertThat(fetchError(successor, 1)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(fetchError(successor, 1))
+        .isEqualTo(isKafkajs ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
+    assertThat(fetchError(successor, 0)).isEqualTo(Errors.NONE);
     assertThat(fetchError(successor, 1)).isEqualTo(Errors.NONE);
   }
 

@@ -6,6 +6,7 @@ import io.flotilla.backup.store.Chunk;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import java.util.Arrays;
 
@@ -15,15 +16,22 @@ final class PartitionRestore {
   private final int partitionId;
   private final PartitionKey savedKey;
   private final BackupManifest.SavedPartition saved;
+  private final long resumeOffset;
 
   /** The end offset once the imports that were created so far are committed. */
   private long endOffset;
 
-  PartitionRestore(BackupManifest.SavedTopic savedTopic, Topic topic, int index) {
+  PartitionRestore(
+      BackupManifest.SavedTopic savedTopic, Topic topic, int index, long backupAgeMillis) {
     name = topic.name() + ":" + index;
     partitionId = topic.partitionIds()[index];
     savedKey = new PartitionKey(savedTopic.topicId(), index);
     saved = savedTopic.partitions().get(index);
+    resumeOffset = ResumeOffsets.getRestoreOffset(saved.endOffset(), backupAgeMillis);
+  }
+
+  long getEndOffset() {
+    return endOffset;
   }
 
   String getName() {
@@ -40,7 +48,8 @@ final class PartitionRestore {
 
   /** Takes the end offset that the leader has reported after {@code batchImport}. */
   void confirmImport(BatchImport batchImport, long committedEndOffset) throws BackupException {
-    if (committedEndOffset < batchImport.endOffset() || committedEndOffset > saved.endOffset()) {
+    if (committedEndOffset < batchImport.endOffset()
+        || (committedEndOffset > saved.endOffset() && !isResumeOffset(committedEndOffset))) {
       throw new BackupException(
           "partition %s ends at offset %d, but the restore expects %d to %d; delete the topic, and restore it again"
               .formatted(name, committedEndOffset, batchImport.endOffset(), saved.endOffset()));
@@ -67,9 +76,16 @@ final class PartitionRestore {
         position == 0 ? batches : Arrays.copyOfRange(batches, position, batches.length));
   }
 
-  /** Sets the bounds of a log that is empty or ends with a gap. */
+  /**
+   * Skips the offsets that the source can have assigned after the backup, unless an interrupted run
+   * has done so. It also sets the start offset of an empty log.
+   */
   BatchImport createLastImport() {
-    return advanceEndOffset(saved.endOffset(), new byte[0]);
+    return advanceEndOffset(isResumeOffset(endOffset) ? endOffset : resumeOffset, new byte[0]);
+  }
+
+  private boolean isResumeOffset(long offset) {
+    return offset >= ResumeOffsets.getRestoreOffset(saved.endOffset(), /* backupAgeMillis= */ 0);
   }
 
   private BatchImport advanceEndOffset(long newEndOffset, byte[] batches) {

@@ -67,17 +67,23 @@ public final class Restore {
     if (!savedTopics.isEmpty()
         && existingTopics.size() == savedTopics.size()
         && existingTopics.values().stream().allMatch(Topic::isPublished)) {
+      // An earlier run can have selected all topics by name, and so restored no other state.
+      prerequisite.restoreState(cluster.readCatalog().accessPolicy());
       return 0;
     }
     Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest);
     Map<String, Topic> topics = createTopics();
     List<PartitionRestore> partitions = new ArrayList<>();
     Map<UUID, UUID> newTopicIds = new HashMap<>();
+    long backupAgeMillis = System.currentTimeMillis() - manifest.startedAtMillis();
     for (BackupManifest.SavedTopic saved : savedTopics) {
       Topic topic = requireNonNull(topics.get(saved.name()));
-      newTopicIds.put(saved.topicId(), topic.topicId());
+      // The consumers of a published topic can have committed later offsets.
+      if (!topic.isPublished()) {
+        newTopicIds.put(saved.topicId(), topic.topicId());
+      }
       for (int index = 0; index < saved.partitions().size(); index++) {
-        partitions.add(new PartitionRestore(saved, topic, index));
+        partitions.add(new PartitionRestore(saved, topic, index, backupAgeMillis));
         remainingBytes.addAndGet(sizes.getOrDefault(partitions.getLast().getSavedKey(), 0L));
       }
     }
@@ -93,13 +99,15 @@ public final class Restore {
             () ->
                 new PartitionImporter(cluster, assigned)
                     .commitForAllPartitions(PartitionRestore::createLastImport));
+    long maxEndOffset =
+        partitions.stream().mapToLong(PartitionRestore::getEndOffset).max().orElse(0);
     for (List<Topic> window :
         topics.values().stream()
             .gather(Gatherers.windowFixed(MAX_TOPICS_PER_PUBLICATION))
             .toList()) {
       cluster.callAnyNode(
           new BackupRequest.PublishTopics(
-              window.stream().collect(Collectors.toMap(Topic::name, Topic::topicId))),
+              window.stream().collect(Collectors.toMap(Topic::name, Topic::topicId)), maxEndOffset),
           BackupResponse.Completed.class);
     }
     return copiedBytes.get();

@@ -3,6 +3,7 @@ package io.flotilla.backup;
 import io.flotilla.backup.store.BackupException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Delays the attempts of one thread, and ends them when none has succeeded for too long. */
 final class RetryTimer {
@@ -11,18 +12,34 @@ final class RetryTimer {
   private static final long MIN_DELAY_MILLIS = 10;
   private static final long MAX_DELAY_MILLIS = 250;
 
-  private long firstFailureNanos;
+  /** An attempt counts for at most this long, because the process can be paused during it. */
+  private static final long MAX_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final LongSupplier nanoClock;
+  private long lastFailureNanos;
+  private long failingNanos;
   private long delayMillis = MIN_DELAY_MILLIS;
 
-  void recordSuccess() {
+  RetryTimer() {
+    this(System::nanoTime);
+  }
 
+  RetryTimer(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  void recordSuccess() {
     delayMillis = MIN_DELAY_MILLIS;
+    failingNanos = 0;
   }
 
   void waitForRetry(String cause) throws BackupException, InterruptedException {
-    if (delayMillis == MIN_DELAY_MILLIS) {
-      firstFailureNanos = System.nanoTime();
-    } else if (System.nanoTime() - firstFailureNanos > TIMEOUT.toNanos()) {
+    long nowNanos = nanoClock.getAsLong();
+    if (delayMillis > MIN_DELAY_MILLIS) {
+      failingNanos += Math.min(nowNanos - lastFailureNanos, MAX_ATTEMPT_NANOS);
+    }
+    lastFailureNanos = nowNanos;
+    if (failingNanos > TIMEOUT.toNanos()) {
       throw new BackupException(
           "no progress for %d s: %s. Check 'flotilla status --problems', and run the command again to continue"
               .formatted(TIMEOUT.toSeconds(), cause));
@@ -33,6 +50,6 @@ final class RetryTimer {
 
   /** After a retry: returns whether the failures have outlasted an ordinary move or election. */
   boolean isStalled() {
-    return System.nanoTime() - firstFailureNanos > STALL_NANOS;
+    return failingNanos > STALL_NANOS;
   }
 }

@@ -103,6 +103,24 @@ class BackupTest {
     assertThatThrownBy(this::runBackup).hasMessageContaining("damaged: " + name);
   }
 
+  @Test
+  void keepsResumeOffsetOfRunThatEndedBeforePublication() throws Exception {
+    InMemoryNode destination = runRestore();
+    long resumeOffset = destination.endOffset;
+    Thread.sleep(2);
+
+    assertThat(runRestore(destination, _ -> {}).endOffset).isEqualTo(resumeOffset);
+    assertThat(destination.publishedEndOffset).isEqualTo(resumeOffset);
+  }
+
+  @Test
+  void secondRestoreOfBackupResumesAboveTheFirst() throws Exception {
+    long firstOffset = runRestore().endOffset;
+    Thread.sleep(10);
+
+    assertThat(runRestore().endOffset).isGreaterThan(firstOffset + 5000);
+  }
+
   private void assertDamageIsReported(String name) {
     var verifier = new BackupVerifier(new BackupReader(new DirectoryStore(target)), NO_PROGRESS);
     assertThatThrownBy(() -> verifier.verifyBackups(_ -> {}))
@@ -111,9 +129,12 @@ class BackupTest {
   }
 
   private void assertRestoreEqualsSource() throws Exception {
-    assertThat(runRestore())
+    InMemoryNode destination = runRestore();
+    assertThat(destination.endOffset - source.endOffset)
+        .isBetween(500_000_000_000L, 501_000_000_000L);
+    assertThat(destination)
         .usingRecursiveComparison()
-        .comparingOnlyFields("startOffset", "endOffset", "batches")
+        .comparingOnlyFields("startOffset", "batches")
         .isEqualTo(source);
   }
 
@@ -123,14 +144,18 @@ class BackupTest {
   }
 
   private InMemoryNode runRestore() throws Exception {
-    var destination = new InMemoryNode();
+    return runRestore(new InMemoryNode(), _ -> {});
+  }
+
+  private InMemoryNode runRestore(InMemoryNode destination, Restore.Prerequisite prerequisite)
+      throws Exception {
     var reader = new BackupReader(new DirectoryStore(target));
     new Restore(
             destination.createClient(),
             reader,
             BackupSelection.selectBackup(reader, null, Set.of()),
             NO_PROGRESS)
-        .runRestore(_ -> {});
+        .runRestore(prerequisite);
     return destination;
   }
 }

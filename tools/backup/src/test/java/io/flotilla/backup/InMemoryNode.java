@@ -31,6 +31,7 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
   long clusterId = 1;
   long startOffset;
   long endOffset;
+  long publishedEndOffset;
   Topic topic;
   Runnable beforeRead = () -> {};
 
@@ -80,7 +81,10 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
       }
       case BackupRequest.ImportBatches imports ->
           new BackupResponse.Imported(imports.imports().stream().map(this::importBatches).toList());
-      case BackupRequest.PublishTopics _ -> new BackupResponse.Completed();
+      case BackupRequest.PublishTopics publish -> {
+        publishedEndOffset = publish.maxEndOffset();
+        yield new BackupResponse.Completed();
+      }
       default -> throw new UnsupportedOperationException(request.toString());
     };
   }

@@ -346,13 +346,16 @@ public sealed interface AdminResponse {
    * @param readOnlyPartitions the partitions that may have lost appends and are not resumed
    * @param lostOffsets those of the read-only partitions; null while it runs, or if a running node
    *     has not answered
+   * @param copyingGroups those that can still have only one copy of the history that a recovery has
+   *     salvaged
    */
   @Tag(0xebbd4407)
   record RecoveryStatus(
       boolean running,
       List<Integer> awaitedGroups,
       List<String> readOnlyPartitions,
-      @Since(3) @Nullable List<LostOffsets> lostOffsets)
+      @Since(3) @Nullable List<LostOffsets> lostOffsets,
+      @Since(4) List<Integer> copyingGroups)
       implements AdminResponse {}
 
   /** All cluster settings. */

@@ -14,6 +14,7 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.SearchTimeout;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
@@ -44,6 +45,7 @@ final class RecoveryReconciler {
   void reconcile() {
     context.nodes().streamReports().forEach(this::closeFormerMembers);
     context.nodes().streamReports().forEach(this::closeRolledBackGroups);
+    context.nodes().streamReports().forEach(this::raiseResumeOffset);
     if (!context.hasNodeStates()) {
       return;
     }
@@ -71,6 +73,19 @@ final class RecoveryReconciler {
       steps.runStep(
           List.of("reconcile-ownership"),
           onComplete -> runRound(recovery.getFenceEpoch(), Map.of(), onComplete));
+    }
+  }
+
+  /** A recovery that finds no replica of a partition knows only the resume offset of its epoch. */
+  private void raiseResumeOffset(NodeReport report) {
+    for (NodeReport.Replica replica : report.replicas()) {
+      NodeReport.Leadership leadership = replica.leadership();
+      int epoch =
+          leadership == null ? 0 : ResumeOffsets.getMinFenceEpoch(leadership.maxEndOffset());
+      if (epoch > recovery.getMinNextFenceEpoch()
+          && messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION) {
+        steps.propose(new CatalogCommand.RaiseMinFenceEpoch(epoch));
+      }
     }
   }
 

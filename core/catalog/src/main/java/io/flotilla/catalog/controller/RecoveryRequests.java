@@ -27,8 +27,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that recover a data group and resume its partitions. */
 final class RecoveryRequests {
@@ -90,24 +92,65 @@ final class RecoveryRequests {
 
   void describeRecovery(Messenger.Callback<AdminResponse> callback) {
     List<String> readOnlyNames = listNames(recovery::isReadOnly);
-    if (recovery.isRunning() || readOnlyNames.isEmpty() || !context.hasNodeStates()) {
+    if (recovery.isRunning() || recovery.getFenceEpoch() == 0) {
       callback.handleResponse(createStatus(readOnlyNames));
       return;
     }
-    OffsetSurvey.findLostOffsets(
-        context,
-        /* reconciled= */ true,
-        context::isUp,
-        bounds -> !bounds.sealed() && recovery.isReadOnly(bounds.partitionId()),
-        lostOffsets ->
-            callback.handleResponse(
-                new AdminResponse.RecoveryStatus(
-                    /* running= */ false, List.of(), readOnlyNames, lostOffsets)));
+    if (!context.hasNodeStates()) {
+      callback.handleResponse(null);
+      return;
+    }
+    findCopyingGroups(
+        groupIds -> {
+          Consumer<@Nullable List<AdminResponse.LostOffsets>> responder =
+              lostOffsets ->
+                  callback.handleResponse(
+                      new AdminResponse.RecoveryStatus(
+                          /* running= */ false, List.of(), readOnlyNames, lostOffsets, groupIds));
+          if (readOnlyNames.isEmpty()) {
+            responder.accept(null);
+            return;
+          }
+          OffsetSurvey.findLostOffsets(
+              context,
+              /* reconciled= */ true,
+              context::isUp,
+              bounds -> !bounds.sealed() && recovery.isReadOnly(bounds.partitionId()),
+              responder);
+        });
+  }
+
+  /** Finds the groups whose leader does not confirm that a quorum has all salvaged history. */
+  private void findCopyingGroups(Consumer<List<Integer>> callback) {
+    List<Integer> groupIds =
+        context.getNodeGroupTable().listDataGroups().stream()
+            .map(CatalogGroup::groupId)
+            .filter(_ -> messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION)
+            .filter(groupId -> context.nodes().findLeader(groupId) != null)
+            .toList();
+    context
+        .descriptions()
+        .describeGroups(
+            groupIds,
+            descriptions ->
+                callback.accept(
+                    groupIds.stream()
+                        .filter(
+                            groupId -> {
+                              PartitionMonitor.Description description = descriptions.get(groupId);
+                              return description == null
+                                  || description.response().copyingSalvagedHistory();
+                            })
+                        .toList()));
   }
 
   private AdminResponse createStatus(List<String> readOnlyNames) {
     return new AdminResponse.RecoveryStatus(
-        recovery.isRunning(), listAwaitedGroupIds(), readOnlyNames, /* lostOffsets= */ null);
+        recovery.isRunning(),
+        listAwaitedGroupIds(),
+        readOnlyNames,
+        /* lostOffsets= */ null,
+        /* copyingGroups= */ List.of());
   }
 
   /**
@@ -335,7 +378,6 @@ final class RecoveryRequests {
           "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"
               .formatted(groupId, NameFormatter.formatList(plan.lostNodes()), plan.generation()));
     }
-    ReplicaSurvey.checkLostNodes(request, plan);
     survivors.checkAllAnswered(groupId, context.scheduler().getNanoTime());
     if (survivor == null) {
       checkNodesAnswered(
@@ -343,7 +385,8 @@ final class RecoveryRequests {
           id ->
               plan.lostNodes().contains(id) && !context.nodes().isSilentFor(id, MIN_SILENCE_NANOS));
     }
-
+    // Last, because its refusal asks the operator to name the nodes as lost.
+    ReplicaSurvey.checkLostNodes(request, plan);
     context
         .steps()
         .commitCommand(

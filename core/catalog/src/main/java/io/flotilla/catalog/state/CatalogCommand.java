@@ -214,6 +214,11 @@ public sealed interface CatalogCommand {
   @Since(4)
   record RevokeLoss(int nodeId) implements CatalogCommand {}
 
+  /** A partition approaches the resume offset of the next recovery, which must therefore rise. */
+  @Tag(5200)
+  @Since(4)
+  record RaiseMinFenceEpoch(int epoch) implements CatalogCommand {}
+
   /**
    * Records the nodes on which a dry run has found replicas, or none once the group has a leader.
    */

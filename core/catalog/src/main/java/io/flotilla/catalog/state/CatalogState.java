@@ -7,6 +7,7 @@ import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.security.AccessPolicy;
@@ -280,6 +281,7 @@ public final class CatalogState {
       case CatalogCommand.SetMaintenance c -> maintenance.setMaintenance(c, nodeGroupTable);
       case CatalogCommand.SetDegraded c -> maintenance.setDegraded(c);
       case CatalogCommand.SetSetting c -> maintenance.setSetting(c);
+      case CatalogCommand.RaiseMinFenceEpoch c -> recovery.raiseMinFenceEpoch(c.epoch());
       case CatalogCommand.RevokeLoss c -> recovery.revokeLoss(c.nodeId());
       case CatalogCommand.BeginRecovery c -> recovery.beginRecovery(c);
       case CatalogCommand.RecordSurvivors c -> recovery.recordSurvivors(c);
@@ -370,6 +372,9 @@ public final class CatalogState {
     for (TopicChange change : command.changes()) {
       Topic topic = topics.findTopic(change);
       topics.changeTopic(change, groupIds);
+      if (topic != null && change.action() instanceof TopicChange.Publish(long maxEndOffset)) {
+        recovery.raiseMinFenceEpoch(ResumeOffsets.getMinFenceEpoch(maxEndOffset));
+      }
       if (command.recordsDeletions() && topic != null && topics.findTopic(change) == null) {
         deletedCreationIds.add(topic.topicId().getMostSignificantBits());
         if (command.recordsNames()) {

@@ -32,8 +32,10 @@ public final class RecoveryTable {
       List<Integer> readOnlyIds,
       @Since(3) Map<Integer, List<Integer>> survivorIdsByGroup,
       @Since(3) boolean epochsUnverified,
-      @Since(4) List<Integer> lostNodeIds) {
-    static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), Map.of(), false, List.of());
+      @Since(4) List<Integer> lostNodeIds,
+      @Since(4) int minFenceEpoch) {
+    static final Snapshot EMPTY =
+        new Snapshot(0, List.of(), List.of(), Map.of(), false, List.of(), 0);
   }
 
   private final NodeGroupTable nodeGroupTable;
@@ -45,10 +47,14 @@ public final class RecoveryTable {
   private int fenceEpoch;
   private boolean epochsUnverified;
 
+  /** For the next recovery, so that its resume offset exceeds the offsets of all partitions. */
+  private int minFenceEpoch;
+
   RecoveryTable(Snapshot snapshot, NodeGroupTable nodeGroupTable, PartitionTable partitions) {
     this.nodeGroupTable = nodeGroupTable;
     this.partitions = partitions;
     fenceEpoch = snapshot.fenceEpoch();
+    minFenceEpoch = snapshot.minFenceEpoch();
     lostNodeIds = new TreeSet<>(snapshot.lostNodeIds());
     epochsUnverified = snapshot.epochsUnverified();
     groupIds = new TreeSet<>(snapshot.groupIds());
@@ -63,7 +69,8 @@ public final class RecoveryTable {
         List.copyOf(readOnlyIds),
         new TreeMap<>(survivorIdsByGroup),
         epochsUnverified,
-        List.copyOf(lostNodeIds));
+        List.copyOf(lostNodeIds),
+        minFenceEpoch);
   }
 
   /** Returns whether ownership is being reconciled. No partition is created or moved meanwhile. */
@@ -106,6 +113,15 @@ public final class RecoveryTable {
     return List.copyOf(lostNodeIds);
   }
 
+  /** Returns the lowest fence epoch that the next recovery can have. */
+  public int getMinNextFenceEpoch() {
+    return Math.max(minFenceEpoch, fenceEpoch + EPOCH_MARGIN);
+  }
+
+  void raiseMinFenceEpoch(int epoch) {
+    minFenceEpoch = Math.max(minFenceEpoch, epoch);
+  }
+
   void revokeLoss(int nodeId) {
     lostNodeIds.remove(nodeId);
   }
@@ -129,7 +145,7 @@ public final class RecoveryTable {
     nodeGroupTable.putGroup(
         new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
     groupIds.add(group.groupId());
-    fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + EPOCH_MARGIN;
+    fenceEpoch = Math.max(getMinNextFenceEpoch(), partitions.getHighestEpoch() + EPOCH_MARGIN);
   }
 
   /** Reconciles ownership with a catalog that has lost entries. */
@@ -142,6 +158,7 @@ public final class RecoveryTable {
     fenceEpoch =
         Math.max(
             fenceEpoch, Math.clamp(generation * EPOCHS_PER_GENERATION, 0, Integer.MAX_VALUE / 2));
+    fenceEpoch = Math.max(fenceEpoch, minFenceEpoch);
     fenceEpoch = Math.max(fenceEpoch, partitions.getHighestEpoch()) + LOST_ENTRIES_EPOCH_MARGIN;
   }
 

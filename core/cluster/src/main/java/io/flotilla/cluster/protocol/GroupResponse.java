@@ -44,6 +44,7 @@ public sealed interface GroupResponse {
    * @param drained the group owns and holds nothing and has delivered all its seals and releases,
    *     so it can be deleted unless a move to it is open
    * @param adoptionBlockers the nodes of the voters that adoption of remote history waits for
+   * @param copyingSalvagedHistory a recovery has found history on its voters that no quorum has yet
    */
   @Tag(0x793b26e9)
   record Partitions(
@@ -51,7 +52,8 @@ public sealed interface GroupResponse {
       long heldBytes,
       int[] heldPartitionIds,
       boolean drained,
-      List<Integer> adoptionBlockers)
+      List<Integer> adoptionBlockers,
+      @Since(4) boolean copyingSalvagedHistory)
       implements GroupResponse {}
 
   /** The state of a move according to the source's committed log. */

@@ -83,6 +83,7 @@ public record NodeReport(
    * @param storedBytes the size of one replica's segments
    * @param remoteBytes history of owned partitions that is not adopted yet
    * @param committedEntries the last committed entry of each of the latest terms, in order
+   * @param maxEndOffset the highest end offset of its partitions
    */
   public record Leadership(
       Configuration configuration,
@@ -92,7 +93,8 @@ public record NodeReport(
       long storedBytes,
       long remoteBytes,
       double appendsPerSecond,
-      @Since(3) List<EntryId> committedEntries) {}
+      @Since(3) List<EntryId> committedEntries,
+      @Since(4) long maxEndOffset) {}
 
   /**
    * A member as the leader sees it.

@@ -87,5 +87,6 @@ public sealed interface BackupRequest {
    */
   @Tag(4409)
   @Since(4)
-  record PublishTopics(Map<String, UUID> topicIdsByName) implements BackupRequest {}
+  record PublishTopics(Map<String, UUID> topicIdsByName, long maxEndOffset)
+      implements BackupRequest {}
 }

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,7 +75,7 @@ public record BackupService(
                       outcome == GroupError.NONE
                           ? new BackupResponse.Completed()
                           : convertError(outcome)));
-      case BackupRequest.PublishTopics publish -> publishTopics(publish.topicIdsByName(), callback);
+      case BackupRequest.PublishTopics publish -> publishTopics(publish, callback);
     }
   }
 
@@ -196,10 +195,13 @@ public record BackupService(
                     .orElseGet(BackupResponse.Completed::new)));
   }
 
-  private void publishTopics(Map<String, UUID> topicIdsByName, Consumer<BackupResponse> callback) {
+  private void publishTopics(
+      BackupRequest.PublishTopics request, Consumer<BackupResponse> callback) {
     List<TopicChange> changes = new ArrayList<>();
-    topicIdsByName.forEach(
-        (name, topicId) -> changes.add(new TopicChange(name, topicId, new TopicChange.Publish())));
+    var action = new TopicChange.Publish(request.maxEndOffset());
+    request
+        .topicIdsByName()
+        .forEach((name, topicId) -> changes.add(new TopicChange(name, topicId, action)));
     topics.changeTopics(
         changes,
         /* validateOnly= */ false,

@@ -1,9 +1,9 @@
 package io.flotilla.common.log;
 
 /**
- * The offsets at which partitions continue after a recovery. They follow from its fence epoch,
- * which exceeds that of every earlier recovery, so they do not depend on what a survivor has
- * missed.
+ * The offsets at which partitions continue after a recovery or a restore. Those of a recovery
+ * follow from its fence epoch, which exceeds that of every earlier recovery, so they do not depend
+ * on what a survivor has missed.
  */
 public final class ResumeOffsets {
   /** The minimum difference between the fence epochs of two recoveries. */
@@ -15,6 +15,12 @@ public final class ResumeOffsets {
   /** Exceeds the offsets that lost members can have assigned, or assign while they still run. */
   private static final long MIN_SKIPPED_OFFSET_COUNT = OFFSETS_PER_RECOVERY / 2;
 
+  /** Its fence epoch leaves half of the epochs unused. */
+  private static final long MAX_COVERED_OFFSET = 100_000 * OFFSETS_PER_RECOVERY;
+
+  /** Exceeds the lasting append rate of one partition. */
+  private static final long MAX_MEAN_OFFSETS_PER_MILLI = 1000;
+
   private ResumeOffsets() {}
 
   /**
@@ -25,6 +31,28 @@ public final class ResumeOffsets {
     return Math.max(
         recoveryNumber * OFFSETS_PER_RECOVERY,
         Math.addExact(knownEndOffset, MIN_SKIPPED_OFFSET_COUNT));
+  }
+
+  /**
+   * Returns the lowest fence epoch whose resume offset is safe for a partition that ends at {@code
+   * endOffset}, even if the recovery finds no replica of it.
+   */
+  public static int getMinFenceEpoch(long endOffset) {
+    long recoveryNumber =
+        Math.ceilDiv(
+            Math.clamp(endOffset, 0, MAX_COVERED_OFFSET) + MIN_SKIPPED_OFFSET_COUNT,
+            OFFSETS_PER_RECOVERY);
+    return Math.toIntExact(recoveryNumber * EPOCHS_PER_RECOVERY);
+  }
+
+  /**
+   * Returns the next offset of a restored partition. It exceeds what the source has assigned since
+   * the backup, and what an earlier restore of the same backup has assigned.
+   */
+  public static long getRestoreOffset(long savedEndOffset, long backupAgeMillis) {
+    return savedEndOffset
+        + MIN_SKIPPED_OFFSET_COUNT
+        + Math.max(0, backupAgeMillis) * MAX_MEAN_OFFSETS_PER_MILLI;
   }
 
   /** Returns whether {@code gap} is long enough to end at a resume offset. */

@@ -32,10 +32,10 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   public record SetRetention(@Nullable Long maxAgeMillis, @Nullable Long maxBytes)
       implements Action {}
 
-  /** Shows an imported topic to clients. */
+  /** Shows an imported topic to clients. No partition of it ends above {@code maxEndOffset}. */
   @Tag(4400)
   @Since(4)
-  public record Publish() implements Action {}
+  public record Publish(long maxEndOffset) implements Action {}
 
   /** Records that the owners of these imported partitions have made them writable. */
   @Tag(4401)

@@ -359,16 +359,19 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   public Usage getUsage() {
     long storedBytes = state.getMoveTable().getHeldBytes();
     long remoteBytes = 0;
+    long maxEndOffset = 0;
     for (OwnedPartition partition : state.getPartitions()) {
       storedBytes += partition.getLocalBytes();
       remoteBytes += partition.getRemoteBytes();
+      maxEndOffset = Math.max(maxEndOffset, partition.getEndOffset());
     }
     return new Usage(
         state.getPartitions().size(),
         storedBytes,
         remoteBytes,
         loadMeter.getTotalAppendsPerSecond(),
-        loadMeter.getTotalBytesPerSecond());
+        loadMeter.getTotalBytesPerSecond(),
+        maxEndOffset);
   }
 
   private void announceOwnershipChanges() {

@@ -263,7 +263,8 @@ public final class DataRequestHandler {
             .distinct()
             .toArray(),
         state.isDrained(),
-        adoption.listBlockingNodes());
+        adoption.listBlockingNodes(),
+group.getContext().getMessenger().getFormatVersion() >= Recovery.MIN_FORMAT_VERSION && adoption.isCopyingSalvagedHistory());
   }
 
   private void commitPeerCommand(

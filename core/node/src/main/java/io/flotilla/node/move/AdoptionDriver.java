@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +37,7 @@ public final class AdoptionDriver {
   private final Map<Long, HistoryProgress> reports = new TreeMap<>();
 
   private final Set<Long> queriedReplicaIds = new TreeSet<>();
+  private final Set<Long> silentReplicaIds = new TreeSet<>();
   private final Set<Integer> releasingGroupIds = new TreeSet<>();
   private Configuration reportConfiguration;
   private List<Member> reportVoters;
@@ -118,6 +120,24 @@ public final class AdoptionDriver {
         .orElseThrow();
   }
 
+  public boolean isCopyingSalvagedHistory() {
+    return listUnadopted().stream().anyMatch(this::isCopyingSalvagedHistory);
+  }
+
+  /**
+   * Returns whether {@code partition} has history that a recovery has found on this group's voters,
+   * that no quorum has copied yet, and whose source can be running.
+   */
+  private boolean isCopyingSalvagedHistory(OwnedPartition partition) {
+    Predicate<Member> responds = voter -> !silentReplicaIds.contains(voter.replicaId());
+    Predicate<Member> hasHistory = voter -> getUncopiedBytes(voter, partition) == 0;
+    return partition.getRemoteHistory().stream()
+            .anyMatch(range -> range.holderGroupId() == replica.getGroupId())
+        && !reportConfiguration.hasQuorum(hasHistory)
+        && (reportVoters.stream().allMatch(responds)
+            || reportVoters.stream().anyMatch(responds.and(hasHistory)));
+  }
+
   /** Returns the nodes of the voters that have not reported all remote history as durable. */
   public List<Integer> listBlockingNodes() {
     List<OwnedPartition> unadopted = listUnadopted();
@@ -158,6 +178,11 @@ public final class AdoptionDriver {
             QUERY_TIMEOUT_NANOS,
             report -> {
               queriedReplicaIds.remove(voter.replicaId());
+              if (report == null) {
+                silentReplicaIds.add(voter.replicaId());
+              } else {
+                silentReplicaIds.remove(voter.replicaId());
+              }
               if (report != null && !stopped && configurationIndex == reportConfiguration.index()) {
                 reports.put(voter.replicaId(), report);
                 proposeAdoption();

@@ -187,6 +187,14 @@ public final class HistoryCopier {
         .toList();
   }
 
+  /** History that the group itself holds was salvaged by a recovery, and can have one copy. */
+  private Priority getPriority(int holderGroupId) {
+    if (holderGroupId == replica.getGroupId()) {
+      return Priority.REPAIR;
+    }
+    return holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY;
+  }
+
   private void startCopy(int holderGroupId, List<Need> needs) {
     long copyId = nextCopyId++;
     Download download =
@@ -195,7 +203,7 @@ public final class HistoryCopier {
             .fetch(
                 needs.stream().map(Need::segment).toList(),
                 () -> sourcesByHolder.computeIfAbsent(holderGroupId, this::listSources),
-                holderGroupId == NO_HOLDER ? Priority.LEARNER : Priority.HISTORY,
+                getPriority(holderGroupId),
                 () -> copiesById.remove(copyId));
     copiesById.put(copyId, new Copy(needs, download));
   }

@@ -22,7 +22,8 @@ public interface HostedGroup extends StateMachine {
       long storedBytes,
       long remoteBytes,
       double appendsPerSecond,
-      double bytesPerSecond) {}
+      double bytesPerSecond,
+      long maxEndOffset) {}
 
   /** Returns the segments that every voter must have. */
   default List<SegmentExtent> listStoredSegments() {
@@ -114,6 +115,6 @@ public interface HostedGroup extends StateMachine {
   }
 
   default Usage getUsage() {
-    return new Usage(0, 0, 0, 0, 0);
+    return new Usage(0, 0, 0, 0, 0, 0);
   }
 }

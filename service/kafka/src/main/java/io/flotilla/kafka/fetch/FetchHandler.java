@@ -173,7 +173,10 @@ public final class FetchHandler implements ApiHandler {
         } else if (topic == null || partitionId == TopicLookup.NO_PARTITION) {
           response.addMissingPartition(fetchTopic, position.partition(), missingPartitionError);
         } else if (servedPositions.tryInvalidatePosition(
-            topic, position.partition(), position.fetchOffset())) {
+            topic,
+            position.partition(),
+            position.fetchOffset(),
+            request.client().profile.dropsLaterFetchErrors(request))) {
           response.addMissingPartition(
               fetchTopic, position.partition(), Errors.OFFSET_OUT_OF_RANGE);
         } else {

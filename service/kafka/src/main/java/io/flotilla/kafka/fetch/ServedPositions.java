@@ -30,8 +30,11 @@ final class ServedPositions {
     }
   }
 
-  /** Returns true, once, if {@code offset} is a position in a predecessor of {@code topic}. */
-  boolean tryInvalidatePosition(Topic topic, int partitionIndex, long offset) {
+  /**
+   * Returns true if {@code offset} is a position in a predecessor of {@code topic}. It does so once
+   * or, if the client {@code dropsErrors}, until the position changes.
+   */
+  boolean tryInvalidatePosition(Topic topic, int partitionIndex, long offset, boolean dropsErrors) {
     if (ranges.isEmpty()) {
       return false;
     }
@@ -41,6 +44,10 @@ final class ServedPositions {
       return false;
     }
     ranges.remove(key);
-    return offset > 0 && offset >= range.fetchOffset && offset <= range.endOffset;
+    boolean outdated = offset > 0 && offset >= range.fetchOffset && offset <= range.endOffset;
+    if (outdated && dropsErrors) {
+      ranges.put(key, new Range(range.topicId, offset, offset));
+    }
+    return outdated;
   }
 }

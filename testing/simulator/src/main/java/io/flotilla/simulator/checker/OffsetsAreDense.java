@@ -26,6 +26,9 @@ final class OffsetsAreDense implements Checker {
 
   private final Set<Gap> skippedGaps = new LinkedHashSet<>();
 
+  /** The producers from before a recovery, which can have lost batches in a gap. */
+  private final Set<Producer> formerProducers = new HashSet<>();
+
   private boolean permitsGaps;
 
   /** Returns a checker for recovered partitions, which knows the batches but not their offsets. */
@@ -33,6 +36,7 @@ final class OffsetsAreDense implements Checker {
     var successor = new OffsetsAreDense();
     successor.producedBatches.putAll(producedBatches);
     successor.producers.addAll(producers);
+    successor.formerProducers.addAll(producers);
 
     successor.permitsGaps = true;
     return successor;
@@ -98,10 +102,13 @@ final class OffsetsAreDense implements Checker {
           previous == null
               ? 0
               : previous.getId().baseSequence() + previousEndOffset - previous.getBaseOffset();
+      boolean canLackBatches =
+          previousEndOffset < denseStartOffset
+              && ((previous == null && startOffset > 0)
+                  || formerProducers.contains(new Producer(partitionId, id.producerId())));
       if (id.producerId() != RecordBatches.NO_PRODUCER_ID
           && (id.baseSequence() < expectedSequence
-              || (id.baseSequence() > expectedSequence && previousEndOffset >= denseStartOffset))) {
-
+              || (id.baseSequence() > expectedSequence && !canLackBatches))) {
         throw new PromiseViolation(
             "Producer order is broken",
             "batch=%s expectedSequence=%d".formatted(id, expectedSequence));

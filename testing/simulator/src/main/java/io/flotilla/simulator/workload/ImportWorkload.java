@@ -162,7 +162,7 @@ public final class ImportWorkload implements Workload {
     pendingStep = "resumption";
     callNode(
         cluster::pickNode,
-        new BackupRequest.PublishTopics(Map.of(TOPIC_NAME, topicId)),
+        new BackupRequest.PublishTopics(Map.of(TOPIC_NAME, topicId), endOffsets.getLast()),
         BackupResponse.Completed.class,
         _ ->
             admin.execute(

@@ -190,8 +190,12 @@ class RecoveredHistoryScenarioTest extends RecoveredHistoryScenarioBase {
     cluster.runFor(ofSeconds(1));
 
     recoverGroups(SOURCE);
+    if (!replicatesTail) {
+      assertThat(getRecovery().copyingGroups()).containsExactly(DESTINATION);
+    }
     finishMoves();
 
+    assertThat(getRecovery().copyingGroups()).isEmpty();
     client.expectGap(replicatesTail ? tailEndOffset : copiedEndOffset, client.getEndOffset());
   }
 

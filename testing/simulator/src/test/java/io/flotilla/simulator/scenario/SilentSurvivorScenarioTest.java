@@ -74,7 +74,7 @@ class SilentSurvivorScenarioTest extends RecoveryScenarioBase {
     frames.dropFrames(frame -> frame.senderAddress().equals(address));
     cluster.runFor(ofSeconds(3));
 
-    assertRefusal(SOURCE, "have not reported their replicas", voters.getLast());
+    assertRefusal(SOURCE, "have not reported their replicas");
 
     frames.stopDropping();
     recoverGroups(SOURCE);
@@ -103,10 +103,10 @@ class SilentSurvivorScenarioTest extends RecoveryScenarioBase {
     return voters.getLast();
   }
 
-  private void assertRefusal(int groupId, String expectedText, SimulatedNode... silentNodes) {
-    List<Integer> lostIds =
+  private void assertRefusal(int groupId, String expectedText) {
+    List<Integer> stoppedIds =
         cluster.listNodes().stream()
-            .filter(node -> node.findNode() == null || List.of(silentNodes).contains(node))
+            .filter(node -> node.findNode() == null)
             .map(SimulatedNode::getNodeId)
             .toList();
     CompletableFuture<AdminResponse> response = new CompletableFuture<>();
@@ -115,7 +115,7 @@ class SilentSurvivorScenarioTest extends RecoveryScenarioBase {
         .findNode()
         .getAdminClient()
         .execute(
-            new AdminRequest.RecoverGroup(groupId, true, false, null, null, lostIds),
+            new AdminRequest.RecoverGroup(groupId, true, false, null, null, stoppedIds),
             response::complete);
     assertThat(cluster.waitForResult(response))
         .isInstanceOfSatisfying(

@@ -80,13 +80,20 @@ public final class GroupCommand {
         connection.executeUntilSettled(
             new AdminRequest.GetRecovery(),
             AdminResponse.RecoveryStatus.class,
-            current ->
-                current.running() && current.awaitedGroups().isEmpty()
-                    ? "the groups are reconciling their ownership"
-                    : null);
+            GroupCommand::findPendingWork);
     output.printResult(
         new Outcome(adopted == null ? plan : plan.withAdopted(adopted), status),
         formatPlan(plan) + adoptedText + formatStatus(status));
+  }
+
+  private static @Nullable String findPendingWork(AdminResponse.RecoveryStatus status) {
+    if (status.running()) {
+      return status.awaitedGroups().isEmpty() ? "the groups are reconciling their ownership" : null;
+    }
+    return status.copyingGroups().isEmpty()
+        ? null
+        : "groups %s are copying history that only one of their nodes has; keep those running"
+            .formatted(Formats.formatValue(status.copyingGroups()));
   }
 
   private static int parseGroup(String group) {

@@ -90,7 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
     var summary = BackupSummary.summarizeBackup(manifest, selection.topics());
     output.printResult(
         new BackupSummary.Transfer(summary, copiedBytes, progress.getElapsedMillis()),
-        "Restored %s. Copied %s.%nThe partitions are read-only until 'flotilla partition resume --all'."
+        "Restored %s. Copied %s.%nThe partitions are read-only until 'flotilla partition resume --all'. New records then follow a gap in the offsets."
             .formatted(summary.formatText(), progress.formatSummary(copiedBytes)));
     return ExitCode.OK;
   }
