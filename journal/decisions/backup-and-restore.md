@@ -55,7 +55,11 @@ the JVM, and each restored log passed `flotilla verify`.
 | `--megabytes 300 --rate 40000 --record-bytes 500 --clients 200` | 342 MB | 2.9 s, 119 MB/s | 1.6 s | 382 MB/s | 5.3 s, 64 MB/s |
 
 A run without changes takes over half as long as these backups. On one machine a restore writes each byte six times, to three WALs and three segments, so 500 MB/s
-needs a disk of 3 GB/s. Nothing was profiled or tuned.
+needs a disk of 3 GB/s.
+
+A later run with 2.5 GB on a memory file system and 16 shared cores gave 275 and 108 MB/s, so the disk was not the limit there. Samples of the threads' CPU time showed no node thread above 30%,
+the compilers of the newly started nodes on most cores, and in the last seconds work on only one group. The busiest of 4,000 partitions has a tenth of the bytes, and its worker also had an eighth of
+its leader's other partitions. Partitions are now divided by size, the largest first: by the indexes in a restore, and by the new offsets in a backup.
 
 ## Checks
 

@@ -1,5 +1,6 @@
 package io.flotilla.backup;
 
+import java.util.function.Function;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupWriter;
 import io.flotilla.backup.store.ObjectStore;
@@ -81,17 +82,11 @@ public final class Backup {
   private void copyPartitions(
       List<PartitionBackup> partitions, Set<String> recoveredPartitions, BackupWriter writer)
       throws IOException, InterruptedException {
-    List<Workers.Task> tasks = new ArrayList<>();
-    for (List<PartitionBackup> assigned :
-        cluster.assignWorkers(partitions, PartitionBackup::getPartitionId)) {
-      tasks.add(
-          () -> {
-            readBounds(assigned, recoveredPartitions);
-            copyBatches(assigned, writer);
-          });
-    }
     Workers.runTasks(
-        tasks,
+        createTasks(partitions, assigned -> () -> readBounds(assigned, recoveredPartitions)),
+        () -> {});
+    Workers.runTasks(
+        createTasks(partitions, assigned -> () -> copyBatches(assigned, writer)),
         () ->
             progress.reportProgress(
                 meter.getSizeBytes(),
@@ -99,6 +94,17 @@ public final class Backup {
                     partitions.stream()
                         .mapToLong(PartitionBackup::estimateRemainingRecords)
                         .sum())));
+  }
+
+  private List<Workers.Task> createTasks(
+      List<PartitionBackup> partitions, Function<List<PartitionBackup>, Workers.Task> createTask)
+      throws IOException, InterruptedException {
+    return cluster
+        .assignWorkers(
+            partitions, PartitionBackup::getPartitionId, PartitionBackup::estimateRemainingRecords)
+        .stream()
+        .map(createTask)
+        .toList();
   }
 
   private void readBounds(List<PartitionBackup> partitions, Set<String> recoveredPartitions)

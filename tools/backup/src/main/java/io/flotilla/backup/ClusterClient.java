@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 
 /** Routes {@link BackupRequest}s to the nodes of a cluster. Thread-safe. */
 public final class ClusterClient {
@@ -132,7 +132,7 @@ public final class ClusterClient {
   }
 
   /** Divides {@code partitions} among workers, so that those of one worker have the same leader. */
-  <T> List<List<T>> assignWorkers(List<T> partitions, ToIntFunction<T> getPartitionId)
+  <T> List<List<T>> assignWorkers(List<T> partitions, ToIntFunction<T> getPartitionId, ToLongFunction<T> getSize)
       throws BackupException, InterruptedException {
     loadRoutes();
     Map<String, List<T>> partitionsByLeader =
@@ -144,14 +144,7 @@ public final class ClusterClient {
     for (List<T> ledPartitions : partitionsByLeader.values()) {
       int workerCount =
           Math.clamp(TARGET_WORKER_COUNT / partitionsByLeader.size(), 1, MAX_WORKERS_PER_LEADER);
-      assignments.addAll(
-          IntStream.range(0, ledPartitions.size())
-              .boxed()
-              .collect(
-                  Collectors.groupingBy(
-                      index -> index % workerCount,
-                      Collectors.mapping(ledPartitions::get, Collectors.toList())))
-              .values());
+      assignments.addAll(Workers.divideWork(ledPartitions, getSize, workerCount));
     }
     return assignments;
   }

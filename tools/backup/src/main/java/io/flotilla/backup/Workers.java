@@ -1,5 +1,9 @@
 package io.flotilla.backup;
 
+import java.util.function.ToLongFunction;
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +23,23 @@ final class Workers {
   }
 
   private Workers() {}
+
+  /**
+   * Returns at most {@code workerCount} lists of about equal total size, each with its largest item
+   * first. A copy lasts as long as its slowest worker, and a few partitions have most records.
+   */
+  static <T> List<List<T>> divideWork(List<T> items, ToLongFunction<T> getSize, int workerCount) {
+    record Share<T>(List<T> items, long size) {}
+    var shares = new PriorityQueue<Share<T>>(Comparator.comparingLong(Share::size));
+    for (T item : items.stream().sorted(Comparator.comparingLong(getSize).reversed()).toList()) {
+      Share<T> share =
+          shares.size() < workerCount ? new Share<>(new ArrayList<>(), 0) : shares.remove();
+      share.items.add(item);
+      // Empty items are spread too.
+      shares.add(new Share<>(share.items, share.size + getSize.applyAsLong(item) + 1));
+    }
+    return shares.stream().map(Share::items).toList();
+  }
 
   /** Calls {@code reporter} periodically, and returns when all threads have ended. */
   static void runTasks(List<? extends Task> tasks, Runnable reporter)
