@@ -311,7 +311,7 @@ def test_full_restore_after_restore_of_topics(cluster):
     create_backup(cluster)
     settings = cluster.run_command("config get")
     for topics in ("auth", "auth other"):
-        replace_cluster(cluster, 1, 1)
+        replace_cluster(cluster, 3, 1)
         restore_backup(cluster, f"--topic {topics}")
         consumer = create_consumer(cluster, "settlement")
         consumer.commit(offsets=[TopicPartition("auth", 0, 80)], asynchronous=False)

@@ -114,10 +114,13 @@ def test_single_copy_of_salvaged_history(cluster):
     partition = cluster.create_separate_partition()
     cluster.run_command("config set max_transfer_rate 1M")
     cluster.stop_nodes([6, 1])
+    acknowledged = {}
     for _ in range(400):
-        wire.append_values(cluster, partition, wire.create_values("history", 10, 10_000))
+        values = wire.create_values("history", 10, 10_000)
+        acknowledged |= wire.append_values(cluster, partition, values)
     cluster.run_command(f"move auth:{partition} --to-group 1")
-    check_condition(wire.append_values(cluster, partition, [b"moved"], 30, [2, 3]), "No activation")
+    acknowledged |= wire.append_values(cluster, partition, [b"moved"], 30, [2, 3])
+    check_condition(len(acknowledged) == 4001, "An append or the activation has failed")
     cluster.kill_nodes([2])
     wait_for_history(cluster.nodes[3])
     cluster.kill_nodes([4, 5])
@@ -130,4 +133,6 @@ def test_single_copy_of_salvaged_history(cluster):
         wait_for_history(cluster.nodes[2])
     cluster.kill_nodes([3])
     stored = wire.read_values(cluster, partition, 30)
-    check_equal(f"record_count={len(stored)}", "record_count=4001")
+    # An append that timed out is repeated without idempotence, so the log can have more than 4001.
+    lost_count = wire.count_lost_values(acknowledged, stored)
+    check_equal((lost_count, len(stored)), (0, max(acknowledged) + 1))

@@ -1,6 +1,5 @@
 package io.flotilla.node;
 
-import io.flotilla.cluster.protocol.Recovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.log.GroupHealth;
@@ -225,7 +225,9 @@ final class NodeReporter {
         usage.remoteBytes(),
         usage.appendsPerSecond(),
         SupersededEntries.listCommittedEntries(replica),
-        context.getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION ? 0 : usage.maxEndOffset());
+        context.getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION
+            ? 0
+            : usage.maxEndOffset());
   }
 
   /** An unknown lag does not count as current, so the report is repeated soon. */

@@ -1,6 +1,5 @@
 package io.flotilla.backup;
 
-import java.util.function.Function;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupWriter;
 import io.flotilla.backup.store.ObjectStore;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**

@@ -19,8 +19,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Routes {@link BackupRequest}s to the nodes of a cluster. Thread-safe. */
 public final class ClusterClient {
@@ -132,7 +132,8 @@ public final class ClusterClient {
   }
 
   /** Divides {@code partitions} among workers, so that those of one worker have the same leader. */
-  <T> List<List<T>> assignWorkers(List<T> partitions, ToIntFunction<T> getPartitionId, ToLongFunction<T> getSize)
+  <T> List<List<T>> assignWorkers(
+      List<T> partitions, ToIntFunction<T> getPartitionId, ToLongFunction<T> getSize)
       throws BackupException, InterruptedException {
     loadRoutes();
     Map<String, List<T>> partitionsByLeader =

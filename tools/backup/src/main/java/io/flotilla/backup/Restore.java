@@ -88,7 +88,10 @@ public final class Restore {
       }
     }
     List<List<PartitionRestore>> assignments =
-        cluster.assignWorkers(partitions, PartitionRestore::getPartitionId, partition -> sizes.getOrDefault(partition.getSavedKey(), 0L));
+        cluster.assignWorkers(
+            partitions,
+            PartitionRestore::getPartitionId,
+            partition -> sizes.getOrDefault(partition.getSavedKey(), 0L));
     runWorkers(assignments, assigned -> () -> importPartitions(assigned));
     new CommittedOffsets(cluster).importOffsets(manifest.offsetsByGroup(), newTopicIds);
     prerequisite.restoreState(cluster.readCatalog().accessPolicy());

@@ -1,17 +1,17 @@
 package io.flotilla.backup;
 
-import java.util.function.ToLongFunction;
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** Runs tasks on one thread each. The first failure interrupts the others. */
 final class Workers {

@@ -264,7 +264,8 @@ public final class DataRequestHandler {
             .toArray(),
         state.isDrained(),
         adoption.listBlockingNodes(),
-group.getContext().getMessenger().getFormatVersion() >= Recovery.MIN_FORMAT_VERSION && adoption.isCopyingSalvagedHistory());
+        group.getContext().getMessenger().getFormatVersion() >= Recovery.MIN_FORMAT_VERSION
+            && adoption.isCopyingSalvagedHistory());
   }
 
   private void commitPeerCommand(
