@@ -66,17 +66,9 @@ public final class CertificateAuthority {
     this.key = key;
   }
 
-  /** Returns the paths of the files of {@code name}, which need not exist. */
-  public static TlsFiles getFiles(Path directory, String name) {
-    return new TlsFiles(
-        directory.resolve(AUTHORITY_NAME + ".crt"),
-        directory.resolve(name + ".crt"),
-        directory.resolve(name + ".key"));
-  }
-
   /** Throws if {@code directory} already has an authority. */
   public static CertificateAuthority create(Path directory) throws IOException {
-    TlsFiles files = getFiles(directory, AUTHORITY_NAME);
+    TlsFiles files = TlsFiles.locateFiles(directory, AUTHORITY_NAME);
     if (Files.exists(files.keyFile()) || Files.exists(files.caFile())) {
       throw new IOException(
           "%s already holds a certificate authority; 'flotilla tls issue' adds certificates to it"
@@ -99,7 +91,7 @@ public final class CertificateAuthority {
   }
 
   public static CertificateAuthority open(Path directory) throws IOException {
-    TlsFiles files = getFiles(directory, AUTHORITY_NAME);
+    TlsFiles files = TlsFiles.locateFiles(directory, AUTHORITY_NAME);
     if (!Files.exists(files.keyFile())) {
       throw new IOException(
           "%s does not exist; 'flotilla tls init' creates a certificate authority"
@@ -138,7 +130,7 @@ public final class CertificateAuthority {
       X509v3CertificateBuilder builder =
           createBuilder(certificate.getSubject(), subject, keys, validity);
       addHolderExtensions(builder, kind, hosts);
-      TlsFiles files = getFiles(directory, name);
+      TlsFiles files = TlsFiles.locateFiles(directory, name);
       writeFiles(files, signCertificate(builder, key), keys.getPrivate());
       return files;
     } catch (GeneralSecurityException | OperatorCreationException e) {

@@ -1,10 +1,16 @@
 package io.flotilla.security;
 
+import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_UNWRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,6 +34,7 @@ record TlsMaterial(
     SslContext userServer,
     SslContext peerServer,
     SslContext peerClient) {
+  private static final int HANDSHAKE_BUFFER_BYTES = 128 * 1024;
 
   /** The text of the three files. */
   record Contents(String authorities, String certificates, String key) {
@@ -79,7 +86,7 @@ record TlsMaterial(
       }
       material.runHandshake(advertisedHost);
       return material;
-    } catch (CertificateException | SSLException | IllegalArgumentException | DecoderException e) {
+    } catch (CertificateException | SSLException | IllegalArgumentException e) {
       throw new IOException(
           "--tls-cert %s and --tls-key %s are not a valid node certificate and its key for host %s under --tls-ca %s: %s"
               .formatted(
@@ -104,26 +111,52 @@ record TlsMaterial(
   /**
    * A handshake with itself, in memory, checks the key, the chain, the validity period, the key
    * usages and the host name. It also loads the TLS classes before the node thread needs them.
+   *
+   * <p>It uses no channel: another class of channel or buffer in Netty's pipeline would deoptimize
+   * the code that serves the clients (journal/experiments/jvm-warm-up.md).
    */
-  private void runHandshake(String advertisedHost) {
-    var server = new EmbeddedChannel(peerServer.newHandler(ByteBufAllocator.DEFAULT));
-    var client =
-        new EmbeddedChannel(peerClient.newHandler(ByteBufAllocator.DEFAULT, advertisedHost, 0));
+  private void runHandshake(String advertisedHost) throws SSLException {
+    // newEngine() would select another mode of the engine than the connections use.
+    SSLEngine server = peerServer.newHandler(ByteBufAllocator.DEFAULT).engine();
+    SSLEngine client = peerClient.newHandler(ByteBufAllocator.DEFAULT, advertisedHost, 0).engine();
     try {
-      while (!client.outboundMessages().isEmpty()) {
-        transferRecords(client, server);
-        transferRecords(server, client);
+      ByteBuffer toServer = ByteBuffer.allocateDirect(HANDSHAKE_BUFFER_BYTES);
+      ByteBuffer toClient = ByteBuffer.allocateDirect(HANDSHAKE_BUFFER_BYTES);
+      client.beginHandshake();
+      server.beginHandshake();
+      while (advanceHandshake(client, toClient, toServer)
+          || advanceHandshake(server, toServer, toClient)) {}
+      if (client.getHandshakeStatus() != NOT_HANDSHAKING
+          || server.getHandshakeStatus() != NOT_HANDSHAKING) {
+        throw new SSLException("the handshake did not finish");
       }
     } finally {
-      client.close().addListener(_ -> client.releaseOutbound());
-      server.close().addListener(_ -> server.releaseOutbound());
+      ReferenceCountUtil.release(client);
+      ReferenceCountUtil.release(server);
     }
   }
 
-  private static void transferRecords(EmbeddedChannel source, EmbeddedChannel destination) {
-    for (Object record; (record = source.readOutbound()) != null; ) {
-      destination.writeInbound(record);
+  /** Takes one step, and returns whether it made progress. Both buffers are in write mode. */
+  private static boolean advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output)
+      throws SSLException {
+    Runnable task = engine.getDelegatedTask();
+    if (task != null) {
+      task.run();
+      return true;
     }
+    HandshakeStatus status = engine.getHandshakeStatus();
+    SSLEngineResult result;
+    if (status == NEED_WRAP) {
+      result = engine.wrap(ByteBuffer.allocateDirect(0), output);
+    } else if (status == NEED_UNWRAP) {
+      // A handshake has no application data, so nothing is added to the output.
+      result = engine.unwrap(input.flip(), output);
+      input.compact();
+    } else {
+      return false;
+    }
+    return result.bytesConsumed() + result.bytesProduced() > 0
+        || engine.getHandshakeStatus() != status;
   }
 
   private static InputStream openText(String text) {

@@ -47,7 +47,7 @@ class NodeTlsTest {
     TlsFiles user = authority.issueCertificate("alice", CertificateKind.USER, List.of(), 30);
     Path otherDirectory = directory.resolve("other");
     CertificateAuthority.create(otherDirectory);
-    Path otherCaFile = CertificateAuthority.getFiles(otherDirectory, "node").caFile();
+    Path otherCaFile = TlsFiles.locateFiles(otherDirectory, "node").caFile();
 
     assertRefused(user, HOST, "lacks OU=flotilla-node");
     assertRefused(files, "node-7.example", "node-7.example");

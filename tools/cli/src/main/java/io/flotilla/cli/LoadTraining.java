@@ -1,5 +1,11 @@
 package io.flotilla.cli;
 
+import io.flotilla.client.Credentials;
+import io.flotilla.security.Passwords;
+import io.flotilla.security.TlsFiles;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
 import io.flotilla.bench.load.BenchOptions;
@@ -20,60 +26,102 @@ import java.util.stream.IntStream;
 
 /**
  * The training run for the server's ahead-of-time cache: a cluster in one JVM that moves partitions
- * and leaders under load. The cache keeps the method profiles of this run, so a node compiles these
- * paths early, and its compiled code survives its first election or move
- * (journal/experiments/jvm-warm-up.md).
+ * and leaders under load, first without TLS and then with it. The cache keeps the method profiles
+ * of this run, so a node compiles these paths early, and its compiled code survives its first
+ * election, move or certificate rotation (journal/experiments/jvm-warm-up.md).
  */
 public final class LoadTraining {
   private static final int NODE_COUNT = 3;
   private static final int PARTITION_COUNT = 450;
   private static final int MOVE_COUNT = 100;
-  private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
+  private static final int PLAINTEXT_RESTART_COUNT = 2;
+  private static final int SECURE_RESTART_COUNT = 4;
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(1500);
+  private static final String TOPIC = "training";
+  private static final String USER_NAME = "training";
 
   private final List<LocalNode> nodes;
   private final List<Server> servers = new ArrayList<>();
 
-  private LoadTraining(Path directory) {
+  /** Holds the files of {@link TrainingCertificates}. Null for the cluster without TLS. */
+  private final @Nullable Path tlsDirectory;
+
+  private volatile boolean stopped;
+
+  private LoadTraining(Path directory, @Nullable Path tlsDirectory) {
     int basePort = FreePorts.findBasePort(NODE_COUNT);
     nodes =
         IntStream.rangeClosed(1, NODE_COUNT)
             .mapToObj(id -> new LocalNode(directory, basePort, id))
             .toList();
+    this.tlsDirectory = tlsDirectory;
   }
 
-  /** The only argument is an empty directory for the nodes. */
+  /** The only argument is the directory for the nodes, which has only the certificates. */
   public static void main(String[] arguments) {
+    Path directory = Path.of(arguments[0]);
     try {
-      new LoadTraining(Path.of(arguments[0])).runCluster();
+      new LoadTraining(directory.resolve("plaintext"), null).runCluster(PLAINTEXT_RESTART_COUNT);
+      new LoadTraining(
+              directory.resolve("secure"), directory.resolve(TrainingCertificates.DIRECTORY_NAME))
+          .runCluster(SECURE_RESTART_COUNT);
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.err.println("warning: the training ended early: " + e);
     }
     System.exit(0);
   }
 
-  private void runCluster() throws IOException, InterruptedException {
+  private void runCluster(int restartCount) throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
       servers.add(startServer(node));
     }
     runAdminCommand("init --groups 2 --expected-nodes " + NODE_COUNT);
-    List<BenchRun> loads = List.of(startLoad("light", 3000, 60), startLoad("stock", 200, 1));
-    Deadline end = Deadline.createAfter(LOAD_DURATION);
-    Thread.ofPlatform().daemon().start(() -> movePartitions(end));
-    for (int round = 0; !end.isExpired(); round++) {
+    Credentials credentials = tlsDirectory == null ? Credentials.NONE : createUser(tlsDirectory);
+    List<BenchRun> loads =
+        List.of(
+            startLoad("light", 3000, tlsDirectory == null ? 60 : 200, credentials),
+            startLoad("stock", 200, 1, credentials));
+    Thread mover = Thread.ofPlatform().daemon().start(this::movePartitions);
+    for (int round = 0; round < restartCount; round++) {
       Thread.sleep(RESTART_INTERVAL);
       int nodeIndex = round % NODE_COUNT;
       servers.get(nodeIndex).close();
       servers.set(nodeIndex, startServer(nodes.get(nodeIndex)));
+      if (round == 0 && tlsDirectory != null) {
+        rotateCertificate(tlsDirectory);
+      }
     }
+    stopped = true;
     loads.forEach(BenchRun::stop);
+    // The JVM exits after the secure cluster.
+    if (tlsDirectory == null) {
+      mover.join();
+      loads.forEach(BenchRun::awaitMeasurements);
+      servers.parallelStream().forEach(Server::close);
+    }
   }
 
-  private void movePartitions(Deadline end) {
-    for (int round = 0; !end.isExpired(); round++) {
+  private Credentials createUser(Path directory) throws IOException {
+    String password = Passwords.generatePassword();
+    Path passwordFile = Files.writeString(directory.resolve("password"), password);
+    runAdminCommand("user create " + USER_NAME, "--new-password-file=" + passwordFile);
+    runAdminCommand("acl grant %s read,write,manage --topic %s".formatted(USER_NAME, TOPIC));
+    return Credentials.createForPassword(
+        TlsFiles.locateFiles(directory, TrainingCertificates.OPERATOR_NAME).caFile(), USER_NAME, password);
+  }
+
+  private static void rotateCertificate(Path directory) throws IOException {
+    TlsFiles renewed = TlsFiles.locateFiles(directory, TrainingCertificates.RENEWED_NODE_NAME);
+    TlsFiles current = TlsFiles.locateFiles(directory, TrainingCertificates.NODE_NAME);
+    Files.move(renewed.certificateFile(), current.certificateFile(), ATOMIC_MOVE);
+    Files.move(renewed.keyFile(), current.keyFile(), ATOMIC_MOVE);
+  }
+
+  private void movePartitions() {
+    for (int round = 0; !stopped; round++) {
       runAdminCommand(
           IntStream.range(0, MOVE_COUNT)
-              .mapToObj(index -> "training:" + (1 + 3 * index))
+              .mapToObj(index -> TOPIC + ":" + (1 + 3 * index))
               .collect(
                   joining(" ", "move --yes --wait --to-group %d ".formatted(1 + round % 2), "")));
     }
@@ -86,15 +134,17 @@ public final class LoadTraining {
                 node.getKafkaAddress().port(),
                 node.getPeerAddress().port(),
                 node.getAdminAddress().port())
+            .setTlsFiles(tlsDirectory == null ? null : TlsFiles.locateFiles(tlsDirectory, TrainingCertificates.NODE_NAME))
             .setHost("node-" + node.id())
             .setJoinAddresses(nodes.stream().map(seed -> seed.getPeerAddress().toString()).toList())
             .build(),
         cause -> System.err.println("warning: a node of the training failed: " + cause));
   }
 
-  private BenchRun startLoad(String clientKind, int rate, int clientCount) throws IOException {
+  private BenchRun startLoad(String clientKind, int rate, int clientCount, Credentials credentials) throws IOException {
     var options = new BenchOptions();
-    options.topic = "training";
+    options.topic = TOPIC;
+    options.credentials = credentials;
     options.partitionCount = PARTITION_COUNT;
     options.clientKind = clientKind;
     options.rate = rate;
@@ -104,9 +154,18 @@ public final class LoadTraining {
     return BenchRun.start(listAddresses(LocalNode::getKafkaAddress), options);
   }
 
-  private void runAdminCommand(String arguments) {
-    String command = arguments + " --admin " + listAddresses(LocalNode::getAdminAddress);
-    if (Main.executeCommand(command.split(" ")) != 0) {
+  /** Splits {@code words} at spaces. {@code pathArguments} can contain spaces. */
+  private void runAdminCommand(String words, String... pathArguments) {
+    List<String> command = new ArrayList<>(List.of(words.split(" ")));
+    command.addAll(List.of(pathArguments));
+    command.add("--admin=" + listAddresses(LocalNode::getAdminAddress));
+    if (tlsDirectory != null) {
+      TlsFiles files = TlsFiles.locateFiles(tlsDirectory, TrainingCertificates.OPERATOR_NAME);
+      command.add("--tls-ca=" + files.caFile());
+      command.add("--tls-cert=" + files.certificateFile());
+      command.add("--tls-key=" + files.keyFile());
+    }
+    if (Main.executeCommand(command.toArray(String[]::new)) != 0) {
       throw new CommandException("the command failed: " + command);
     }
   }

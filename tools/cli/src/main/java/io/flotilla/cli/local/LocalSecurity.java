@@ -41,7 +41,7 @@ public record LocalSecurity(Path directory) {
   }
 
   public TlsFiles getOperatorFiles() {
-    return CertificateAuthority.getFiles(directory, TlsCommand.FIRST_OPERATOR);
+    return TlsFiles.locateFiles(directory, TlsCommand.FIRST_OPERATOR);
   }
 
   /** Returns {@link Credentials#NONE} unless the cluster is secure. */
