@@ -1,5 +1,7 @@
 package io.flotilla.security;
 
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
@@ -105,6 +107,10 @@ record TlsMaterial(
         .trustManager(openText(contents.authorities()))
         .clientAuth(clientAuth)
         .protocols("TLSv1.3", "TLSv1.2")
+        // Netty's default deflates the certificate again for each handshake.
+        .option(
+            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+            OpenSslCertificateCompressionConfig.newBuilder().build())
         .build();
   }
 

@@ -25,8 +25,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * The training run for the server's ahead-of-time cache: a cluster in one JVM that moves partitions
- * and leaders under load, first without TLS and then with it. The cache keeps the method profiles
+ * The training run for one of the server's two ahead-of-time caches: a cluster in one JVM that moves partitions
+ * and leaders under load, with or without TLS. The cache keeps the method profiles
  * of this run, so a node compiles these paths early, and its compiled code survives its first
  * election, move or certificate rotation (journal/experiments/jvm-warm-up.md).
  */
@@ -34,8 +34,7 @@ public final class LoadTraining {
   private static final int NODE_COUNT = 3;
   private static final int PARTITION_COUNT = 450;
   private static final int MOVE_COUNT = 100;
-  private static final int PLAINTEXT_RESTART_COUNT = 2;
-  private static final int SECURE_RESTART_COUNT = 4;
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(1500);
   private static final String TOPIC = "training";
   private static final String USER_NAME = "training";
@@ -43,35 +42,30 @@ public final class LoadTraining {
   private final List<LocalNode> nodes;
   private final List<Server> servers = new ArrayList<>();
 
-  /** Holds the files of {@link TrainingCertificates}. Null for the cluster without TLS. */
+  /** Holds the files of {@link TrainingCertificates}. Null for a cluster without TLS. */
   private final @Nullable Path tlsDirectory;
 
-  private volatile boolean stopped;
-
-  private LoadTraining(Path directory, @Nullable Path tlsDirectory) {
+  private LoadTraining(Path directory) {
     int basePort = FreePorts.findBasePort(NODE_COUNT);
     nodes =
         IntStream.rangeClosed(1, NODE_COUNT)
             .mapToObj(id -> new LocalNode(directory, basePort, id))
             .toList();
-    this.tlsDirectory = tlsDirectory;
+    Path certificates = directory.resolve(TrainingCertificates.DIRECTORY_NAME);
+    tlsDirectory = Files.exists(certificates) ? certificates : null;
   }
 
-  /** The only argument is the directory for the nodes, which has only the certificates. */
+  /** The only argument is the directory for the nodes, which is empty or has the certificates. */
   public static void main(String[] arguments) {
-    Path directory = Path.of(arguments[0]);
     try {
-      new LoadTraining(directory.resolve("plaintext"), null).runCluster(PLAINTEXT_RESTART_COUNT);
-      new LoadTraining(
-              directory.resolve("secure"), directory.resolve(TrainingCertificates.DIRECTORY_NAME))
-          .runCluster(SECURE_RESTART_COUNT);
+      new LoadTraining(Path.of(arguments[0])).runCluster();
     } catch (IOException | InterruptedException | RuntimeException e) {
       System.err.println("warning: the training ended early: " + e);
     }
     System.exit(0);
   }
 
-  private void runCluster(int restartCount) throws IOException, InterruptedException {
+  private void runCluster() throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
       servers.add(startServer(node));
     }
@@ -81,8 +75,9 @@ public final class LoadTraining {
         List.of(
             startLoad("light", 3000, tlsDirectory == null ? 60 : 200, credentials),
             startLoad("stock", 200, 1, credentials));
-    Thread mover = Thread.ofPlatform().daemon().start(this::movePartitions);
-    for (int round = 0; round < restartCount; round++) {
+    Deadline end = Deadline.createAfter(LOAD_DURATION);
+    Thread.ofPlatform().daemon().start(() -> movePartitions(end));
+    for (int round = 0; !end.isExpired(); round++) {
       Thread.sleep(RESTART_INTERVAL);
       int nodeIndex = round % NODE_COUNT;
       servers.get(nodeIndex).close();
@@ -91,14 +86,7 @@ public final class LoadTraining {
         rotateCertificate(tlsDirectory);
       }
     }
-    stopped = true;
     loads.forEach(BenchRun::stop);
-    // The JVM exits after the secure cluster.
-    if (tlsDirectory == null) {
-      mover.join();
-      loads.forEach(BenchRun::awaitMeasurements);
-      servers.parallelStream().forEach(Server::close);
-    }
   }
 
   private Credentials createUser(Path directory) throws IOException {
@@ -117,8 +105,8 @@ public final class LoadTraining {
     Files.move(renewed.keyFile(), current.keyFile(), ATOMIC_MOVE);
   }
 
-  private void movePartitions() {
-    for (int round = 0; !stopped; round++) {
+  private void movePartitions(Deadline end) {
+    for (int round = 0; !end.isExpired(); round++) {
       runAdminCommand(
           IntStream.range(0, MOVE_COUNT)
               .mapToObj(index -> TOPIC + ":" + (1 + 3 * index))

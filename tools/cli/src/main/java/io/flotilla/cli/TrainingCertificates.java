@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Creates the certificates of {@link LoadTraining}. It runs in its own JVM, because the classes of
- * a training are loaded by every node, and Bouncy Castle's jars take 150 ms to verify.
+ * Creates the certificates of {@link LoadTraining}. It runs in its own JVM, because every node
+ * initializes the classes of its training, and no node issues certificates.
  */
 public final class TrainingCertificates {
   static final String DIRECTORY_NAME = "tls";
