@@ -48,3 +48,21 @@ Kafka paths or a leader's, and its compiled Raft code assumes that it stays a fo
 **The load generator had the same problem.** One JVM stands for 500 clients, and their first redirect deoptimized the
 code of all of them: three C2 threads and the saturated event loop added about 150 ms (rows 4 and 5). Real clients
 each pay a 500th of that load, so the scenarios and the demo run their load generator with C1 only.
+
+## Nodes with TLS
+
+**Problem.** The training had no TLS, so a secure node compiled its TLS paths under load, and discarded the trained code of Netty's pipeline at the first
+`SslHandler`. A certificate rotation gave a p99 of 19 to 200 ms, although the files are read on their own thread.
+`-Xlog:deoptimization=debug` in a secure season showed the cause: 48 to 135 traps in each serving node during the rotation, against at most 11 in the steady phase.
+Most were class checks in `fireChannelReadComplete`, `directBuffer` and `ChannelOutboundBuffer`. The check of the new files ran a handshake between two `EmbeddedChannel`s,
+whose classes the compiled pipeline had never seen. A node with three processors has one C2 thread, so the hottest methods then waited seconds for their code.
+
+**Changes.**
+
+- The check of the files drives two `SSLEngine`s directly.
+- The training also runs with TLS, SCRAM, ACLs, 200 clients that reconnect at each restart, and a rotation.
+
+| Option for the training | Result |
+| --- | --- |
+| One cache: a plaintext cluster, then a secure one ("Train one cache on a plaintext and a secure cluster") | A plaintext node needed 2.1 to 2.2 s of CPU to start instead of 1.6 to 1.8, and 20 MB more, because it initialized BoringSSL. The two trainings ran in sequence |
+| **Two caches,** chosen by `--tls-cert` | Plaintext nodes are unchanged. The trainings run in parallel. The build has another 99 MB |

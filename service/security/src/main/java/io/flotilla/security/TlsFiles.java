@@ -9,7 +9,9 @@ import java.nio.file.Path;
  * @param certificateFile the holder's certificate, followed by any intermediate ones
  */
 public record TlsFiles(Path caFile, Path certificateFile, Path keyFile) {
-  /** Returns the paths under which {@link CertificateAuthority} stores the files of {@code name}. */
+  /**
+   * Returns the paths under which {@link CertificateAuthority} stores the files of {@code name}.
+   */
   public static TlsFiles locateFiles(Path directory, String name) {
     return new TlsFiles(
         directory.resolve(CertificateAuthority.AUTHORITY_NAME + ".crt"),

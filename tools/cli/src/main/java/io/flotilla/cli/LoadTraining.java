@@ -1,10 +1,5 @@
 package io.flotilla.cli;
 
-import io.flotilla.client.Credentials;
-import io.flotilla.security.Passwords;
-import io.flotilla.security.TlsFiles;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
@@ -14,19 +9,24 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Deadline;
 import io.flotilla.cli.local.FreePorts;
 import io.flotilla.cli.local.LocalNode;
+import io.flotilla.client.Credentials;
+import io.flotilla.security.Passwords;
+import io.flotilla.security.TlsFiles;
 import io.flotilla.server.Server;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The training run for one of the server's two ahead-of-time caches: a cluster in one JVM that moves partitions
- * and leaders under load, with or without TLS. The cache keeps the method profiles
+ * The training run for one of the server's two ahead-of-time caches: a cluster in one JVM that
+ * moves partitions and leaders under load, with or without TLS. The cache keeps the method profiles
  * of this run, so a node compiles these paths early, and its compiled code survives its first
  * election, move or certificate rotation (journal/experiments/jvm-warm-up.md).
  */
@@ -95,7 +95,9 @@ public final class LoadTraining {
     runAdminCommand("user create " + USER_NAME, "--new-password-file=" + passwordFile);
     runAdminCommand("acl grant %s read,write,manage --topic %s".formatted(USER_NAME, TOPIC));
     return Credentials.createForPassword(
-        TlsFiles.locateFiles(directory, TrainingCertificates.OPERATOR_NAME).caFile(), USER_NAME, password);
+        TlsFiles.locateFiles(directory, TrainingCertificates.OPERATOR_NAME).caFile(),
+        USER_NAME,
+        password);
   }
 
   private static void rotateCertificate(Path directory) throws IOException {
@@ -122,14 +124,18 @@ public final class LoadTraining {
                 node.getKafkaAddress().port(),
                 node.getPeerAddress().port(),
                 node.getAdminAddress().port())
-            .setTlsFiles(tlsDirectory == null ? null : TlsFiles.locateFiles(tlsDirectory, TrainingCertificates.NODE_NAME))
+            .setTlsFiles(
+                tlsDirectory == null
+                    ? null
+                    : TlsFiles.locateFiles(tlsDirectory, TrainingCertificates.NODE_NAME))
             .setHost("node-" + node.id())
             .setJoinAddresses(nodes.stream().map(seed -> seed.getPeerAddress().toString()).toList())
             .build(),
         cause -> System.err.println("warning: a node of the training failed: " + cause));
   }
 
-  private BenchRun startLoad(String clientKind, int rate, int clientCount, Credentials credentials) throws IOException {
+  private BenchRun startLoad(String clientKind, int rate, int clientCount, Credentials credentials)
+      throws IOException {
     var options = new BenchOptions();
     options.topic = TOPIC;
     options.credentials = credentials;
