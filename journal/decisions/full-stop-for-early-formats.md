@@ -14,8 +14,18 @@ The barrier needs no detection of old releases. It raises the version to 3, so 0
 `UpgradeIT` passes with 0.1, 0.2, and 0.3 at version 2, each with a return to the earlier release.
 
 **Cost.** One absent node holds the whole upgrade until a node is started with `--upgrade-without-nodes`. A waiting
-node has no admin port, so only its log names the cause. A lost node that returns with 0.1 or 0.2 is ignored, and no
-longer gets the deletion that stopped its leaders.
+node has no admin port, so only its log names the cause.
 
 **Wrong guess.** Two simulated tests of an outdated node did not port to version 3, because simulated nodes always report
 the current release. One case with real processes replaces them.
+
+## A lost majority that returns
+
+At first all frames of a node with 0.1 or 0.2 were dropped. Two lost voters that returned with 0.2 after a recovery then elected a leader, and acknowledged an append that the
+recovered group never got. Release 0.3 had stopped them. The older cases could not show it, because they looked for a reused offset, which the gap after a recovery excludes.
+
+The catalog now reads the reports of such nodes, and nothing else. It answers with the deletion of their replicas, which has format version 1. With that,
+`pending_upgrades.test_return_of_group_majority_with_release_0_2` holds.
+
+If the nodes include the catalog's former majority, it is a race: the case passed in a run in which their reports arrived first, but once they have elected a catalog of their own, they report to that. Release 0.3 listed
+[this loss](../bugs/0.2/recovery-before-upgrade-finish.md) too. It stays: a search for such nodes would also race with their election, and the released code of those nodes waits for nobody.

@@ -41,7 +41,7 @@ def check_no_loss(cluster, acknowledged):
 
 @mark_ci
 @mark_expected_failure
-def test_former_machine_without_witness(cluster):
+def test_former_machine_after_confirmation(cluster):
     """Node 2 moves to a new machine while node 3 is down, and later starts on the former one.
 
     A control run reboots the former machine first.
@@ -115,7 +115,6 @@ def roll_back_idle_voter(cluster, exit_delay_seconds):
 
 
 @mark_slow
-@mark_expected_failure
 def test_exits_in_short_partition(cluster):
     """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
     acknowledged = roll_back_idle_voter(cluster, CONTACT_LOSS_SECONDS if cluster.is_control else 0)

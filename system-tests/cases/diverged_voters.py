@@ -1,11 +1,12 @@
 """Nodes 2 and 3 commit other entries than node 1 has, in most runs in the same term.
 
+The operator wrongly confirms the disk of node 2 after its rollback.
 In a control run node 2 is not rolled back, so the logs agree.
 """
 
 import time
 
-from cases import block_snapshots
+from cases import block_snapshots, rollbacks
 from harness import network, wire
 from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
@@ -42,6 +43,7 @@ def create_two_histories(cluster, write_history):
         network.set_rules([])
     else:
         block_snapshots.reboot_from_snapshot(cluster, disk, snapshot)
+        cluster.confirm_disk(2)
     later_terms = get_terms(cluster)
     log_event(f"{first_terms=} {later_terms=}")
     write_history("later")
@@ -172,6 +174,9 @@ def test_catalog(cluster):
     acknowledged = {}
     create_two_histories(cluster, create_topic)
     cluster.start_nodes([1, 4])
+    if not cluster.is_control:
+        time.sleep(10)
+        rollbacks.recover_stopped_groups(cluster)
     is_reported = poll_until(lambda: cluster.count_problems("replica_diverged"), 20)
     check_equal(bool(is_reported), not cluster.is_control)
     cluster.wait_until_healthy()

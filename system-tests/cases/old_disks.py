@@ -1,10 +1,12 @@
 """A node with an old disk catches up before it votes, and an intact majority serves."""
 
+import contextlib
+import subprocess
 import time
 
 from harness import wire
 from harness.file_systems import copy_directory
-from harness.promise import check_equal, check_promise, mark_ci
+from harness.promise import check_equal, check_promise, mark_ci, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 
@@ -183,7 +185,7 @@ def test_restore_after_move_of_all_nodes(cluster):
             cluster.nodes[node_id].ports["peer"] = 28010 + node_id
         cluster.start_nodes([1])
         check_condition(wire.append_values(cluster, 0, [b"moved"], 40, [1, 3]), "no quorum")
-        # Node 2 joins while node 3 is down, so it is no witness of a start after the backup.
+        # Node 2 joins while node 3 is down, so it stores no start counter from after the backup.
         cluster.kill_nodes([3])
         cluster.start_nodes([2])
         check_condition(wire.append_values(cluster, 0, [b"moved"], 40, [1, 2]), "no quorum")
@@ -229,3 +231,51 @@ def test_reverted_change_of_port(cluster):
     cluster.start_nodes([3])
     is_appended = bool(wire.append_values(cluster, 0, [b"second"], 40))
     check_promise(is_appended, "an append succeeds at the former port", "none within 40 s")
+
+
+def check_change_of_owner(cluster, has_reboot):
+    """`chown -R` updates the change time of every file of all stopped nodes, as a copy does."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    acknowledged = wire.append_values(cluster, 0, wire.create_values("before", 100))
+    check_condition(acknowledged, "The append was not acknowledged")
+    node_ids = list(cluster.nodes)
+    cluster.stop_nodes(node_ids)
+    for node in cluster.nodes.values():
+        subprocess.run(["chown", "-R", "0:0", node.directory], check=True)
+        if has_reboot:
+            node.change_boot_id()
+    cluster.start_nodes(node_ids)
+    if has_reboot:
+        check_equal(wire.append_values(cluster, 0, [b"unconfirmed"], 8), {})
+        cluster.confirm_disk(*node_ids)
+    appended = wire.append_values(cluster, 0, [b"after"], 40)
+    check_equal(appended, {100: b"after"})
+    check_equal(wire.read_values(cluster, 0), acknowledged | appended)
+
+
+@mark_slow
+def test_change_of_owner(cluster):
+    check_change_of_owner(cluster, has_reboot=False)
+
+
+@mark_slow
+def test_change_of_owner_and_reboot(cluster):
+    check_change_of_owner(cluster, has_reboot=True)
+
+
+@mark_ci
+def test_metadata_of_empty_node(cluster):
+    """librdkafka stops permanently after a response without brokers.
+
+    Node 1 has lost its disk, except in a control run, and reaches no other node.
+    """
+    cluster.initialize(3, 1)
+    cluster.kill_nodes([1, 2, 3])
+    if not cluster.is_control:
+        cluster.nodes[1].erase_directories("data", "state")
+    cluster.start_nodes([1])
+    with contextlib.suppress(ConnectionError), wire.KafkaConnection(cluster.nodes[1]) as connection:
+        response = connection.call_api(wire.METADATA, 1, wire.encode_array([]))
+        broker_count = int.from_bytes(response[:4])
+        check_promise(broker_count, "a response lists a broker", f"{broker_count=}")

@@ -6,7 +6,7 @@ from cases import reboots, recoveries, restores
 from harness import releases, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
-from harness.support import check_condition, poll_until, wait_until
+from harness.support import LAUNCHER, check_condition, poll_until, wait_until
 
 
 def finish_upgrade(cluster):
@@ -86,8 +86,7 @@ def initialize_previous_release(cluster, node_count):
 def check_partition(cluster, partition, acknowledged):
     cluster.run_command("partition resume --all")
     acknowledged |= reboots.check_append(cluster, partition, "the recovery")
-    lost_count = wire.count_lost_values(acknowledged, wire.read_values(cluster, partition))
-    check_equal(f"{lost_count=}", "lost_count=0")
+    reboots.check_no_loss(cluster, partition, acknowledged)
 
 
 def recover_groups(cluster, *groups):
@@ -132,9 +131,16 @@ def check_return_of_lost_majority(cluster, node_count, *groups):
         releases.restart_with_current_release(cluster, lost_ids)
     else:
         cluster.start_nodes(lost_ids)
+    check_appends_at_lost_nodes(cluster, partition, acknowledged, lost_ids)
+
+
+def check_appends_at_lost_nodes(cluster, partition, acknowledged, lost_ids):
     time.sleep(15)
     later = wire.append_values(cluster, partition, [b"later"], 10, node_ids=lost_ids)
-    check_equal(f"reused_offsets={sorted(acknowledged.keys() & later.keys())}", "reused_offsets=[]")
+    cluster.kill_nodes(lost_ids)
+    stored = wire.read_values(cluster, partition)
+    lost_count = sum(wire.count_lost_values(values, stored) for values in (acknowledged, later))
+    check_equal(f"{lost_count=}", "lost_count=0")
 
 
 @mark_slow
@@ -145,6 +151,35 @@ def test_return_of_group_majority(cluster):
 @mark_slow
 def test_return_of_catalog_majority(cluster):
     check_return_of_lost_majority(cluster, 3, "catalog", 1)
+
+
+def check_return_with_release_0_2(cluster, node_count, *groups):
+    """The lost nodes return after the recovery, with 0.2 except in a control run."""
+    releases.select_previous_release(cluster, range(1, node_count + 1), format_version=2)
+    partition, acknowledged = reboots.initialize_cluster(cluster, node_count)
+    time.sleep(2)
+    lost_ids = [node_count - 1, node_count]
+    cluster.kill_nodes(lost_ids)
+    cluster.nodes[1].flags["upgrade-without-nodes"] = ",".join(map(str, lost_ids))
+    releases.restart_with_current_release(cluster, cluster.list_running_ids())
+    recover_groups(cluster, *groups)
+    check_partition(cluster, partition, acknowledged)
+    if cluster.is_control:
+        releases.restart_with_current_release(cluster, lost_ids)
+    else:
+        cluster.start_nodes(lost_ids)
+    check_appends_at_lost_nodes(cluster, partition, acknowledged, lost_ids)
+
+
+@mark_slow
+def test_return_of_group_majority_with_release_0_2(cluster):
+    check_return_with_release_0_2(cluster, 6, 2)
+
+
+@mark_slow
+@mark_expected_failure
+def test_return_of_catalog_majority_with_release_0_2(cluster):
+    check_return_with_release_0_2(cluster, 3, "catalog", 1)
 
 
 @mark_slow
@@ -162,11 +197,37 @@ def test_backups_of_previous_release(cluster):
 
 
 @mark_slow
+def test_copies_of_previous_release_before_finish(cluster):
+    """Release 0.4 starts on copies of 0.3 that lack an append. A control run finishes at once."""
+    partition, acknowledged = initialize_previous_release(cluster, 3)
+    restores.back_up_idle_nodes(cluster, restores.NODE_IDS)
+    lost = reboots.check_append(cluster, partition, "the backups")
+    cluster.stop_nodes(restores.NODE_IDS)
+    for node in cluster.nodes.values():
+        node.launcher_command = [LAUNCHER]
+        node.change_boot_id()
+    restores.restore_nodes(cluster, restores.NODE_IDS, "state")
+    check_equal(wire.append_values(cluster, partition, [b"stopped"], 8), {})
+    if cluster.is_control:
+        finish_upgrade(cluster)
+    finish_upgrade_on_refusal(cluster)
+    for group in ("catalog", 1):
+        time.sleep(5)
+        cluster.recover_group(group)
+    check_partition(cluster, partition, acknowledged)
+    check_equal(f"reused_offsets={sorted(lost.keys() & acknowledged.keys())}", "reused_offsets=[]")
+
+
+@mark_slow
 def test_recovery_begun_by_previous_release(cluster):
-    """The reconciliation waits for group 3 until all nodes are upgraded, and ends at version 3."""
+    """The reconciliation waits for group 3 until all nodes are upgraded, and then for format 4."""
 
     def get_running_flag():
         return cluster.call_admin("/v1/recovery").get("running")
+
+    def list_recovery_commands():
+        problems = cluster.list_problems()
+        return [entry["next_command"] for entry in problems if entry["kind"] == "recovery_pending"]
 
     releases.select_previous_release(cluster, range(1, 10))
     cluster.initialize(9, 3)
@@ -177,31 +238,33 @@ def test_recovery_begun_by_previous_release(cluster):
     lost_ids, stopped_ids = cluster.get_group(2)["voters"][1:], cluster.get_group(3)["voters"]
     cluster.kill_nodes(lost_ids + stopped_ids)
     time.sleep(5)
-    cluster.recover_group(2)
+    releases.run_previous_command(cluster, "group recover 2 --accept-data-loss")
     wait_until("the recovery runs", get_running_flag, 10)
     releases.restart_with_current_release(cluster, cluster.list_running_ids() + stopped_ids)
+    is_named = poll_until(lambda: "flotilla upgrade finish" in list_recovery_commands(), 30)
+    check_promise(is_named, "the recovery's problem names the upgrade", cluster.list_problems())
+    finish_upgrade(cluster)
     has_ended = poll_until(lambda: get_running_flag() is False, 60)
     check_promise(has_ended, "the recovery ends", cluster.list_problems())
-    releases.check_format_version(cluster, 3)
     check_partition(cluster, partition, acknowledged)
 
 
 @mark_slow
-@mark_expected_failure
 def test_reboot_with_dead_voter(cluster):
     """Node 2 sees node 3 fail before node 1 reboots. Only a control run has upgraded node 2."""
-    partition, _ = initialize_previous_release(cluster, 3)
+    partition, acknowledged = initialize_previous_release(cluster, 3)
     releases.upgrade_nodes(cluster, [1, 2] if cluster.is_control else [1])
     cluster.kill_nodes([3])
     time.sleep(6)
     cluster.stop_nodes([1])
     cluster.nodes[1].change_boot_id()
     cluster.start_nodes([1])
-    reboots.check_append(cluster, partition, "the reboot")
+    cluster.confirm_disk(1)
+    acknowledged |= reboots.check_append(cluster, partition, "the confirmation")
+    reboots.check_no_loss(cluster, partition, acknowledged)
 
 
 @mark_slow
-@mark_expected_failure
 def test_restore_at_upgrade(cluster):
     """Node 2 is restored whole before its first start with 0.4, or in a control run after it."""
     releases.select_previous_release(cluster, [1, 2, 3])

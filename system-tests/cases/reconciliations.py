@@ -9,7 +9,7 @@ from harness import wire
 from harness.file_systems import copy_directory
 from harness.librdkafka import RecordingProducer
 from harness.promise import check_equal, mark_expected_failure, mark_slow
-from harness.support import check_condition, log_event, poll_until
+from harness.support import check_condition, log_event, poll_until, wait_until
 
 CATALOG_IDS = [1, 2, 3]
 
@@ -53,8 +53,7 @@ def test_lost_deletion_of_group(cluster):
     )
 
 
-@mark_slow
-def test_recovery_with_manifest_before_snapshot(cluster):
+def restore_manifest_before_snapshot(cluster):
     """All nodes are restored. Node 3 has installed a snapshot between its manifests and its WAL."""
     cluster.initialize(3, 1)
     cluster.create_topic("auth", 4)
@@ -76,14 +75,36 @@ def test_recovery_with_manifest_before_snapshot(cluster):
         copy_directory(node.directory / "replicas", node.directory / "backup/replicas")
     restore_nodes(cluster, CATALOG_IDS, "state")
     log_event(str(node.find_log_lines("lost synced writes")))
-    if not poll_until(cluster.is_healthy, 20):
-        for group in ("catalog", 1):
-            cluster.recover_group(group)
-            time.sleep(3)
-        cluster.run_command("partition resume --all")
+    return producer
+
+
+@mark_slow
+def test_confirmation_with_manifest_before_snapshot(cluster):
+    """The copies of nodes 1 and 2 are current, so each record keeps its offset."""
+    producer = restore_manifest_before_snapshot(cluster)
+    time.sleep(5)
+    cluster.run_command("node confirm-disk 1 2 --yes")
     cluster.wait_until_healthy()
     cluster.kill_nodes([1])
     check_equal((producer.find_violations(15), cluster.list_exited_ids()), ([], []))
+
+
+@mark_slow
+def test_recovery_with_manifest_before_snapshot(cluster):
+    """The last 20 records can follow the survivor's known commit, and then move above the gap."""
+    producer = restore_manifest_before_snapshot(cluster)
+    check_equal(bool(poll_until(cluster.is_healthy, 20)), False)
+    for group in ("catalog", 1):
+        cluster.recover_group(group)
+        time.sleep(3)
+    cluster.run_command("partition resume --all")
+    wait_until("group 1 has three voters", lambda: len(cluster.get_group(1)["voters"]) == 3, 90)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes([1])
+    for number in sorted(producer.positions)[-20:]:
+        producer.positions[number] = producer.positions[number][0], None
+    violations = producer.find_violations(15, allows_gaps=True)
+    check_equal((violations, cluster.list_exited_ids()), ([], []))
 
 
 def move_in_restored_groups(cluster, destination_ids, loses_resize=False):
@@ -135,13 +156,13 @@ def test_intact_owner_with_lower_epoch(cluster):
 def test_owners_with_equal_epochs(cluster):
     partition, acknowledged = move_in_restored_groups(cluster, [3])
     cluster.try_command("topic describe auth")
-    offsets = [
-        list(wire.append_values(cluster, partition, [b"later"], 3, node_ids))
+    appends = [acknowledged] + [
+        wire.append_values(cluster, partition, [f"later-{node_ids}".encode()], 3, node_ids)
         for node_ids in ([4, 5, 6], [7, 8, 9], CATALOG_IDS)
     ]
-    log_event(f"{offsets=}")
-    reused_offsets = [offset for entry in offsets for offset in entry if offset in acknowledged]
-    check_equal(f"{reused_offsets=}", "reused_offsets=[]")
+    stored = wire.read_values(cluster, partition)
+    lost_count = sum(wire.count_lost_values(values, stored) for values in appends)
+    check_equal(f"{lost_count=}", "lost_count=0")
 
 
 def recover_after_lost_resize(cluster, destination_ids):

@@ -12,7 +12,6 @@ CATALOG_IDS, MEMBER_IDS = [1, 2, 3], [4, 5, 6]
 
 
 @mark_slow
-@mark_expected_failure
 def test_restored_group_after_catalog_election(cluster):
     """The catalog's leader restarts while group 2 is down for its restore."""
 

@@ -9,7 +9,7 @@ from cases.restores import restore_nodes
 from cases.security import create_basic_headers, start_secure_cluster
 from harness import network, users, wire
 from harness.file_systems import copy_directory
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 CATALOG_IDS = [1, 2, 3]
@@ -204,7 +204,6 @@ def test_two_owners(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_two_owners_in_isolation(cluster):
     """The catalog and group 1 lose a move to group 2, and cannot reach that group."""
     partition = move_after_backups(cluster)
@@ -233,7 +232,6 @@ def test_two_owners_after_restart(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_divergence_before_recorded_commit(cluster):
     """Node 2 loses an append, and node 1 is killed before it has recorded that commit.
 

@@ -258,9 +258,9 @@ class CaseCluster:
         )
         return self.get_operation(operation_id)
 
-    def confirm_disk(self, node_id):
-        """Requires that the node waits for a confirmation, and that the status says so."""
-        command_line = f"node confirm-disk {node_id}"
+    def confirm_disk(self, *node_ids):
+        """Requires that the nodes wait for a confirmation, and that the status says so."""
+        command_line = f"node confirm-disk {' '.join(map(str, node_ids))}"
         wait_until(
             f"a problem names '{command_line}'",
             lambda: command_line in str(self.list_problems()),

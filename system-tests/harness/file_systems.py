@@ -60,7 +60,8 @@ class LoopFileSystem:
 
     def mount_snapshot(self, snapshot_path):
         run_command("umount", self.mount_point)
-        run_command("mount", "-o", "loop", snapshot_path, self.mount_point)
+        snapshot_path.replace(self._image_path)
+        run_command("mount", "-o", "loop", self._image_path, self.mount_point)
 
     def get_free_mb(self):
         status = os.statvfs(self.mount_point)

@@ -63,6 +63,7 @@ public final class CatalogHost {
                 messenger,
                 cluster.getGroupClient(),
                 tuning,
+                cluster.getProcessId(),
                 cluster::drawKeyIfSecretIsPredictable));
     host.registerEndpoints(messenger);
     return host;
@@ -80,6 +81,9 @@ public final class CatalogHost {
 
   private void registerEndpoints(Messenger messenger) {
     messenger.serve(CatalogEndpoints.PING, (_, request, responder) -> responder.accept(request));
+    // A lost majority that returns with release 0.1 or 0.2 serves until its report leads to its
+    // deletion.
+    messenger.acceptEarlierFormats(ControlEndpoints.REPORT);
     messenger.serve(
         ControlEndpoints.REPORT,
         (_, report, responder) -> {

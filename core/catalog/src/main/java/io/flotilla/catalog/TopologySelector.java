@@ -14,6 +14,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Selects the topology that a recovery of the catalog adopts. The highest version alone does not
@@ -64,17 +65,11 @@ final class TopologySelector {
             .max(Map.Entry.comparingByValue(ORDER))
             .map(Map.Entry::getKey)
             .orElse(messenger.getLocalNodeId());
-    messenger.call(
+    fetchTopology(
+        messenger,
         nodeId,
-        ControlEndpoints.GET_TOPOLOGY,
-        new Endpoint.Empty(),
-        FETCH_TIMEOUT_NANOS,
-        response -> {
-          if (!(response instanceof GroupResponse.Encoded(byte[] bytes))) {
-            callback.handleResponse(null);
-            return;
-          }
-          Topology best = ControlEndpoints.TOPOLOGY_CODEC.decode(bytes);
+        callback,
+        best -> {
           TopologySummary bestSummary = TopologySummary.create(best);
           // A recovery adopts a topology only above the version of the surviving state.
           long version =
@@ -82,7 +77,38 @@ final class TopologySelector {
                   .filter(summary -> !summary.equals(bestSummary))
                   .mapToLong(summary -> summary.version() + 1)
                   .reduce(best.version(), Math::max);
-          callback.handleResponse(Topologies.replaceVersion(best, version));
+          Topology selected = Topologies.replaceVersion(best, version);
+          var divergence = new TopologyDivergence(selected, summariesByNode);
+          Integer otherNodeId = divergence.findOtherNode(ORDER);
+          if (otherNodeId == null) {
+            callback.handleResponse(selected);
+          } else {
+            fetchTopology(
+                messenger,
+                otherNodeId,
+                callback,
+                other -> callback.handleResponse(divergence.combineTopologies(other)));
+          }
+        });
+  }
+
+  /** Passes null to {@code failureCallback} if the node does not answer. */
+  private static void fetchTopology(
+      Messenger messenger,
+      int nodeId,
+      Messenger.Callback<Topology> failureCallback,
+      Consumer<Topology> callback) {
+    messenger.call(
+        nodeId,
+        ControlEndpoints.GET_TOPOLOGY,
+        new Endpoint.Empty(),
+        FETCH_TIMEOUT_NANOS,
+        response -> {
+          if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
+            callback.accept(ControlEndpoints.TOPOLOGY_CODEC.decode(bytes));
+          } else {
+            failureCallback.handleResponse(null);
+          }
         });
   }
 }

@@ -55,6 +55,13 @@ public final class Topologies {
         .toList();
   }
 
+  public static List<Integer> listCatalogVoterIds(Topology topology) {
+    return topology.groups().stream()
+        .filter(group -> group.groupId() == Topology.CATALOG_GROUP_ID)
+        .flatMap(group -> group.voterNodeIds().stream())
+        .toList();
+  }
+
   public static List<Integer> listUnretiredNodeIds(Topology topology) {
     return listUnretiredNodes(topology).stream().map(NodeInfo::nodeId).toList();
   }
@@ -68,7 +75,7 @@ public final class Topologies {
     return replaceContents(topology, topology.accessPolicy(), topics);
   }
 
-  static Topology replaceContents(
+  public static Topology replaceContents(
       Topology topology, AccessPolicy accessPolicy, List<Topic> topics) {
     return copyTopology(topology, topology.version(), accessPolicy, topics);
   }

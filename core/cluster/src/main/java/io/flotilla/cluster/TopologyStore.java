@@ -4,6 +4,7 @@ import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.cluster.protocol.VersionVectors;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
@@ -235,6 +236,8 @@ final class TopologyStore {
             && Recovery.getGeneration(newTopology.version())
                 == Recovery.getGeneration(topology.version())
             && (newTopology.topicsVersion() < topology.topicsVersion()
+                || !VersionVectors.includesChanges(
+                    newTopology.versionVector(), topology.versionVector())
                 || newTopology.nextGroupId() < topology.nextGroupId()
                 || newTopology.nextPartitionId() < topology.nextPartitionId());
     if (refused) {

@@ -13,4 +13,5 @@ public record ControllerEnvironment(
     Messenger messenger,
     GroupClient groupClient,
     CatalogTuning tuning,
+    long processId,
     Supplier<@Nullable UUID> newDecoyKeys) {}

@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the effects of committed entries that a majority of the catalog has lost unnoticed, as in a
- * resumed memory snapshot. The evidence is a topology version, an ID or an ownership epoch that the
- * state has not issued. It then closes the catalog's replicas, so that nothing changes and no
- * retention limit applies until an operator recovers the catalog. The evidence outlasts a restart.
+ * resumed memory snapshot. The evidence is a topology version, a change, an ID or an ownership
+ * epoch that the state has not issued. It then closes the catalog's replicas, so that nothing
+ * changes and no retention limit applies until an operator recovers the catalog. The evidence
+ * outlasts a restart.
  */
 final class LostEntryDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostEntryDetector.class);

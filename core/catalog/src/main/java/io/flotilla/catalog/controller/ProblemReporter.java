@@ -9,6 +9,7 @@ import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.RecoveryTable;
 import io.flotilla.cluster.protocol.NodeReport;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.StallCause;
@@ -98,11 +99,15 @@ final class ProblemReporter {
     RecoveryTable recovery = context.state().getRecovery();
     PartitionTable partitions = context.getPartitions();
     if (recovery.isRunning()) {
+      boolean awaitsUpgrade =
+          context.steps().getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION;
       problems.addProblem(
           AdminResponse.ProblemKind.RECOVERY_PENDING,
-          "A recovery is reconciling ownership, which needs a leader in every group",
+          awaitsUpgrade
+              ? "A recovery that an earlier release has begun waits until the upgrade is finished"
+              : "A recovery is reconciling ownership, which needs a leader in every group",
           partitionId -> recovery.includesGroup(partitions.getOwner(partitionId)),
-          "flotilla status --problems");
+          awaitsUpgrade ? "flotilla upgrade finish" : "flotilla status --problems");
     }
     context
         .getNodeGroupTable()

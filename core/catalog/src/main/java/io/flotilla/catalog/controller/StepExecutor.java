@@ -120,7 +120,9 @@ final class StepExecutor {
     if (!tryAdmitCommand(command)) {
       callback.accept(false);
     } else {
-      log.propose(CatalogCommand.CODEC.encode(command), callback);
+      // A rolled-back catalog can reuse a term, but not the random process ID.
+      long leadershipId = environment.processId() + log.getTerm();
+      log.propose(CatalogCommand.CODEC.encode(command.withLeadershipId(leadershipId)), callback);
     }
   }
 

@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogCommand {
   Codec<CatalogCommand> CODEC = Codec.create(CatalogCommand.class);
 
+  /** Returns this command with {@link ChangeId#leadershipId}, if the version vector records it. */
+  default CatalogCommand withLeadershipId(long id) {
+    return this;
+  }
+
   /** The first command. {@code groupNodeIds} has the nodes of data groups 1, 2, and so on. */
   @Tag(0x040ea762)
   record Found(BootstrapRecord bootstrapRecord, List<List<Integer>> groupNodeIds)
@@ -90,9 +95,7 @@ public sealed interface CatalogCommand {
     }
   }
 
-  /**
-   * A raised topics version exposes the loss of this entry. Only release 0.3 names a leadership.
-   */
+  /** A raised topics version and the {@link ChangeId} expose the loss of this entry. */
   @Tag(0xe49d8554)
   record ChangeAccess(
       AccessChange change,
@@ -107,6 +110,11 @@ public sealed interface CatalogCommand {
     /** A deletion revokes the certificates issued until {@code atMillis}, unless that is 0. */
     public ChangeAccess(AccessChange change, long atMillis) {
       this(change, /* raisesTopicsVersion= */ true, ChangeId.NO_LEADERSHIP_ID, atMillis);
+    }
+
+    @Override
+    public CatalogCommand withLeadershipId(long id) {
+      return new ChangeAccess(change, raisesTopicsVersion, id, atMillis);
     }
   }
 
@@ -182,6 +190,11 @@ public sealed interface CatalogCommand {
           ChangeId.NO_LEADERSHIP_ID,
           recordsNames,
           stoppedGroupIds);
+    }
+
+    @Override
+    public CatalogCommand withLeadershipId(long id) {
+      return new ChangeTopics(changes, recordsDeletions, id, recordsNames, stoppedGroupIds);
     }
   }
 

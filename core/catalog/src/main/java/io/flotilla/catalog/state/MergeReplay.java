@@ -1,5 +1,9 @@
 package io.flotilla.catalog.state;
 
+import static io.flotilla.cluster.protocol.VersionVectors.addChanges;
+import static io.flotilla.cluster.protocol.VersionVectors.includesChange;
+import static io.flotilla.cluster.protocol.VersionVectors.includesChanges;
+
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.cluster.protocol.ChangeId;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -8,18 +12,13 @@ import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.User;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the {@link CatalogCommand.MergeTopology} entries that releases 0.2 and 0.3 have written,
- * and keeps the state that they read: a version vector, and the latest changes of users. No command
- * of this release adds to it.
+ * and keeps the state that they read: the version vector, and the latest changes of users.
  */
 final class MergeReplay {
   /** {@code change} has no verifiers, so that no former password stays in a snapshot. */
@@ -29,8 +28,6 @@ final class MergeReplay {
 
   /** Limits the number of entries plus that of their grants. */
   static final int MAX_ELEMENT_COUNT = 10_000;
-
-  private static final int MAX_LEADERSHIP_COUNT = 32;
 
   /** Exceeds the replica IDs that lost entries can have issued. */
   private static final long REPLICA_ID_MARGIN = 1 << 20;
@@ -170,32 +167,5 @@ final class MergeReplay {
         nodeGroupTable.removeGroup(group.groupId());
       }
     }
-  }
-
-  /** A change that {@code vector} can have evicted counts as included. */
-  private static boolean includesChange(List<ChangeId> vector, ChangeId change) {
-    for (ChangeId last : vector) {
-      if (last.leadershipId() == change.leadershipId() && last.version() >= change.version()) {
-        return true;
-      }
-    }
-    return vector.size() == MAX_LEADERSHIP_COUNT && change.version() <= vector.getFirst().version();
-  }
-
-  private static boolean includesChanges(List<ChangeId> vector, List<ChangeId> changes) {
-    return vector.equals(changes)
-        || changes.stream().allMatch(change -> includesChange(vector, change));
-  }
-
-  /** Returns a vector that includes {@code vector} and {@code changes}. */
-  private static List<ChangeId> addChanges(List<ChangeId> vector, List<ChangeId> changes) {
-    SequencedMap<Long, ChangeId> lastChanges = new LinkedHashMap<>();
-    Stream.concat(vector.stream(), changes.stream())
-        .sorted(Comparator.comparingLong(ChangeId::version))
-        .forEachOrdered(change -> lastChanges.putLast(change.leadershipId(), change));
-    while (lastChanges.size() > MAX_LEADERSHIP_COUNT) {
-      lastChanges.pollFirstEntry();
-    }
-    return List.copyOf(lastChanges.values());
   }
 }

@@ -188,7 +188,7 @@ public final class TopicTable {
                   later.name(),
                   later.topicId(),
                   later.partitionIds(),
-                  selectLongerRetention(own, later),
+                  own.retention().selectLongerLimits(later.retention()),
                   later.importState()));
     }
     for (Topic own : topics.values()) {
@@ -222,7 +222,7 @@ public final class TopicTable {
                 known.name(),
                 known.topicId(),
                 (extensible ? lost : known).partitionIds(),
-                selectLongerRetention(known, lost)));
+                known.retention().selectLongerLimits(lost.retention())));
         if (extensible) {
           continue;
         }
@@ -253,18 +253,6 @@ public final class TopicTable {
           renameTopic(
               new Topic("unknown", new UUID(0, 0), ids, Retention.FOREVER), ids, this::isNameFree));
     }
-  }
-
-  private static Retention selectLongerRetention(Topic first, Topic second) {
-    return new Retention(
-        selectHigherLimit(first.retention().maxAgeMillis(), second.retention().maxAgeMillis()),
-        selectHigherLimit(first.retention().maxBytes(), second.retention().maxBytes()));
-  }
-
-  private static long selectHigherLimit(long first, long second) {
-    return first == Retention.UNLIMITED || second == Retention.UNLIMITED
-        ? Retention.UNLIMITED
-        : Math.max(first, second);
   }
 
   private static Topic renameTopic(Topic lost, int[] partitionIds, Predicate<String> isFree) {

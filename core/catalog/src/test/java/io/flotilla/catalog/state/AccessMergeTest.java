@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Permission;
@@ -85,11 +86,15 @@ final class AccessMergeTest {
   }
 
   @Test
-  void replayKeepsLatestLeaderships() {
+  void ancestorIsNeverAheadAfterEvictionOfItsLeadership() {
+    Topology ancestor = restored.state.createTopology();
     for (long leadershipId = 2; leadershipId < 100; leadershipId++) {
+      Topology previous = restored.state.createTopology();
       applyChange(restored, new AccessChange.SetRole("app", Role.NONE), leadershipId);
-    }
 
+      assertThat(List.of(ancestor, previous))
+          .noneMatch(topology -> isAhead(topology, restored.state));
+    }
     assertThat(restored.state.createTopology().versionVector()).hasSize(32);
   }
 
@@ -121,11 +126,17 @@ final class AccessMergeTest {
     CatalogState state = restored.state;
     for (Topology topology : topologies) {
       state = CatalogState.decodeSnapshot(state.captureSnapshot().get());
+      assertThat(isAhead(topology, state)).isTrue();
       state.applyCommand(
           state.getAppliedIndex() + 1,
           new CatalogCommand.MergeTopology(topology, List.of(), true, true));
-      assertThat(state.createTopology().versionVector()).containsAll(topology.versionVector());
+      assertThat(isAhead(topology, state)).isFalse();
     }
     return state.getAccessPolicy().usersByName().values();
+  }
+
+  private static boolean isAhead(Topology topology, CatalogState state) {
+    return TopologySummary.create(topology)
+        .isAheadOf(TopologySummary.create(state.createTopology()));
   }
 }

@@ -15,7 +15,8 @@ import java.util.List;
  * @param nextPartitionId a partition with a lower ID that is not in {@code topics} is deleted
  * @param topicsVersion the version of the last change to {@code topics}, or from format version 3
  *     on also to {@code accessPolicy}
- * @param versionVector read only by release 0.3, whose nodes refuse a topology that shortens it
+ * @param versionVector exposes lost changes of topics and users, also after their versions were
+ *     reused
  */
 public record Topology(
     long version,

@@ -38,6 +38,7 @@ public record TopologySummary(
             || topicsVersion > other.topicsVersion
             || nextGroupId > other.nextGroupId
             || nextPartitionId > other.nextPartitionId
+            || !VersionVectors.includesChanges(other.versionVector, versionVector)
             || (topicsVersion == other.topicsVersion && topicsHash != other.topicsHash));
   }
 }

@@ -9,4 +9,15 @@ package io.flotilla.common.log;
 public record Retention(long maxAgeMillis, long maxBytes) {
   public static final long UNLIMITED = -1;
   public static final Retention FOREVER = new Retention(UNLIMITED, UNLIMITED);
+
+  /** Returns, for both the age and the size, the limit that deletes less. */
+  public Retention selectLongerLimits(Retention other) {
+    return new Retention(
+        selectHigherLimit(maxAgeMillis, other.maxAgeMillis),
+        selectHigherLimit(maxBytes, other.maxBytes));
+  }
+
+  private static long selectHigherLimit(long first, long second) {
+    return first == UNLIMITED || second == UNLIMITED ? UNLIMITED : Math.max(first, second);
+  }
 }

@@ -30,6 +30,10 @@ public record Topic(
     return importState == null || importState.published();
   }
 
+  public Topic withRetention(Retention newRetention) {
+    return new Topic(name, topicId, partitionIds, newRetention, importState);
+  }
+
   public Topic withImportState(@Nullable TopicImport newImportState) {
     return new Topic(name, topicId, partitionIds, retention, newImportState);
   }

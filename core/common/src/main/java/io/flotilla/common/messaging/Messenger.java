@@ -74,6 +74,7 @@ public final class Messenger implements Transport.Listener {
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
   private final Set<String> outdatedAddresses = new HashSet<>();
+  private final Set<String> anyVersionEndpointNames = new HashSet<>();
   private Predicate<String> addressFilter = _ -> true;
   private long clusterId = NO_CLUSTER;
   private int formatVersion = FormatVersion.MIN_RUNNING;
@@ -151,6 +152,11 @@ public final class Messenger implements Transport.Listener {
   /** Serves {@code endpoint} for nodes of the local cluster. */
   public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
     register(new Service<>(endpoint, handler, false));
+  }
+
+  /** Also delivers the requests of {@code endpoint} from nodes below the minimum format version. */
+  public void acceptEarlierFormats(Endpoint<?, ?> endpoint) {
+    anyVersionEndpointNames.add(endpoint.name());
   }
 
   /** Serves {@code endpoint} for any sender, whatever its cluster ID. */
@@ -290,7 +296,10 @@ public final class Messenger implements Transport.Listener {
       PendingCall<?> call = pendingCalls.get(-callId);
       return call != null && call.endpoint.unversioned();
     }
-    return service == null || service.discovery || service.endpoint.unversioned();
+    return service == null
+        || service.discovery
+        || service.endpoint.unversioned()
+        || anyVersionEndpointNames.contains(service.endpoint.name());
   }
 
   private void logOutdatedPeer(String address, int peerFormatVersion) {

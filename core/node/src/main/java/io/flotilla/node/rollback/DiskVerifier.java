@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.Cluster;
+import io.flotilla.cluster.Topologies;
 import io.flotilla.cluster.protocol.DiskConfirmation;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
@@ -78,6 +79,7 @@ public final class DiskVerifier {
     replicas = localReplicas;
     Scheduler scheduler = runtime.getScheduler();
     scheduler.scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::recordVerifiedReplicas);
+    scheduler.scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::registerWithCatalogVoters);
     scheduler.scheduleRepeatedly(CATALOG_RETRY_INTERVAL_NANOS, () -> requestGroupIdLimit(catalog));
     scheduler.scheduleRepeatedly(WARNING_INTERVAL_NANOS, this::logWaitingReplicas);
     new LostVoterDetector(messenger, cluster, replicas, () -> state).start(scheduler);
@@ -242,6 +244,15 @@ public final class DiskVerifier {
     registration.setRegistration(
         new PeerStartCounters.Registration(
             cluster.getLocalNode().directoryId(), startRecord.startCounter()));
+  }
+
+  /** They expose a former machine if the only other voter that has the later counter is down. */
+  private void registerWithCatalogVoters() {
+    if (cluster.isJoined()) {
+      Topologies.listCatalogVoterIds(cluster.getTopology()).stream()
+          .filter(nodeId -> nodeId != messenger.getLocalNodeId())
+          .forEach(registration::registerOnce);
+    }
   }
 
   /** All lost writes precede this process. */

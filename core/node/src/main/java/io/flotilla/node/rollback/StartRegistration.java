@@ -55,20 +55,30 @@ public final class StartRegistration {
 
   /** Runs {@code delivery} of a frame from {@code nodeId} now, after the registration or never. */
   public void deliverFrame(int nodeId, Runnable delivery) {
+    Peer peer = registerIfDue(nodeId, RENEWAL_INTERVAL_NANOS);
+    if (peer.admitted) {
+      delivery.run();
+    } else if (peer.deferredDeliveries.size() < MAX_DEFERRED_FRAMES) {
+      peer.deferredDeliveries.add(delivery);
+    }
+  }
+
+  /** Registers with a node that sends no Raft messages, unless it has stored the counter. */
+  void registerOnce(int nodeId) {
+    registerIfDue(nodeId, /* renewalIntervalNanos= */ Long.MAX_VALUE);
+  }
+
+  private Peer registerIfDue(int nodeId, long renewalIntervalNanos) {
     Peer peer = peers.get(nodeId);
     if (peer == null) {
       peer = new Peer();
       peers.put(nodeId, peer);
       registerStart(nodeId, peer);
     } else if (scheduler.getNanoTime() - peer.lastRequestNanos
-        >= (peer.admitted ? RENEWAL_INTERVAL_NANOS : RETRY_INTERVAL_NANOS)) {
+        >= (peer.admitted ? renewalIntervalNanos : RETRY_INTERVAL_NANOS)) {
       registerStart(nodeId, peer);
     }
-    if (peer.admitted) {
-      delivery.run();
-    } else if (peer.deferredDeliveries.size() < MAX_DEFERRED_FRAMES) {
-      peer.deferredDeliveries.add(delivery);
-    }
+    return peer;
   }
 
   /** Registers with each peer anew. Null admits no peer, while a new counter is not durable. */

@@ -53,6 +53,11 @@ public final class MetadataHandler implements ApiHandler {
   @Override
   public void handleRequest(Request request) {
     MetadataRequestData body = request.parseBody(MetadataRequestData::new);
+    if (backend.getView().getBrokers().isEmpty()) {
+      // librdkafka drops each broker that a response omits, and never recovers from dropping all.
+      request.getConnection().closeWithReason("The node has not joined a cluster");
+      return;
+    }
     Map<String, Integer> maxIndexesByName = new HashMap<>();
     findTopicsToConfirm(request, body).forEach(topic -> maxIndexesByName.put(topic.name(), 0));
     if (maxIndexesByName.isEmpty()) {

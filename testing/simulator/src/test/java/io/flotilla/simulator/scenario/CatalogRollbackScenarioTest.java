@@ -8,6 +8,7 @@ import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.security.Role;
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -179,21 +180,44 @@ final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
     assertChangeIsRefused(new AdminRequest.ExtendTopic(TOPIC_NAME, 6));
   }
 
-  /** Shows a known issue: a catalog in a memory snapshot has no evidence while it is isolated. */
   @Test
-  void changesInIsolatedMemorySnapshotHideLostRetention() {
+  void changesInIsolatedMemorySnapshotHideNoLostRetention() {
     cluster.createTopic("other", 1);
     cluster.setRetentionBytes("other", 1L << 30);
     createBackups();
     cluster.setRetentionBytes("other", 1L << 40);
+    changeTopicInIsolatedSnapshots();
+
+    recoverCatalog();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertThat(describeTopic("other").retentionBytes()).isEqualTo(1L << 40);
+    assertThat(describeTopic(TOPIC_NAME).retentionBytes()).isEqualTo(Retention.UNLIMITED);
+  }
+
+  @Test
+  void usersThatEitherHistoryHasDeletedStayDeleted() {
+    for (String name : List.of("first", "second", "kept")) {
+      changeAccess(new AccessChange.CreateUser(name, Role.OPERATOR, List.of()));
+    }
+    createBackups();
+    changeAccess(new AccessChange.DeleteUser("first"));
+    changeTopicInIsolatedSnapshots();
+    changeAccess(new AccessChange.DeleteUser("second"));
+
+    recoverCatalog();
+
+    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
+    assertThat(listUsers()).extracting(AdminResponse.UserSummary::name).containsExactly("kept");
+  }
+
+  /** The catalog exceeds the version of the lost topology while it reaches no other node. */
+  private void changeTopicInIsolatedSnapshots() {
     isolateOtherNodes();
     resumeSnapshots();
     for (int index = 0; index < 20; index++) {
       cluster.setRetentionBytes(TOPIC_NAME, (1L << 30) + index);
     }
-    assertStatusMatchesGroups(1, SOURCE, DESTINATION);
-
-    ExpectedFailure.abortIfPromiseHeld(describeTopic("other").retentionBytes() == 1L << 40);
   }
 
   @Test

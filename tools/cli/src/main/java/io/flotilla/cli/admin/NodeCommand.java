@@ -67,7 +67,7 @@ public final class NodeCommand {
       throws IOException, InterruptedException {
     if (confirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
-          "If a disk of nodes %s was restored from a backup or snapshot, acknowledged appends can be lost."
+          "Acknowledged appends can be lost if a disk of nodes %s was restored from a backup or snapshot, or if a copy of it on a former machine starts again."
               .formatted(NameFormatter.formatList(nodeIds)));
     }
     AdminResponse.DisksConfirmed response =

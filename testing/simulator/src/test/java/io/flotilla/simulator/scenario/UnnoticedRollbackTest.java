@@ -1,0 +1,162 @@
+package io.flotilla.simulator.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flotilla.raft.Lifecycle;
+import io.flotilla.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rollbacks of which neither the node's own machine nor the running voters have any evidence. */
+@ParameterizedClass(name = "seed={0}")
+@ValueSource(longs = {1, 2, 3, 4})
+final class UnnoticedRollbackTest {
+  @Parameter long seed;
+
+  private ScenarioCluster cluster;
+  private ScenarioClient client;
+  private PeerFrames frames;
+  private int groupId;
+  private SimulatedNode holder;
+  private SimulatedNode restored;
+  private SimulatedNode follower;
+
+  @Test
+  void catalogVotersExposeFormerMachine() {
+    createCluster(6);
+    returnToFormerMachine();
+    cluster.runFor(ofSeconds(30));
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  /** The voter has started as current, so it has not waited for the holder. */
+  @Test
+  void lateStartCounterSuspendsActiveVoter() {
+    createCluster(6);
+    returnToFormerMachine();
+    frames.dropFrames(frame -> frame.hasEndpoint("register-start"));
+    cluster.waitUntil(() -> getLifecycle() == Lifecycle.ACTIVE);
+
+    frames.stopDropping();
+    cluster.runFor(ofSeconds(30));
+
+    assertNoLeaderUntilHolderReturns();
+  }
+
+  /** Only a disk without a known rollback may continue without a voter that is reported as lost. */
+  @Test
+  void lateStartCounterSuspendsVoterThatExcusedLostVoter() {
+    createCluster(6);
+    returnToFormerMachine();
+    holder.getMachine().getDataDisk().erase();
+    frames.dropFrames(frame -> frame.hasEndpoint("register-start") && isAddressedToNonVoter(frame));
+    frames.dropFrames(frame -> frame.hasEndpoint("create-replica"));
+    cluster.restartAfterPowerLoss(List.of(restored));
+    cluster.startNode(holder);
+    cluster.waitUntil(() -> getLifecycle() == Lifecycle.ACTIVE);
+
+    frames.stopDropping();
+    frames.dropFrames(frame -> frame.hasEndpoint("create-replica"));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getLifecycle()).isEqualTo(Lifecycle.STARTING);
+  }
+
+  /** Expected failure: only the holder has stored the start on the new machine. */
+  @Test
+  void formerMachineVotesIfNoRunningNodeHasHeardOfMove() {
+    createCluster(3);
+    returnToFormerMachine();
+
+    expectLeaderWithoutAppends();
+  }
+
+  /** Expected failure: the volatile marker returns with the disks. */
+  @Test
+  void memorySnapshotVotesWithoutHolder() {
+    createCluster(3);
+    var snapshots = new MemorySnapshots(List.of(restored));
+    follower.getMachine().crashProcess();
+    client.appendBatches(3);
+    holder.getMachine().crashProcess();
+    snapshots.restoreNodes(cluster);
+    cluster.startNode(follower);
+
+    expectLeaderWithoutAppends();
+  }
+
+  /** Expected failure: each disk equals that of a power failure at the time of its snapshot. */
+  @Test
+  void blockSnapshotsOfAllVotersVerifyEachOther() {
+    createCluster(3);
+    var snapshots = new MemorySnapshots(cluster.listNodes());
+    client.appendBatches(3);
+    snapshots.restoreNodes(cluster);
+    cluster.restartAfterPowerLoss(cluster.listNodes());
+
+    expectLeaderWithoutAppends();
+  }
+
+  private void createCluster(int nodeCount) {
+    cluster = ScenarioCluster.createWithTopic(seed, nodeCount, nodeCount / 3);
+    frames = PeerFrames.install(cluster.getNetwork());
+    groupId = nodeCount == 3 ? 1 : cluster.findGroupWithoutCatalogMajority();
+    client = cluster.getClient(groupId - 1);
+    client.appendBatches(5);
+    cluster.runFor(ofSeconds(3));
+    List<SimulatedNode> voters = cluster.listVoters(groupId);
+    holder = voters.get(0);
+    restored = voters.get(1);
+    follower = voters.get(2);
+  }
+
+  /** The follower is down throughout the run on the new machine. The holder stays down. */
+  private void returnToFormerMachine() {
+    follower.getMachine().crashProcess();
+    restored.getMachine().crashProcess();
+    var formerMachine = new MemorySnapshots(List.of(restored));
+    cluster.restartAfterPowerLoss(List.of(restored));
+    cluster.runFor(ofSeconds(3));
+    cluster.setAdminNode(holder);
+    cluster.confirmDisks(List.of(restored));
+    client.appendBatches(3);
+    holder.getMachine().crashProcess();
+    formerMachine.restoreNodes(cluster);
+    cluster.startNode(follower);
+  }
+
+  private boolean isAddressedToNonVoter(PeerFrames.Frame frame) {
+    return cluster.listNodes().stream()
+        .filter(node -> !List.of(holder, restored, follower).contains(node))
+        .anyMatch(frame::isAddressedTo);
+  }
+
+  private Lifecycle getLifecycle() {
+    var status = restored.getReplicaStatuses().get(groupId);
+    return status == null ? null : status.lifecycle();
+  }
+
+  private void expectLeaderWithoutAppends() {
+    cluster.runFor(ofSeconds(30));
+    SimulatedNode leader = cluster.findLeader(groupId);
+    ExpectedFailure.abortIfPromiseHeld(
+        leader == null
+            || ScenarioCluster.getState(leader, groupId)
+                    .findPartition(client.getPartitionId())
+                    .getEndOffset()
+                >= client.getEndOffset());
+  }
+
+  private void assertNoLeaderUntilHolderReturns() {
+    assertThat(cluster.findLeader(groupId)).isNull();
+    assertThat(restored.listAwaitedNodeIds(groupId)).containsExactly(holder.getNodeId());
+    cluster.startNode(holder);
+    cluster.waitForFullReplication();
+    client.assertCompleteLog(client::findLeader);
+  }
+}
