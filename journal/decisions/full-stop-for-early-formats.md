@@ -27,5 +27,6 @@ recovered group never got. Release 0.3 had stopped them. The older cases could n
 The catalog now reads the reports of such nodes, and nothing else. It answers with the deletion of their replicas, which has format version 1. With that,
 `pending_upgrades.test_return_of_group_majority_with_release_0_2` holds.
 
-If the nodes include the catalog's former majority, it is a race: the case passed in a run in which their reports arrived first, but once they have elected a catalog of their own, they report to that. Release 0.3 listed
+If the nodes include the catalog's former majority, it is a race: their reports arrived first in 4 of 4 runs. But once they have elected a catalog of their own, they report to that,
+so the expected failure cuts their link for their first 5 s. Release 0.3 listed
 [this loss](../bugs/0.2/recovery-before-upgrade-finish.md) too. It stays: a search for such nodes would also race with their election, and the released code of those nodes waits for nobody.

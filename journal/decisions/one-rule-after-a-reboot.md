@@ -43,7 +43,8 @@ The first contact with a peer takes one more round trip, and after a reboot one 
 ## Random faults on real processes
 
 `random_disk_faults.py` rolls back, copies, erases or changes the owner of one voter per round under load, while the only other holder of its appends is down, and random
-voters reboot. Its operator confirms each intact disk that `status` names. It found [a stalled producer](../bugs/0.4/metadata-without-brokers.md), and no lost append.
+voters reboot. Its operator confirms each intact disk that `status` names. With three nodes, it passed 8 rounds at format 4 and 8 with returns to 0.3, and with six nodes 8 more.
+It found [a stalled producer](../bugs/0.4/metadata-without-brokers.md), and no lost append.
 
 ## What remains
 

@@ -3,7 +3,7 @@
 import time
 
 from cases import reboots, recoveries, restores
-from harness import releases, wire
+from harness import network, releases, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
 from harness.support import LAUNCHER, check_condition, poll_until, wait_until
@@ -153,7 +153,7 @@ def test_return_of_catalog_majority(cluster):
     check_return_of_lost_majority(cluster, 3, "catalog", 1)
 
 
-def check_return_with_release_0_2(cluster, node_count, *groups):
+def check_return_with_release_0_2(cluster, node_count, *groups, isolation_seconds=0):
     """The lost nodes return after the recovery, with 0.2 except in a control run."""
     releases.select_previous_release(cluster, range(1, node_count + 1), format_version=2)
     partition, acknowledged = reboots.initialize_cluster(cluster, node_count)
@@ -167,7 +167,11 @@ def check_return_with_release_0_2(cluster, node_count, *groups):
     if cluster.is_control:
         releases.restart_with_current_release(cluster, lost_ids)
     else:
+        if isolation_seconds:
+            cluster.cut_links(lost_ids)
         cluster.start_nodes(lost_ids)
+        time.sleep(isolation_seconds)
+        network.set_rules([])
     check_appends_at_lost_nodes(cluster, partition, acknowledged, lost_ids)
 
 
@@ -179,7 +183,8 @@ def test_return_of_group_majority_with_release_0_2(cluster):
 @mark_slow
 @mark_expected_failure
 def test_return_of_catalog_majority_with_release_0_2(cluster):
-    check_return_with_release_0_2(cluster, 3, "catalog", 1)
+    """The lost nodes elect a catalog before a report of theirs reaches the recovered one."""
+    check_return_with_release_0_2(cluster, 3, "catalog", 1, isolation_seconds=5)
 
 
 @mark_slow
