@@ -73,12 +73,15 @@ class Cohort:
         for process in self.processes:
             process.send_signal(signal_number)
 
-    def collect_phases(self):
-        """Waits for the end, and returns the summaries of the merged report by phase name."""
+    def collect_report(self):
+        """Waits for the end, and returns the merged report."""
         for process, path in zip(self.processes, self.list_files(".log")):
             check_condition(process.wait(120) == 0, f"bench has failed: {path.read_text()}")
-        report = run_flotilla(self._arguments, "bench", "--merge", *self.list_files(".json"))
-        return {phase["name"]: phase for phase in report["phases"]}
+        return run_flotilla(self._arguments, "bench", "--merge", *self.list_files(".json"))
+
+    def collect_phases(self):
+        """Waits for the end, and returns the summaries of the merged report by phase name."""
+        return {phase["name"]: phase for phase in self.collect_report()["phases"]}
 
 
 class Load:

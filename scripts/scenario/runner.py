@@ -5,6 +5,7 @@ import contextlib
 import os
 import resource
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -28,6 +29,7 @@ def create_parser(description, node_count=12, group_count=4):
     local.add_argument("--groups", type=int, default=group_count)
     local.add_argument("--node-heap-mb", type=int, help="default: from the machine's memory")
     local.add_argument("--base-port", type=int, default=9092)
+    local.add_argument("--secure", action="store_true", help="TLS, with client certificates")
     existing = parser.add_argument_group(
         "an existing cluster", "The commands are shell templates, which can use {node} and {host}."
     )
@@ -41,10 +43,11 @@ def create_parser(description, node_count=12, group_count=4):
 class Cluster:
     """An existing cluster, whose processes the operator's commands control."""
 
-    def __init__(self, arguments, bootstrap_addresses, admin_addresses):
+    def __init__(self, arguments, bootstrap_addresses, admin_addresses, tls_context=None):
         self.arguments = arguments
         self.bootstrap_addresses = bootstrap_addresses
-        self.admin = AdminClient(lambda: admin_addresses.split(","))
+        self.admin_addresses = admin_addresses
+        self.admin = AdminClient(lambda: self.admin_addresses.split(","), tls_context=tls_context)
         self.nodes = {node["id"]: node for node in self.admin.wait_until_healthy(60)["nodes"]}
 
     def signal_node(self, node_id, signal_name):
@@ -66,8 +69,15 @@ class TemporaryCluster(Cluster):
 
     def __init__(self, arguments, local_cluster):
         flags = [f"--node-heap-mb={arguments.node_heap_mb}"] if arguments.node_heap_mb else []
+        if arguments.secure:
+            flags.append("--secure")
         local_cluster.start_cluster(arguments.nodes, arguments.groups, arguments.base_port, *flags)
-        super().__init__(arguments, local_cluster.bootstrap_servers, local_cluster.admin_addresses)
+        super().__init__(
+            arguments,
+            local_cluster.bootstrap_servers,
+            local_cluster.admin_addresses,
+            export_credentials(local_cluster.directory / "tls") if arguments.secure else None,
+        )
         self.local_cluster = local_cluster
 
     def signal_node(self, node_id, signal_name):
@@ -75,6 +85,20 @@ class TemporaryCluster(Cluster):
 
     def start_node(self, node_id):
         self.local_cluster.start_node(node_id)
+
+    def add_nodes(self, node_count: int) -> None:
+        self.local_cluster.add_nodes(node_count)
+        self.bootstrap_addresses = self.local_cluster.bootstrap_servers
+        self.admin_addresses = self.local_cluster.admin_addresses
+
+
+def export_credentials(directory: Path) -> ssl.SSLContext:
+    """Passes the operator's certificate to later commands, and returns a TLS context with it."""
+    paths = {"CA": "ca.crt", "CERT": "admin.crt", "KEY": "admin.key"}
+    os.environ.update({f"FLOTILLA_TLS_{key}": str(directory / name) for key, name in paths.items()})
+    context = ssl.create_default_context(cafile=directory / paths["CA"])
+    context.load_cert_chain(directory / paths["CERT"], directory / paths["KEY"])
+    return context
 
 
 def run_flotilla(arguments, *command):

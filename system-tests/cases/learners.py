@@ -60,7 +60,6 @@ def test_slow_learner_beside_slow_voter(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_copy_rate_after_burst(cluster):
     """The group is idle from the start of the copy on, and in a control run for 60 s before."""
     initialize_cluster(cluster)
@@ -77,7 +76,6 @@ def test_copy_rate_after_burst(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_copy_rate_of_starved_node(cluster):
     """The group appends 2 MB/s. The learner runs for 20 ms of every 100, as under a CPU quota."""
 

@@ -15,9 +15,13 @@ class RequestRefused(TestFailure):
     """The request conflicts with the state of the cluster, such as a missing quorum."""
 
 
-def send_request(address, method, path, body=None):
+def send_request(address, method, path, body=None, tls_context=None):
     """Returns the HTTP status and the document, or (503, None) if address does not answer."""
-    connection = http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)
+    connection = (
+        http.client.HTTPSConnection(address, timeout=REQUEST_TIMEOUT_SECONDS, context=tls_context)
+        if tls_context
+        else http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)
+    )
     try:
         connection.request(method, path, None if body is None else json.dumps(body))
         response = connection.getresponse()
@@ -29,7 +33,8 @@ def send_request(address, method, path, body=None):
 
 
 class AdminClient:
-    def __init__(self, list_addresses, timeout_seconds=180):
+    def __init__(self, list_addresses, timeout_seconds=180, tls_context=None):
+        self._tls_context = tls_context
         self._list_addresses = list_addresses
         self._timeout_seconds = timeout_seconds
         self._address_index = 0
@@ -40,7 +45,7 @@ class AdminClient:
         while time.monotonic() < deadline:
             addresses = self._list_addresses()
             address = addresses[self._address_index % len(addresses)]
-            http_status, document = send_request(address, method, path, body)
+            http_status, document = send_request(address, method, path, body, self._tls_context)
             if http_status == 409:
                 raise RequestRefused(document["message"])
             if http_status != 503 and not document.get("stale"):

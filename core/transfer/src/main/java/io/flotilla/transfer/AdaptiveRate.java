@@ -8,8 +8,8 @@ import io.flotilla.common.runtime.Scheduler;
  */
 final class AdaptiveRate {
   private static final double STARTUP_GROWTH = 1.15;
-  private static final double GROWTH = 1.02;
-  private static final double REDUCTION = 0.96;
+  static final double GROWTH = 1.02;
+  static final double REDUCTION = 0.96;
 
   /** Only a rate that is in use has shown that there is room for more. */
   private static final double MAX_RATIO_TO_USED_RATE = 1.5;
@@ -31,7 +31,7 @@ final class AdaptiveRate {
 
   AdaptiveRate(Scheduler scheduler, double initialBytesPerSecond) {
     this.scheduler = scheduler;
-    schedule = new RequestSchedule(scheduler);
+    schedule = new RequestSchedule(scheduler, RequestSchedule.BURST_NANOS);
     bytesPerSecond = initialBytesPerSecond;
     intervalStartNanos = scheduler.getNanoTime();
     lastRequestNanos = intervalStartNanos;
@@ -47,6 +47,11 @@ final class AdaptiveRate {
 
   boolean hasSeenCongestion() {
     return !startingUp;
+  }
+
+  /** Grows as fast as at the start, until the next congestion. */
+  void restartGrowth() {
+    startingUp = true;
   }
 
   boolean isInUse() {

@@ -3,6 +3,7 @@ package io.flotilla.transfer;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,9 @@ final class AppendSink implements SegmentSink {
   }
 
   @Override
-  public void write(SegmentId id, long position, byte[] bytes) {
+  public void write(SegmentId id, long position, ByteBuffer bytes) {
     lastWrittenId = id;
-    store.write(id, position, bytes, 0, bytes.length);
+    store.writeBorrowed(id, position, bytes);
   }
 
   /** Files that are all written before their first fsync share one commit of the journal. */

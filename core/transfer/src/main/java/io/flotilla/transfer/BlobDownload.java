@@ -98,11 +98,11 @@ final class BlobDownload implements PacedDownload {
   private void handleResponse(BlobRequest request, @Nullable BlobResponse response) {
     if (response == null) {
       handleFailure(request);
-    } else if (response.bytes().length != request.lengthBytes()) {
+    } else if (response.bytes().remaining() != request.lengthBytes()) {
       finish(null);
     } else {
       failingSinceNanos = null;
-      System.arraycopy(response.bytes(), 0, blob, request.position(), request.lengthBytes());
+      response.bytes().get(blob, request.position(), request.lengthBytes());
       receivedBytes += request.lengthBytes();
       context.downloads().addReceivedBytes(request.lengthBytes());
       if (receivedBytes == sizeBytes) {

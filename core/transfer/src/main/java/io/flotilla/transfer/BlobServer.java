@@ -4,7 +4,7 @@ import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.transfer.TransferProtocol.BlobRequest;
 import io.flotilla.transfer.TransferProtocol.BlobResponse;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -55,11 +55,10 @@ final class BlobServer {
         || position < 0
         || request.lengthBytes() < 0
         || request.lengthBytes() > offer.blob.length - position) {
-      return new BlobResponse(new byte[0]);
+      return new BlobResponse(ByteBuffer.allocate(0));
     }
     offer.lastUseNanos = scheduler.getNanoTime();
-    return new BlobResponse(
-        Arrays.copyOfRange(offer.blob, position, position + request.lengthBytes()));
+    return new BlobResponse(ByteBuffer.wrap(offer.blob, position, request.lengthBytes()));
   }
 
   /** The timer refers only to the ID, so that it does not retain a withdrawn blob. */

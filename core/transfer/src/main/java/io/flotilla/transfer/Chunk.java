@@ -6,11 +6,12 @@ import io.flotilla.storage.segment.BlockIndex;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentRange;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A range of a segment that can be verified by itself: whole blocks, a footer, or a whole closed
- * segment.
+ * segment. Its content is a heap buffer at position 0.
  *
  * @param blocks the index of the range, or null if the range ends with the footer
  */
@@ -28,24 +29,26 @@ record Chunk(SegmentExtent extent, SegmentRange range, @Nullable BlockIndex bloc
   }
 
   /** Runs on any thread. */
-  boolean verifyContent(byte[] bytes) {
-    if (bytes.length != range.lengthBytes()) {
+  boolean verifyContent(ByteBuffer bytes) {
+    if (bytes.remaining() != range.lengthBytes()) {
       return false;
     }
     if (blocks != null) {
-      return blocks.verifyBlocks(bytes);
+      return blocks.verifyBlocks(bytes.array(), bytes.arrayOffset());
     }
     BlockIndex index = findFooterIndex(bytes);
-    return index != null && (range.position() > 0 || index.verifyBlocks(bytes));
+    return index != null
+        && (range.position() > 0 || index.verifyBlocks(bytes.array(), bytes.arrayOffset()));
   }
 
   /** Returns the index in the verified {@code bytes} of a chunk with a footer. */
-  BlockIndex decodeFooter(byte[] bytes) {
+  BlockIndex decodeFooter(ByteBuffer bytes) {
     return requireNonNull(findFooterIndex(bytes));
   }
 
-  private @Nullable BlockIndex findFooterIndex(byte[] bytes) {
+  private @Nullable BlockIndex findFooterIndex(ByteBuffer bytes) {
     SegmentInfo info = (SegmentInfo) extent;
-    return BlockIndex.decodeFooter(info, bytes, bytes.length - info.footerBytes());
+    return BlockIndex.decodeFooter(
+        info, bytes.array(), bytes.arrayOffset() + bytes.limit() - info.footerBytes());
   }
 }

@@ -23,9 +23,9 @@ final class DelayMonitor {
   /** A link on which the foreground alone queues for longer has no spare capacity. */
   private static final long MAX_LINK_QUEUE_NANOS = 10_000_000;
 
-  private static final class Peer {
-    final DelaySignal roundTrip = new DelaySignal(MAX_LINK_QUEUE_NANOS);
-    final DelaySignal fsyncLatency = new DelaySignal(Long.MAX_VALUE);
+  private final class Peer {
+    final DelaySignal roundTrip = new DelaySignal(MAX_LINK_QUEUE_NANOS, options.targetDelayNanos());
+    final DelaySignal fsyncLatency = createDiskSignal();
     long lastChunkNanos;
     boolean probing;
     boolean slowNetwork;
@@ -37,7 +37,7 @@ final class DelayMonitor {
   private final TransferOptions options;
   private final LongSupplier fsyncLatencyNanos;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-  private DelaySignal localFsyncLatency = new DelaySignal(Long.MAX_VALUE);
+  private DelaySignal localFsyncLatency;
   private boolean localDiskCongested;
   private long lastProbeNanos;
 
@@ -50,6 +50,7 @@ final class DelayMonitor {
     this.messenger = messenger;
     this.options = options;
     this.fsyncLatencyNanos = fsyncLatencyNanos;
+    this.localFsyncLatency = createDiskSignal();
     this.lastProbeNanos = scheduler.getNanoTime();
   }
 
@@ -87,11 +88,23 @@ final class DelayMonitor {
     return peer != null && peer.congestion != null && peer.slowNetwork;
   }
 
+  /** See {@link DelaySignal#takeExternalDelayFound}. */
+  boolean takeLocalExternalDelayFound() {
+    return localFsyncLatency.takeExternalDelayFound();
+  }
+
+  /** Like {@link #takeLocalExternalDelayFound}, for the path to a source and its disk. */
+  boolean takeExternalDelayFound(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null
+        && (peer.roundTrip.takeExternalDelayFound() || peer.fsyncLatency.takeExternalDelayFound());
+  }
+
   /** Takes the next samples. */
   void probeDelays() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - lastProbeNanos > options.baselineIntervalNanos()) {
-      localFsyncLatency = new DelaySignal(Long.MAX_VALUE);
+      localFsyncLatency = createDiskSignal();
     }
     lastProbeNanos = nowNanos;
     peers
@@ -129,12 +142,12 @@ final class DelayMonitor {
     peer.congestion = slowDisk ? Limit.SOURCE_DISK : peer.slowNetwork ? Limit.NETWORK : null;
   }
 
-  /** A delay of 0 means that there is no foreground work to protect. */
   private boolean sampleDelay(DelaySignal signal, long delayNanos) {
-    if (delayNanos == 0) {
-      return false;
-    }
     signal.addSample(delayNanos, isPaused());
-    return signal.isElevated(options.targetDelayNanos());
+    return signal.isElevated();
+  }
+
+  private DelaySignal createDiskSignal() {
+    return new DelaySignal(Long.MAX_VALUE, options.targetDelayNanos());
   }
 }

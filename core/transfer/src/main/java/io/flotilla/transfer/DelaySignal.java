@@ -6,6 +6,9 @@ import java.util.Arrays;
 /**
  * One foreground delay: its recent minimum, compared with its median while transfers pause. A
  * standing queue raises every sample, and the jitter of a loaded node only some.
+ *
+ * <p>A delay that persists although it has reduced the rate to an eighth has another cause, such as
+ * steal or a neighbor on the disk. It replaces the baseline until the next pause.
  */
 final class DelaySignal {
   private static final int SAMPLE_COUNT = 5;
@@ -16,7 +19,14 @@ final class DelaySignal {
   /** Lets the lowest delay follow a lasting change, such as a longer route. */
   private static final long MIN_DELAY_GROWTH_NANOS = 1_000_000;
 
+  /** The fraction of the rate at which the remaining delay counts as external. */
+  private static final double MIN_RATE_FRACTION = 0.125;
+
+  /** Without new samples, such as from a nearly idle WAL, a verdict lasts for this many probes. */
+  private static final int MAX_MISSING_SAMPLE_COUNT = 5;
+
   private final long maxQueueNanos;
+  private final long targetNanos;
   private final long[] recentSamples = new long[SAMPLE_COUNT];
   private final LongArrayList pauseSamples = new LongArrayList();
   private long sampleCount;
@@ -24,16 +34,57 @@ final class DelaySignal {
   private long measuredNanos;
   private long baselineNanos;
   private boolean measuredInPause;
+  private long externalDelayNanos;
+  private int missingSampleCount;
+  private boolean externalDelayFound;
+
+  /** The fraction of the rate that the verdicts of this signal alone have left. */
+  private double rateFraction = 1;
 
   /**
    * The baseline exceeds the lowest delay by at most {@code maxQueueNanos}. A queue that outlasts a
    * pause would otherwise become the baseline, and transfers would add to it.
    */
-  DelaySignal(long maxQueueNanos) {
+  DelaySignal(long maxQueueNanos, long targetNanos) {
+    this.targetNanos = targetNanos;
     this.maxQueueNanos = maxQueueNanos;
   }
 
+  /** A delay of 0 means that there was no foreground work since the previous sample. */
   void addSample(long delayNanos, boolean paused) {
+    if (delayNanos == 0) {
+      missingSampleCount = Math.min(missingSampleCount + 1, MAX_MISSING_SAMPLE_COUNT + 1);
+    } else {
+      missingSampleCount = 0;
+      recordDelay(delayNanos, paused);
+    }
+    if (!paused) {
+      updateRateFraction();
+    }
+  }
+
+  /** Returns whether reductions have proved needless since the previous call. */
+  boolean takeExternalDelayFound() {
+    boolean found = externalDelayFound;
+    externalDelayFound = false;
+    return found;
+  }
+
+  private void updateRateFraction() {
+    rateFraction =
+        Math.min(1, rateFraction * (isElevated() ? AdaptiveRate.REDUCTION : AdaptiveRate.GROWTH));
+    if (rateFraction < MIN_RATE_FRACTION) {
+      rateFraction = 1;
+      externalDelayNanos = limitQueue(computeMedian(recentSamples.clone()));
+      externalDelayFound = !isElevated();
+    }
+  }
+
+  private long limitQueue(long delayNanos) {
+    return minDelayNanos + Math.min(delayNanos - minDelayNanos, maxQueueNanos);
+  }
+
+  private void recordDelay(long delayNanos, boolean paused) {
     minDelayNanos = sampleCount == 0 ? delayNanos : Math.min(minDelayNanos, delayNanos);
     recentSamples[(int) (sampleCount++ % SAMPLE_COUNT)] = delayNanos;
     if (sampleCount == SAMPLE_COUNT && baselineNanos == 0) {
@@ -51,6 +102,7 @@ final class DelaySignal {
       updateBaseline(computeMedian(samples));
       pauseSamples.clear();
       measuredInPause = true;
+      externalDelayNanos = 0;
     }
   }
 
@@ -59,11 +111,13 @@ final class DelaySignal {
     return baselineNanos;
   }
 
-  /** Returns whether the delay exceeds the baseline by {@code targetNanos} and by a quarter. */
-  boolean isElevated(long targetNanos) {
+  /** Returns whether the delay exceeds the baseline by the target and by a quarter. */
+  boolean isElevated() {
+    long normalNanos = Math.max(baselineNanos, externalDelayNanos);
     return sampleCount >= SAMPLE_COUNT
-        && Arrays.stream(recentSamples).min().orElseThrow() - baselineNanos
-            > Math.max(targetNanos, baselineNanos / 4);
+        && missingSampleCount <= MAX_MISSING_SAMPLE_COUNT
+        && Arrays.stream(recentSamples).min().orElseThrow() - normalNanos
+            > Math.max(targetNanos, normalNanos / 4);
   }
 
   private void updateBaseline(long delayNanos) {
@@ -73,7 +127,7 @@ final class DelaySignal {
         previousNanos == 0
             ? measuredNanos
             : Math.min(measuredNanos, MAX_BASELINE_GROWTH * previousNanos);
-    baselineNanos = minDelayNanos + Math.min(baselineNanos - minDelayNanos, maxQueueNanos);
+    baselineNanos = limitQueue(baselineNanos);
     minDelayNanos += MIN_DELAY_GROWTH_NANOS;
   }
 

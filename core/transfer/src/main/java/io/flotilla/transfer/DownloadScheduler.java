@@ -33,6 +33,7 @@ final class DownloadScheduler {
   private long chargedBytes;
   private long receivedBytes;
   private boolean ticking;
+  private boolean waitingForStore;
 
   /** The time of the earliest pending wake-up. */
   private @Nullable Long wakeUpNanos;
@@ -139,6 +140,18 @@ final class DownloadScheduler {
           callback.handleResponse(response);
           sendRequests();
         });
+  }
+
+  /** Records that a download has refused to send a request until the store makes progress. */
+  void waitForStore() {
+    waitingForStore = true;
+  }
+
+  void handleStoreProgress() {
+    if (waitingForStore) {
+      waitingForStore = false;
+      sendRequests();
+    }
   }
 
   /** Sends as many requests as rate and windows allow. */

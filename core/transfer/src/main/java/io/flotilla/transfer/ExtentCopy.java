@@ -3,6 +3,7 @@ package io.flotilla.transfer;
 import io.flotilla.storage.segment.BlockIndex;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentInfo;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ final class ExtentCopy {
   private final SegmentSink sink;
 
   /** Verified chunks, by position, that wait for an earlier one. */
-  private final TreeMap<Long, byte[]> heldChunks = new TreeMap<>();
+  private final TreeMap<Long, ByteBuffer> heldChunks = new TreeMap<>();
 
   private @Nullable BlockIndex index;
   private boolean footerRequested;
@@ -33,7 +34,7 @@ final class ExtentCopy {
     ExtentCopy successor = new ExtentCopy(extent, sink);
     if (extent instanceof SegmentInfo info && info.footerBytes() > 0 && index != null) {
       successor.index = index;
-      successor.heldChunks.put(info.getFooterPosition(), index.encodeFooter());
+      successor.heldChunks.put(info.getFooterPosition(), ByteBuffer.wrap(index.encodeFooter()));
     }
     return successor;
   }
@@ -66,22 +67,25 @@ final class ExtentCopy {
   }
 
   /** Takes a verified chunk, and returns the bytes that it has passed to the sink as a result. */
-  long acceptChunk(Chunk chunk, byte[] bytes) {
+  long acceptChunk(Chunk chunk, ByteBuffer bytes) {
     if (chunk.blocks() == null && chunk.range().position() > 0) {
       index = chunk.decodeFooter(bytes);
+      // The footer waits for all other chunks, and a slice would retain its whole response.
+      heldChunks.put(chunk.range().position(), ByteBuffer.wrap(index.encodeFooter()));
+    } else {
+      heldChunks.put(chunk.range().position(), bytes);
     }
-    heldChunks.put(chunk.range().position(), bytes);
     long writtenBytes = 0;
     while (!heldChunks.isEmpty() && heldChunks.firstKey() <= sink.getLength(extent.id())) {
-      Map.Entry<Long, byte[]> first = heldChunks.pollFirstEntry();
+      Map.Entry<Long, ByteBuffer> first = heldChunks.pollFirstEntry();
       sink.write(extent.id(), first.getKey(), first.getValue());
-      writtenBytes += first.getValue().length;
+      writtenBytes += first.getValue().remaining();
     }
     return writtenBytes;
   }
 
   long getHeldBytes() {
-    return heldChunks.values().stream().mapToLong(bytes -> bytes.length).sum();
+    return heldChunks.values().stream().mapToLong(ByteBuffer::remaining).sum();
   }
 
   /** Returns whether so much is requested beyond a missing chunk that no more should be. */

@@ -3,6 +3,7 @@ package io.flotilla.transfer;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -33,7 +34,9 @@ final class RepairSink implements SegmentSink {
   }
 
   @Override
-  public void write(SegmentId id, long position, byte[] bytes) {
+  public void write(SegmentId id, long position, ByteBuffer source) {
+    byte[] bytes = new byte[source.remaining()];
+    source.get(source.position(), bytes);
     repairedLength = Math.max(repairedLength, position + bytes.length);
     pendingWriteCount++;
     // Each overwrite has its own fsync, so a small one is charged as a whole chunk.

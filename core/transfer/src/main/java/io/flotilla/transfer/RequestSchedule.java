@@ -4,13 +4,15 @@ import io.flotilla.common.runtime.Scheduler;
 
 /** Spaces requests evenly at a rate. */
 final class RequestSchedule {
-  /** A late timer is made up for this long. */
+  /** The lateness of a timer that an adaptive rate makes up for. */
   static final long BURST_NANOS = 2_000_000;
 
   private final Scheduler scheduler;
+  private final long maxLatenessNanos;
   private long nextRequestNanos;
 
-  RequestSchedule(Scheduler scheduler) {
+  RequestSchedule(Scheduler scheduler, long maxLatenessNanos) {
+    this.maxLatenessNanos = maxLatenessNanos;
     this.scheduler = scheduler;
     nextRequestNanos = scheduler.getNanoTime();
   }
@@ -24,6 +26,6 @@ final class RequestSchedule {
   void recordRequest(int requestBytes, double bytesPerSecond) {
     long durationNanos = (long) (requestBytes * 1e9 / bytesPerSecond);
     nextRequestNanos =
-        scheduler.getNanoTime() + Math.clamp(getWaitNanos(), -BURST_NANOS, 0) + durationNanos;
+        scheduler.getNanoTime() + Math.clamp(getWaitNanos(), -maxLatenessNanos, 0) + durationNanos;
   }
 }

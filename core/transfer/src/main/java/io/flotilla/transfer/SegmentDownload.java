@@ -4,6 +4,7 @@ import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.transfer.TransferProtocol.RangesRequest;
 import io.flotilla.transfer.TransferProtocol.RangesResponse;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -142,6 +143,7 @@ final class SegmentDownload implements PacedDownload {
       return true;
     }
     if (isBackpressured()) {
+      context.downloads().waitForStore();
       return false;
     }
     List<Integer> preferredNodeIds = sourceNodeIds.get();
@@ -329,8 +331,8 @@ final class SegmentDownload implements PacedDownload {
       chunks.forEach(this::releaseMemory);
       return;
     }
-    List<byte[]> contents = response.contents();
-    long responseBytes = contents.stream().mapToLong(bytes -> bytes.length).sum();
+    List<ByteBuffer> contents = response.contents();
+    long responseBytes = contents.stream().mapToLong(ByteBuffer::remaining).sum();
     context.downloads().addReceivedBytes(responseBytes);
     context
         .executor()
@@ -361,15 +363,15 @@ final class SegmentDownload implements PacedDownload {
     attempt.chargedHeldBytes = heldBytes;
   }
 
-  private void handleChunk(int nodeId, PendingChunk pending, byte[] bytes, boolean intact) {
+  private void handleChunk(int nodeId, PendingChunk pending, ByteBuffer bytes, boolean intact) {
     Attempt attempt = pending.attempt;
     SegmentId segmentId = pending.chunk.extent().id();
     if (!intact) {
-      if (bytes.length == 0) {
+      if (!bytes.hasRemaining()) {
         absentIds.add(segmentId);
       }
       // A repair reads the local copy in every round while no peer answers.
-      if (bytes.length > 0 && nodeId != context.messenger().getLocalNodeId()) {
+      if (bytes.hasRemaining() && nodeId != context.messenger().getLocalNodeId()) {
         reportCorruption(nodeId, pending.chunk);
       }
       failAttempt(attempt, nodeId);

@@ -1,6 +1,7 @@
 package io.flotilla.transfer;
 
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.messaging.Messenger.EncodedResponse;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentRange;
 import io.flotilla.storage.segment.SegmentStore;
@@ -10,6 +11,7 @@ import io.flotilla.transfer.TransferProtocol.ReadByOffset;
 import io.flotilla.transfer.TransferProtocol.ReadByTimestamp;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Serves the local segment store to other nodes. */
 final class SegmentServer {
@@ -19,18 +21,20 @@ final class SegmentServer {
   private static final int MAX_FULL_WINDOWS = 8;
 
   private final SegmentStore store;
+  private final Messenger messenger;
   private final long maxPendingBytes;
   private long pendingBytes;
 
-  SegmentServer(SegmentStore store, TransferOptions options) {
+  SegmentServer(SegmentStore store, Messenger messenger, TransferOptions options) {
+    this.messenger = messenger;
     this.store = store;
     this.maxPendingBytes = MAX_FULL_WINDOWS * options.maxWindowBytes();
   }
 
-  void registerEndpoints(Messenger messenger) {
+  void registerEndpoints() {
     messenger.serve(
         TransferProtocol.REPORT_CORRUPTION, (_, extent, _) -> store.reportCorruption(extent));
-    messenger.serve(
+    messenger.serveEncoded(
         TransferProtocol.READ_RANGES, (_, request, responder) -> readRanges(request, responder));
     messenger.serve(
         TransferProtocol.READ_BY_OFFSET,
@@ -40,21 +44,25 @@ final class SegmentServer {
         (_, request, responder) -> readByTimestamp(request, responder));
   }
 
-  private void readRanges(RangesRequest request, Consumer<RangesResponse> responder) {
+  private void readRanges(
+      RangesRequest request, Consumer<EncodedResponse<RangesResponse>> responder) {
+    Function<RangesResponse, EncodedResponse<RangesResponse>> encoder =
+        messenger.createResponseEncoder(TransferProtocol.READ_RANGES);
     List<SegmentRange> ranges = request.ranges();
     long requestBytes = ranges.stream().mapToLong(SegmentRange::lengthBytes).sum();
     if (pendingBytes >= maxPendingBytes
         || requestBytes > MAX_RESPONSE_BYTES
         || !ranges.stream().allMatch(SegmentServer::isValid)) {
-      responder.accept(new RangesResponse(List.of()));
+      responder.accept(encoder.apply(new RangesResponse(List.of())));
       return;
     }
     pendingBytes += requestBytes;
-    store.readRanges(
+    store.encodeRanges(
         ranges,
-        contents -> {
+        contents -> encoder.apply(new RangesResponse(contents)),
+        response -> {
           pendingBytes -= requestBytes;
-          responder.accept(new RangesResponse(contents));
+          responder.accept(response);
         });
   }
 

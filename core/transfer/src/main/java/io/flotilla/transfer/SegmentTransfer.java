@@ -41,7 +41,8 @@ public final class SegmentTransfer {
   /**
    * Registers the endpoints of this module with {@code messenger}.
    *
-   * @param fsyncLatencyNanos the recent latency of WAL writes, or 0 if the WAL is idle
+   * @param fsyncLatencyNanos the latency of the WAL writes of the last probe interval, or 0 without
+   *     any
    * @param liveBytesPerSecond the append rate of the groups that local replicas are catching up
    *     with; downloads are never paced below it
    */
@@ -65,7 +66,8 @@ public final class SegmentTransfer {
         new TransferContext(
             scheduler, messenger, runtime.createIoExecutor("transfer"), options, health, downloads);
     blobServer = new BlobServer(runtime, options);
-    new SegmentServer(store, options).registerEndpoints(messenger);
+    store.setProgressListener(downloads::handleStoreProgress);
+    new SegmentServer(store, messenger, options).registerEndpoints();
     messenger.serve(
         TransferProtocol.READ_BLOB,
         (_, request, responder) -> responder.accept(blobServer.readRange(request)));

@@ -4,6 +4,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.storage.segment.SegmentRange;
 import io.flotilla.transfer.TransferProtocol.RangesRequest;
 import io.flotilla.transfer.TransferProtocol.RangesResponse;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,15 +80,15 @@ final class SplitRead {
     }
     if (response == null
         || response.contents().size() != 1
-        || response.contents().getFirst().length != partBytes) {
+        || response.contents().getFirst().remaining() != partBytes) {
       failRead();
       return;
     }
-    System.arraycopy(response.contents().getFirst(), 0, content, startIndex, partBytes);
+    response.contents().getFirst().get(content, startIndex, partBytes);
     receivedBytes += partBytes;
     if (receivedBytes == content.length) {
       ended = true;
-      callback.handleResponse(new RangesResponse(List.of(content)));
+      callback.handleResponse(new RangesResponse(List.of(ByteBuffer.wrap(content))));
     }
   }
 }

@@ -36,7 +36,7 @@ public record TransferOptions(
     long blobExpiryNanos) {
   public static TransferOptions createDefault() {
     return new TransferOptions(
-        256 << 10,
+        512 << 10,
         4 << 20,
         64 << 20,
         512 << 10,

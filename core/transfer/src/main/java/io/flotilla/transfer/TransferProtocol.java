@@ -5,14 +5,15 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentRange;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The peer messages of this module. The receiver of data always asks for it. */
 final class TransferProtocol {
   record RangesRequest(List<SegmentRange> ranges) {}
 
-  /** One array per range, empty if the source lacks it. No arrays if the source is overloaded. */
-  record RangesResponse(List<byte[]> contents) {}
+  /** One buffer per range, empty if the source lacks it. No buffers if the source is overloaded. */
+  record RangesResponse(List<ByteBuffer> contents) {}
 
   /** A read of batches from {@code offset}. */
   record ReadByOffset(SegmentExtent extent, long offset, int maxBytes) {}
@@ -22,7 +23,7 @@ final class TransferProtocol {
   record BlobRequest(long blobId, int position, int lengthBytes) {}
 
   /** {@code bytes} is empty if the blob is unknown or has no such range. */
-  record BlobResponse(byte[] bytes) {}
+  record BlobResponse(ByteBuffer bytes) {}
 
   record ProbeResponse(long fsyncLatencyNanos) {}
 

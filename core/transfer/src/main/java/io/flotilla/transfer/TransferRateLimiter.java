@@ -27,6 +27,9 @@ final class TransferRateLimiter {
   /** A source's lowest rate is the node's minimum divided by this. */
   private static final int SOURCES_PER_MIN_RATE = 4;
 
+  /** The guaranteed rate makes up for a stall this long, such as one period of a CPU quota. */
+  private static final long MAX_STALL_NANOS = 200_000_000;
+
   private final Scheduler scheduler;
   private final TransferOptions options;
   private final DelayMonitor monitor;
@@ -54,7 +57,7 @@ final class TransferRateLimiter {
     }
     setMaxBytesPerSecond(options.maxBytesPerSecond());
     expeditedUntilNanos = scheduler.getNanoTime();
-    guaranteedSchedule = new RequestSchedule(scheduler);
+    guaranteedSchedule = new RequestSchedule(scheduler, MAX_STALL_NANOS);
     guaranteedRate = getMinBacklogRate();
     receiverRate = createRate();
   }
@@ -93,19 +96,26 @@ final class TransferRateLimiter {
       sourceRates.values().forEach(AdaptiveRate::skipInterval);
       return;
     }
+    if (monitor.takeLocalExternalDelayFound()) {
+      receiverRate.restartGrowth();
+    }
     receiverRate.adjustRate(
         !expedited && monitor.isLocalDiskCongested(), guaranteedRate, 0, maxRate);
     double fairRate = receiverRate.getUsedBytesPerSecond() / Math.max(1, sourceRates.size());
     double minSourceRate = getMinBacklogRate() / SOURCES_PER_MIN_RATE;
     sourceRates.forEach(
-        (nodeId, rate) ->
-            rate.adjustRate(
-                expedited
-                    ? monitor.isNetworkCongested(nodeId)
-                    : monitor.findCongestion(nodeId) != null,
-                minSourceRate,
-                fairRate,
-                maxRate));
+        (nodeId, rate) -> {
+          if (monitor.takeExternalDelayFound(nodeId)) {
+            rate.restartGrowth();
+          }
+          rate.adjustRate(
+              expedited
+                  ? monitor.isNetworkCongested(nodeId)
+                  : monitor.findCongestion(nodeId) != null,
+              minSourceRate,
+              fairRate,
+              maxRate);
+        });
   }
 
   TransferStatus createStatus(long receivedBytes, boolean downloading) {
@@ -117,7 +127,8 @@ final class TransferRateLimiter {
 
   /** Returns the time until any request may be sent; 0 or less means now. */
   long getWaitNanos() {
-    return paused ? guaranteedSchedule.getWaitNanos() : receiverRate.getWaitNanos();
+    return Math.min(
+        guaranteedSchedule.getWaitNanos(), paused ? Long.MAX_VALUE : receiverRate.getWaitNanos());
   }
 
   /** Returns the time until {@code nodeId} has room for a request; 0 or less means now. */
@@ -141,7 +152,7 @@ final class TransferRateLimiter {
 
   /** A chunk occupies the path for about one burst. Its minimum is lower on a congested path. */
   int getChunkBytes(int nodeId) {
-    int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 32 : 8;
+    int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 64 : 16;
     return Math.clamp(
         getBytesIn(nodeId, RequestSchedule.BURST_NANOS),
         Math.max(1, options.chunkBytes() / maxToMinRatio),

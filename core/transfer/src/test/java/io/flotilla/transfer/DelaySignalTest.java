@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 class DelaySignalTest {
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
 
-  private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10));
+  private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10), TARGET_NANOS);
 
   @Test
   void onlyADelayOfAllRecentSamplesIsCongestion() {
     measurePause(2, 3, 8);
     measurePause(2, 3, 8);
     addSamples(false, 3, 20, 20, 20, 20);
-    assertThat(signal.isElevated(TARGET_NANOS)).isFalse();
+    assertThat(signal.isElevated()).isFalse();
     addSamples(false, 5);
-    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+    assertThat(signal.isElevated()).isTrue();
   }
 
   @Test
@@ -26,13 +26,13 @@ class DelaySignalTest {
     for (int pause = 0; pause < 10; pause++) {
       measurePause(100);
     }
-    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+    assertThat(signal.isElevated()).isTrue();
   }
 
   @Test
   void queueAtTheStartDoesNotStayInTheBaseline() {
     addSamples(false, 11, 11, 11, 11, 11, 3, 3, 3, 8, 8, 8, 8, 8);
-    assertThat(signal.isElevated(TARGET_NANOS)).isTrue();
+    assertThat(signal.isElevated()).isTrue();
   }
 
   private void measurePause(long... delaysMillis) {

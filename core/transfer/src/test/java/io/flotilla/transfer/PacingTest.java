@@ -93,9 +93,41 @@ class PacingTest {
     simulation.runFor(SECONDS.toNanos(2));
     receiver.fsyncLatencyNanos = () -> 5_000_000;
     simulation.runFor(SECONDS.toNanos(1));
-    assertThat(measureRate(List.of(receiver), 1)).isLessThan(3 * MEGABYTE);
-    simulation.runFor(SECONDS.toNanos(11));
-    assertThat(measureRate(List.of(receiver), 5)).isGreaterThan(18 * MEGABYTE);
+
+    assertThat(measureRate(List.of(receiver), 1)).isGreaterThan(18 * MEGABYTE);
+    assertThat(measureRate(List.of(receiver), 16)).isGreaterThan(17 * MEGABYTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 1000})
+  void burstsOfExternalDelayLeaveMostOfTheRate(int meanBurstMillis) {
+    TestNode receiver = createNode(2, 100 * MEGABYTE);
+    boolean[] disturbed = {false};
+    source.process.scheduleRepeatedly(
+        MILLISECONDS.toNanos(10),
+        () -> disturbed[0] ^= simulation.getRandom().nextInt(meanBurstMillis / 10) == 0);
+    source.fsyncLatencyNanos =
+        () -> disturbed[0] ? simulation.getRandom().nextLong(3_000_000, 9_000_000) : 500_000;
+    downloadEndlessly(receiver);
+
+    long rate = measureRate(List.of(receiver), 30);
+    assertThat(rate).isGreaterThan(60 * MEGABYTE);
+  }
+
+  @Test
+  void guaranteedRateMakesUpForStallsOfTheProcess() {
+    TestNode receiver = createNode(2, MEGABYTE);
+    receiver.liveBytesPerSecond = 2 * MEGABYTE;
+    downloadEndlessly(receiver);
+
+    for (int period = 0; period < 100; period++) {
+      receiver.process.pause();
+      simulation.runFor(MILLISECONDS.toNanos(80));
+      receiver.process.resume();
+      simulation.runFor(MILLISECONDS.toNanos(20));
+    }
+
+    assertThat(receiver.transfer.getReceivedBytes() / 10).isBetween(2_400_000L, 3_100_000L);
   }
 
   @Test

@@ -12,7 +12,8 @@ import java.nio.ByteBuffer;
  * <p>Components can be {@code boolean}, {@code short}, {@code int}, {@code long}, {@code double}
  * and their boxes, {@code String}, {@code UUID}, {@code byte[]}, {@code int[]}, {@code long[]},
  * enums, lists, maps, records and sealed interfaces. A record component can be {@code @Nullable}.
- * Types must not be recursive. Decoded maps keep their order.
+ * Types must not be recursive. Decoded maps keep their order. A {@code ByteBuffer} has the encoding
+ * of a {@code byte[]}, and is decoded without a copy, as a slice of the input.
  *
  * <p>Components are written in declaration order, and enum constants and sealed subtypes as their
  * {@link Tag}. A value is written in the lowest format version that can represent it (see {@link

@@ -27,6 +27,11 @@ final class ScalarFormats {
         (v, b) -> b.putLong(v.getMostSignificantBits()).putLong(v.getLeastSignificantBits()),
         b -> new UUID(b.getLong(), b.getLong()));
     add(byte[].class, v -> 4 + v.length, ScalarFormats::writeBytes, ScalarFormats::readBytes);
+    add(
+        ByteBuffer.class,
+        v -> 4 + v.remaining(),
+        (v, b) -> b.putInt(v.remaining()).put(v.duplicate()),
+        ScalarFormats::readSlice);
     add(int[].class, v -> 4 + 4 * v.length, ScalarFormats::writeInts, ScalarFormats::readInts);
     add(long[].class, v -> 4 + 8 * v.length, ScalarFormats::writeLongs, ScalarFormats::readLongs);
     add(
@@ -91,6 +96,13 @@ final class ScalarFormats {
     byte[] values = new byte[readCount(source, 1)];
     source.get(values);
     return values;
+  }
+
+  private static ByteBuffer readSlice(ByteBuffer source) {
+    int lengthBytes = readCount(source, 1);
+    ByteBuffer slice = source.slice(source.position(), lengthBytes);
+    source.position(source.position() + lengthBytes);
+    return slice;
   }
 
   private static void writeInts(int[] values, ByteBuffer target) {

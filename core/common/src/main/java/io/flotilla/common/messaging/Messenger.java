@@ -3,6 +3,7 @@ package io.flotilla.common.messaging;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.codec.MalformedDataException;
+import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.Transport;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Messenger implements Transport.Listener {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
   private static final int HEADER_BYTES = 28;
+  private static final int ENDPOINT_POSITION = 16;
   private static final int ANY_NODE = 0;
   private static final int MAX_LOGGED_ADDRESS_COUNT = 1000;
 
@@ -58,7 +61,20 @@ public final class Messenger implements Transport.Listener {
     void handleResponse(@Nullable R response);
   }
 
-  private record Service<Q, R>(Endpoint<Q, R> endpoint, Handler<Q, R> handler, boolean discovery) {}
+  /** The result of {@link #createResponseEncoder}. It can be sent once. */
+  public static final class EncodedResponse<R> {
+    private final byte[] frame;
+
+    private EncodedResponse(byte[] frame) {
+      this.frame = frame;
+    }
+  }
+
+  private record Service<Q, R>(
+      Endpoint<Q, ?> endpoint,
+      Handler<Q, R> handler,
+      Function<R, byte[]> frameEncoder,
+      boolean discovery) {}
 
   private record PendingCall<R>(
       String address, Endpoint<?, R> endpoint, Callback<R> callback, Scheduler.Timer timer) {}
@@ -151,7 +167,7 @@ public final class Messenger implements Transport.Listener {
 
   /** Serves {@code endpoint} for nodes of the local cluster. */
   public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-    register(new Service<>(endpoint, handler, false));
+    register(createService(endpoint, handler, /* discovery= */ false));
   }
 
   /** Also delivers the requests of {@code endpoint} from nodes below the minimum format version. */
@@ -161,7 +177,19 @@ public final class Messenger implements Transport.Listener {
 
   /** Serves {@code endpoint} for any sender, whatever its cluster ID. */
   public <Q, R> void serveDiscovery(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-    register(new Service<>(endpoint, handler, true));
+    register(createService(endpoint, handler, /* discovery= */ true));
+  }
+
+  /** Like {@link #serve}, for a handler that encodes its large responses on another thread. */
+  public <Q, R> void serveEncoded(Endpoint<Q, R> endpoint, Handler<Q, EncodedResponse<R>> handler) {
+    register(new Service<>(endpoint, handler, response -> response.frame, /* discovery= */ false));
+  }
+
+  /** Returns a function for any thread, which encodes in the present format version. */
+  public <R> Function<R, EncodedResponse<R>> createResponseEncoder(Endpoint<?, R> endpoint) {
+    int version = formatVersion;
+    return response ->
+        new EncodedResponse<>(endpoint.responseCodec().encode(response, HEADER_BYTES, version));
   }
 
   /** Returns the endpoint that this node serves under {@code name}, or null. */
@@ -291,6 +319,24 @@ public final class Messenger implements Transport.Listener {
     }
   }
 
+  @Override
+  public @Nullable Lane findLane(byte[] frame) {
+    Service<?, ?> service =
+        frame.length < HEADER_BYTES
+            ? null
+            : services.get(ByteBuffer.wrap(frame).getInt(ENDPOINT_POSITION));
+    return service == null ? null : service.endpoint.lane();
+  }
+
+  private <Q, R> Service<Q, R> createService(
+      Endpoint<Q, R> endpoint, Handler<Q, R> handler, boolean discovery) {
+    return new Service<>(
+        endpoint,
+        handler,
+        response -> endpoint.responseCodec().encode(response, HEADER_BYTES, formatVersion),
+        discovery);
+  }
+
   private boolean acceptsAnyVersion(@Nullable Service<?, ?> service, long callId) {
     if (callId < 0) {
       PendingCall<?> call = pendingCalls.get(-callId);
@@ -352,7 +398,7 @@ public final class Messenger implements Transport.Listener {
 
   private <Q, R> void dispatchRequest(
       Service<Q, R> service, String address, int senderNodeId, long callId, ByteBuffer source) {
-    Endpoint<Q, R> endpoint = service.endpoint;
+    Endpoint<Q, ?> endpoint = service.endpoint;
     Q request = decodeOrLog(endpoint.requestCodec(), address, source);
     if (request == null) {
       return;
@@ -362,7 +408,7 @@ public final class Messenger implements Transport.Listener {
         request,
         response -> {
           if (callId != 0) {
-            byte[] frame = endpoint.responseCodec().encode(response, HEADER_BYTES, formatVersion);
+            byte[] frame = service.frameEncoder.apply(response);
             sendFrame(address, senderNodeId, endpoint, -callId, frame);
           }
         });

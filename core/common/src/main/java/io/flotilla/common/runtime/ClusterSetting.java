@@ -19,14 +19,11 @@ public enum ClusterSetting {
       15 * 60_000,
       1000,
       "How long an idempotent producer is idle before its state can expire to free memory"),
-  /**
-   * Delay feedback sees medians, and the tail of WAL latency grew above the default rate while the
-   * median hardly did. See journal/decisions/transfer-pacing.md.
-   */
+  /** The pacer finds the spare capacity by itself. See journal/decisions/copy-pipeline.md. */
   @Tag(0x815104f9)
   MAX_TRANSFER_RATE(
       Unit.BYTES_PER_SECOND,
-      200_000_000,
+      ClusterSetting.UNLIMITED,
       1024,
       "The highest rate at which a node copies history, in addition to the live append rate"),
   @Tag(0x00117e27)

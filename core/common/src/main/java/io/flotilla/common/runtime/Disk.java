@@ -36,6 +36,11 @@ public interface Disk {
     }
   }
 
+  /** Like {@link #readRange}, for bytes that are read once: they displace nothing in the cache. */
+  default void readUncachedRange(String path, long position, ByteBuffer target) throws IOException {
+    readRange(path, position, target);
+  }
+
   /** Makes the next reads of {@code path} come from the device. Ignores an absent file. */
   void evictCache(String path) throws IOException;
 

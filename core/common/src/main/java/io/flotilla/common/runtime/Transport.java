@@ -1,5 +1,7 @@
 package io.flotilla.common.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Unreliable delivery of frames between nodes, used on the node thread. Frames can be lost,
  * delayed, duplicated or reordered, but not altered. An address is "host:port" of a peer port.
@@ -13,6 +15,11 @@ public interface Transport {
 
     /** No process listens on {@code address} any more: a connection attempt was refused. */
     void handleConnectionRefused(String address);
+
+    /** Returns the lane in which {@code frame} was sent, or null if that is unknown. */
+    default @Nullable Lane findLane(byte[] frame) {
+      return null;
+    }
   }
 
   /** Queues {@code frame}, or drops it if the queue is full. The caller must not modify it. */

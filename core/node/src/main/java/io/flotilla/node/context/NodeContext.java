@@ -79,7 +79,7 @@ public final class NodeContext {
             messenger,
             store,
             tuning.transfer(),
-            wal::getSyncLatencyNanos,
+            wal::getCurrentSyncLatencyNanos,
             () -> catchUpBytesPerSecond);
     steadyClockOriginMillis =
         runtime.getScheduler().getWallClockMillis()

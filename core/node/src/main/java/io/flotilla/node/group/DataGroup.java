@@ -374,6 +374,11 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
         maxEndOffset);
   }
 
+  @Override
+  public long getRecentBytesPerSecond() {
+    return (long) loadMeter.getRecentBytesPerSecond();
+  }
+
   private void announceOwnershipChanges() {
     List<Route> routes = new ArrayList<>();
     for (int partitionId : changedPartitionIds.toIntArray()) {

@@ -6,6 +6,7 @@ import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ final class LoadMeter {
   private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final double SMOOTHING_NANOS = SECONDS.toNanos(10);
 
+  private static final int RECENT_SAMPLE_COUNT = 3;
+
   /** Below this total rate an unchanged group is not sampled any more. */
   private static final double IDLE_APPENDS_PER_SECOND = 0.001;
 
@@ -25,11 +28,14 @@ final class LoadMeter {
       long sizeBytes,
       double appendsPerSecond,
       double bytesPerSecond,
+      double lastBytesPerSecond,
       long ageNanos) {
-    static final Load NONE = new Load(0, 0, 0, 0, 0, 0);
+    static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0);
   }
 
   private Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
+  private final double[] recentByteRates = new double[RECENT_SAMPLE_COUNT];
+  private int recentIndex;
   private double totalAppendsPerSecond;
   private long sampleNanos;
   private long sampleIndex = -1;
@@ -46,12 +52,19 @@ final class LoadMeter {
     return loads.values().stream().mapToDouble(Load::bytesPerSecond).sum();
   }
 
+  /** Returns the mean of the last few samples, which a past burst does not affect. */
+  double getRecentBytesPerSecond() {
+    return Arrays.stream(recentByteRates).sum() / RECENT_SAMPLE_COUNT;
+  }
+
   void sampleLoad(GroupState state, long appliedIndex, long nowNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
     if (sampleIndex >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS) {
       return;
     }
     sampleNanos = nowNanos;
+    recentIndex = (recentIndex + 1) % RECENT_SAMPLE_COUNT;
+    recentByteRates[recentIndex] = 0;
     if (appliedIndex == sampleIndex && totalAppendsPerSecond < IDLE_APPENDS_PER_SECOND) {
       return;
     }
@@ -62,6 +75,7 @@ final class LoadMeter {
       Load load = updateLoad(loads.get(partition.getPartitionId()), partition, elapsedNanos);
       sampled.put(partition.getPartitionId(), load);
       totalAppendsPerSecond += load.appendsPerSecond;
+      recentByteRates[recentIndex] += load.lastBytesPerSecond;
     }
     loads = sampled;
   }
@@ -69,7 +83,7 @@ final class LoadMeter {
   private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
     long sizeBytes = partition.getLocalBytes() + partition.getRemoteBytes();
     if (old == null) {
-      return new Load(partition.getStartOffset(), partition.getEndOffset(), sizeBytes, 0, 0, 0);
+      return new Load(partition.getStartOffset(), partition.getEndOffset(), sizeBytes, 0, 0, 0, 0);
     }
     // A plain mean while the partition is new here, then an exponential one.
     long ageNanos = old.ageNanos + elapsedNanos;
@@ -90,6 +104,7 @@ final class LoadMeter {
         sizeBytes,
         old.appendsPerSecond + weight * (appendRate - old.appendsPerSecond),
         old.bytesPerSecond + weight * (byteRate - old.bytesPerSecond),
+        byteRate,
         ageNanos);
   }
 }

@@ -67,11 +67,11 @@ final class CatchUp {
   private final Replica replica;
   private final Runnable endCallback;
   private final QuorumWaitMonitor quorumWait;
+  private final LiveRateMonitor liveRate;
   private @Nullable Download download;
   private List<SegmentExtent> segments = List.of();
   private long previousMissingBytes = Long.MAX_VALUE;
   private boolean finalRound;
-  private long liveBytesPerSecond;
   private long lastRemainingBytes;
   private long lastProgressNanos;
   private long roundStartNanos;
@@ -84,10 +84,12 @@ final class CatchUp {
     this.replica = replica;
     this.endCallback = endCallback;
     quorumWait = new QuorumWaitMonitor(context, replica);
+    liveRate = new LiveRateMonitor(context, replica);
   }
 
   static void serveCaptures(NodeContext context, ReplicaHost host) {
     QuorumWaitMonitor.serveQueries(context, host);
+    LiveRateMonitor.serveQueries(context, host);
     IoExecutor encoder = context.getRuntime().createIoExecutor("snapshot");
     SnapshotOffers offers =
         new SnapshotOffers(
@@ -113,7 +115,7 @@ final class CatchUp {
     if (source == null || source.getAppliedIndex() == 0) {
       return null;
     }
-    long rate = (long) source.getGroup().getUsage().bytesPerSecond();
+    long rate = source.getGroup().getRecentBytesPerSecond();
     long producerRowCount = context.getProducerBudget().getRowCount(request.groupId);
     LongConsumer extendLogTail =
         request.withSnapshot
@@ -165,7 +167,7 @@ final class CatchUp {
   }
 
   long getLiveBytesPerSecond() {
-    return liveBytesPerSecond;
+    return waitingForMemory ? 0 : liveRate.getBytesPerSecond();
   }
 
   void startRound(int leaderNodeId) {
@@ -185,7 +187,7 @@ final class CatchUp {
               if (!tryReserveProducers(offer.producerRowCount, leaderNodeId)) {
                 return;
               }
-              liveBytesPerSecond = offer.liveBytesPerSecond;
+              liveRate.setBytesPerSecond(offer.liveBytesPerSecond);
               setDownload(
                   context
                       .getTransfer()
@@ -216,7 +218,6 @@ final class CatchUp {
           budget.getMaxSnapshotRowCount(replica.isVoter()));
     }
     finalRound = false;
-    liveBytesPerSecond = 0;
     context
         .getScheduler()
         .schedule(MEMORY_RETRY_INTERVAL_NANOS, () -> startNextRound(leaderNodeId));
@@ -242,6 +243,7 @@ final class CatchUp {
 
   void checkProgress() {
     quorumWait.queryLeader();
+    liveRate.queryLeader();
     long remainingBytes = download == null ? 0 : download.getRemainingBytes();
     if (remainingBytes > 0 && !hasDiskSpace(context, replica)) {
       end();

@@ -117,4 +117,11 @@ public interface HostedGroup extends StateMachine {
   default Usage getUsage() {
     return new Usage(0, 0, 0, 0, 0, 0);
   }
+
+  /**
+   * Returns the append rate of the last few seconds. That of {@link #getUsage} is smoothed more.
+   */
+  default long getRecentBytesPerSecond() {
+    return 0;
+  }
 }

@@ -61,6 +61,11 @@ record ReservingDisk(Disk disk, SpaceReserve reserve) implements Disk {
   }
 
   @Override
+  public void readUncachedRange(String path, long position, ByteBuffer target) throws IOException {
+    disk.readUncachedRange(path, position, target);
+  }
+
+  @Override
   public void evictCache(String path) throws IOException {
     disk.evictCache(path);
   }

@@ -153,12 +153,17 @@ public final class BlockIndex {
 
   /** Returns whether {@code bytes} starts with exactly the batches that this index describes. */
   public boolean verifyBlocks(byte[] bytes) {
-    if (bytes.length < getEndPosition() - startPosition) {
+    return verifyBlocks(bytes, 0);
+  }
+
+  /** Like {@link #verifyBlocks(byte[])}, for the bytes from {@code startIndex}. */
+  public boolean verifyBlocks(byte[] bytes, int startIndex) {
+    if (bytes.length - startIndex < getEndPosition() - startPosition) {
       return false;
     }
-    int position = 0;
+    int position = startIndex;
     for (int block = 0; block < getBlockCount(); block++) {
-      int limit = (int) (getBlockPosition(block + 1) - startPosition);
+      int limit = startIndex + (int) (getBlockPosition(block + 1) - startPosition);
       long checksum = 0;
       while (position < limit) {
         if (!RecordBatches.isIntact(bytes, position, limit)) {

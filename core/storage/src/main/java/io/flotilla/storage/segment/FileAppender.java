@@ -43,7 +43,7 @@ final class FileAppender {
     this.files = files;
     this.maxOpenFiles = options.maxOpenFiles();
     this.staging =
-        Blocks.allocateBuffer((int) Blocks.alignUp(BLOCK_BYTES + 2L * options.flushBytes()));
+        Blocks.allocateBuffer((int) Blocks.alignUp(BLOCK_BYTES + 3L * options.flushBytes()));
   }
 
   void append(StoredSegment segment, long clusterId, TailBuffer.View view) throws IOException {

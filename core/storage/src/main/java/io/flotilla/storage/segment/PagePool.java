@@ -49,7 +49,12 @@ final class PagePool {
 
   /** Allows the eviction of the bytes of {@code buffer} below {@code length}. */
   void markWritten(TailBuffer buffer, long length) {
-    evictionQueue.add(new WrittenPrefix(buffer, length));
+    if (buffer.hasBorrowedPages()) {
+      // They retain memory outside the budget, and no reader waits for copied history.
+      releasePagesBelow(buffer, length);
+    } else {
+      evictionQueue.add(new WrittenPrefix(buffer, length));
+    }
     while (evictionQueue.size() > maxPageCount || (heapPageCount > 0 && !evictionQueue.isEmpty())) {
       evictOldest();
     }
@@ -71,7 +76,7 @@ final class PagePool {
   private void recyclePage(ByteBuffer page) {
     if (page.isDirect()) {
       freePages.add(page);
-    } else {
+    } else if (!page.isReadOnly()) {
       heapPageCount--;
     }
   }

@@ -39,10 +39,17 @@ final class RangeRead {
 
   /** Puts the unverified bytes at the start of {@code bytes}, and returns that array. */
   byte[] readInto(SegmentFiles files, byte[] bytes) {
-    ByteBuffer target = ByteBuffer.wrap(bytes, 0, fileBytes);
-    files.read(segment, position, target);
-    Arrays.fill(bytes, target.position(), fileBytes, (byte) 0);
-    System.arraycopy(buffered, 0, bytes, fileBytes, buffered.length);
+    copyBytes(files, bytes, 0, /* cached= */ true);
     return bytes;
+  }
+
+  /** Puts the unverified bytes at {@code startIndex} of {@code bytes}. */
+  void copyBytes(SegmentFiles files, byte[] bytes, int startIndex, boolean cached) {
+    if (isBlocking()) {
+      ByteBuffer target = ByteBuffer.wrap(bytes, startIndex, fileBytes);
+      files.read(segment, position, target, cached);
+      Arrays.fill(bytes, target.position(), target.limit(), (byte) 0);
+    }
+    System.arraycopy(buffered, 0, bytes, startIndex + fileBytes, buffered.length);
   }
 }

@@ -70,9 +70,17 @@ final class SegmentFiles {
    * verification, so a lost file, a short file and a bad sector are all handled as corruption.
    */
   void read(StoredSegment segment, long position, ByteBuffer target) {
+    read(segment, position, target, /* cached= */ true);
+  }
+
+  void read(StoredSegment segment, long position, ByteBuffer target, boolean cached) {
     String path = getPath(segment);
     try {
-      disk.readRange(path, HEADER_BYTES + position, target);
+      if (cached) {
+        disk.readRange(path, HEADER_BYTES + position, target);
+      } else {
+        disk.readUncachedRange(path, HEADER_BYTES + position, target);
+      }
     } catch (IOException e) {
       LOGGER.warn(
           "Cannot read a segment: path={} position={} cause={}", path, position, e.toString());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class SegmentStore {
   /** Runs raw reads, so that they delay no client and no sync. */
   private final IoExecutor bulkExecutor;
 
+  private final BulkReader bulkReader;
   private final IoExecutor removalExecutor;
 
   private final SegmentWriter writer;
@@ -54,6 +56,7 @@ public final class SegmentStore {
   private long totalBytes;
   private byte[] scratchArray = new byte[0];
   private long verificationSequence;
+  private Runnable progressListener = () -> {};
 
   private SegmentStore(
       NodeRuntime runtime, SegmentStoreOptions options, LongSupplier clusterId, Inventory inventory)
@@ -63,6 +66,7 @@ public final class SegmentStore {
     this.clusterId = clusterId;
     files = new SegmentFiles(runtime.getDataDisk());
     bulkExecutor = runtime.createIoExecutor("segment-bulk");
+    bulkReader = new BulkReader(files);
     removalExecutor = runtime.createIoExecutor("segment-removal");
     IoExecutor writeExecutor = runtime.createIoExecutor("segment-write");
     writer =
@@ -79,7 +83,8 @@ public final class SegmentStore {
             inventory,
             clusterId,
             writer,
-            this::removeFile);
+            this::removeFile,
+            () -> progressListener.run());
     readExecutors =
         IntStream.range(0, READ_THREAD_COUNT)
             .mapToObj(
@@ -258,6 +263,11 @@ public final class SegmentStore {
     return writer.hasWriteBacklog();
   }
 
+  /** Sets the listener for each finished write and fsync, which can end a bulk writer's wait. */
+  public void setProgressListener(Runnable listener) {
+    progressListener = listener;
+  }
+
   /** Starts to write the buffered bytes of a segment that will get no more soon. */
   public void startWrite(SegmentId id) {
     findSegments(List.of(id)).forEach(writer::flush);
@@ -280,6 +290,21 @@ public final class SegmentStore {
       SegmentId id, long position, byte[] source, int sourcePosition, int lengthBytes) {
     if (lengthBytes > 0) {
       writeStored(getOrCreate(id), position, source, sourcePosition, lengthBytes);
+    }
+  }
+
+  /**
+   * Like {@link #write}, but keeps the heap buffer {@code source} until it is in the file, instead
+   * of copying it. Its bytes must not change.
+   */
+  public void writeBorrowed(SegmentId id, long position, ByteBuffer source) {
+    if (source.hasRemaining()) {
+      StoredSegment segment = getOrCreate(id);
+      int newBytes = countNewBytes(segment, position, source.remaining());
+      if (newBytes > 0) {
+        writer.appendBorrowed(segment, source.slice(source.limit() - newBytes, newBytes));
+        totalBytes += newBytes;
+      }
     }
   }
 
@@ -463,6 +488,16 @@ public final class SegmentStore {
         callback);
   }
 
+  /**
+   * Like {@link #readRanges}, but bypasses the page cache, and passes the contents to {@code
+   * encoder} on the read thread. They are valid only during that call.
+   */
+  public <T> void encodeRanges(
+      List<SegmentRange> ranges, Function<List<ByteBuffer>, T> encoder, Consumer<T> callback) {
+    List<Optional<RangeRead>> reads = ranges.stream().map(this::prepareRead).toList();
+    bulkExecutor.submit(() -> encoder.apply(bulkReader.readRanges(reads)), callback);
+  }
+
   StoredSegment getOrCreate(SegmentId id) {
     StoredSegment segment = segments.get(id);
     if (segment == null) {
@@ -475,17 +510,21 @@ public final class SegmentStore {
 
   void writeStored(
       StoredSegment segment, long position, byte[] source, int sourcePosition, int lengthBytes) {
+    int newBytes = countNewBytes(segment, position, lengthBytes);
+    if (newBytes > 0) {
+      writer.append(segment, source, sourcePosition + lengthBytes - newBytes, newBytes);
+      totalBytes += newBytes;
+    }
+  }
+
+  private static int countNewBytes(StoredSegment segment, long position, int lengthBytes) {
     long overlapBytes = segment.getLength() - position;
     if (overlapBytes < 0) {
       throw new InvariantViolationError(
           "Write beyond the end of a segment: segmentId=%s position=%d length=%d"
               .formatted(segment.id, position, segment.getLength()));
     }
-    if (overlapBytes < lengthBytes) {
-      int newBytes = lengthBytes - (int) overlapBytes;
-      writer.append(segment, source, sourcePosition + (int) overlapBytes, newBytes);
-      totalBytes += newBytes;
-    }
+    return (int) Math.max(0, lengthBytes - overlapBytes);
   }
 
   SegmentFiles getFiles() {
@@ -570,6 +609,7 @@ public final class SegmentStore {
 
   private void handleWrite(StoredSegment segment) {
     syncer.handleWrite(segment);
+    progressListener.run();
   }
 
   private void removeFile(StoredSegment segment) {

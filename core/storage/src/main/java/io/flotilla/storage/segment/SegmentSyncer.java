@@ -27,6 +27,7 @@ final class SegmentSyncer {
   private final LongSupplier clusterId;
   private final SegmentWriter writer;
   private final Consumer<StoredSegment> fileRemover;
+  private final Runnable syncListener;
 
   private final ArrayDeque<SyncRequest> urgentRequests = new ArrayDeque<>();
   private final ArrayDeque<SyncRequest> pacedRequests = new ArrayDeque<>();
@@ -54,7 +55,8 @@ final class SegmentSyncer {
       Inventory inventory,
       LongSupplier clusterId,
       SegmentWriter writer,
-      Consumer<StoredSegment> fileRemover) {
+      Consumer<StoredSegment> fileRemover,
+      Runnable syncListener) {
     this.options = options;
     this.scheduler = scheduler;
     this.executor = executor;
@@ -63,6 +65,7 @@ final class SegmentSyncer {
     this.clusterId = clusterId;
     this.writer = writer;
     this.fileRemover = fileRemover;
+    this.syncListener = syncListener;
   }
 
   void submit(SyncRequest request, boolean urgent) {
@@ -177,6 +180,7 @@ final class SegmentSyncer {
           syncedSegments.addAll(live);
           callback.run();
           finishStep(startNanos, paced);
+          syncListener.run();
         });
   }
 

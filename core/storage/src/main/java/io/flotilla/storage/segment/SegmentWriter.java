@@ -89,6 +89,16 @@ final class SegmentWriter {
 
   void append(StoredSegment segment, byte[] source, int sourcePosition, int lengthBytes) {
     segment.tail.append(source, sourcePosition, lengthBytes, pageAllocator);
+    handleAppend(segment, lengthBytes);
+  }
+
+  /** See {@link TailBuffer#appendBorrowed}. */
+  void appendBorrowed(StoredSegment segment, ByteBuffer source) {
+    segment.tail.appendBorrowed(source, pageAllocator);
+    handleAppend(segment, source.remaining());
+  }
+
+  private void handleAppend(StoredSegment segment, int lengthBytes) {
     unsubmittedBytes += lengthBytes;
     if (segment.dirtyIndex == StoredSegment.NOT_DIRTY) {
       segment.dirtyIndex = dirtySegments.size();

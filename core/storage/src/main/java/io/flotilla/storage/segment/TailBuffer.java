@@ -29,6 +29,9 @@ final class TailBuffer {
 
   private long endPosition;
 
+  /** The end of the last page that is a slice of a writer's buffer. */
+  private long borrowedEndPosition;
+
   TailBuffer(long position, int pageBytes) {
     this.pageBytes = pageBytes;
     this.startPosition = position;
@@ -56,6 +59,28 @@ final class TailBuffer {
       lastPageFreeBytes -= count;
       endPosition += count;
     }
+  }
+
+  /**
+   * Like {@link #append}, but whole pages become read-only slices of the heap buffer {@code
+   * source}, whose bytes must not change.
+   */
+  void appendBorrowed(ByteBuffer source, Supplier<ByteBuffer> allocator) {
+    int index = source.position();
+    int firstBytes = Math.min(source.remaining(), lastPageFreeBytes);
+    append(source.array(), source.arrayOffset() + index, firstBytes, allocator);
+    ByteBuffer readOnlySource = source.asReadOnlyBuffer();
+    for (index += firstBytes; source.limit() - index >= pageBytes; index += pageBytes) {
+      addPage(readOnlySource.slice(index, pageBytes));
+      lastPageFreeBytes = 0;
+      endPosition += pageBytes;
+      borrowedEndPosition = endPosition;
+    }
+    append(source.array(), source.arrayOffset() + index, source.limit() - index, allocator);
+  }
+
+  boolean hasBorrowedPages() {
+    return startPosition < borrowedEndPosition;
   }
 
   /** Fills {@code target} with the buffered bytes from {@code position}. */

@@ -26,6 +26,7 @@ public final class Wal {
 
   private static final long LATENCY_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int LATENCY_SMOOTHING_DIVISOR = 8;
+  private static final long CURRENT_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Receives the recovered records in order. */
   public interface RecordConsumer {
@@ -67,6 +68,7 @@ public final class Wal {
   private long commitStartNanos;
   private long lastCommitNanos;
   private long averageLatencyNanos;
+  private long currentLatencyNanos;
 
   private long maxLatencyNanos;
   private @Nullable Long markerSyncStartNanos;
@@ -253,6 +255,20 @@ public final class Wal {
         : recentNanos;
   }
 
+  /**
+   * Like {@link #getSyncLatencyNanos}, for about the last 10 ms. One slow write of a nearly idle
+   * log therefore affects few calls.
+   */
+  public long getCurrentSyncLatencyNanos() {
+    long nowNanos = scheduler.getNanoTime();
+    long recentNanos = nowNanos - lastCommitNanos < CURRENT_LATENCY_NANOS ? currentLatencyNanos : 0;
+    long runningNanos = flushedSequence > durableSequence ? nowNanos - commitStartNanos : 0;
+    // The age of a young write says nothing about its latency.
+    return runningNanos > (recentNanos == 0 ? CURRENT_LATENCY_NANOS : recentNanos)
+        ? Math.max(runningNanos, currentLatencyNanos)
+        : recentNanos;
+  }
+
   /** Returns the age of the running sync of the marker on the state disk, or 0. */
   public long getMarkerSyncAgeNanos() {
     return markerSyncStartNanos == null ? 0 : scheduler.getNanoTime() - markerSyncStartNanos;
@@ -305,8 +321,13 @@ public final class Wal {
     if (commit.hasBacklog()) {
       submitCommit();
     }
+    long intervalNanos = Math.min(scheduler.getNanoTime() - lastCommitNanos, CURRENT_LATENCY_NANOS);
     lastCommitNanos = scheduler.getNanoTime();
     long latencyNanos = lastCommitNanos - commitStartNanos;
+    currentLatencyNanos +=
+        currentLatencyNanos == 0
+            ? latencyNanos
+            : (latencyNanos - currentLatencyNanos) * intervalNanos / CURRENT_LATENCY_NANOS;
     syncLatencies.recordDuration(latencyNanos);
     averageLatencyNanos +=
         averageLatencyNanos == 0

@@ -181,4 +181,19 @@ class WalTest {
     fixture.simulation.runFor(MILLISECONDS.toNanos(70));
     assertThat(fixture.wal.getSyncLatencyNanos()).isEqualTo(MILLISECONDS.toNanos(70));
   }
+
+  @Test
+  void currentLatencyForgetsOneSlowWrite() {
+    fixture.runUntilIdle();
+    fixture.process.setIoLatency(new Latency(MILLISECONDS.toNanos(80), MILLISECONDS.toNanos(80)));
+    fixture.commitRecords(1, 100);
+    assertThat(fixture.wal.getCurrentSyncLatencyNanos()).isBetween(80_000_000L, 80_200_000L);
+
+    fixture.simulation.runFor(MILLISECONDS.toNanos(20));
+    assertThat(fixture.wal.getCurrentSyncLatencyNanos()).isZero();
+
+    fixture.process.setIoLatency(new Latency(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(1)));
+    fixture.commitRecords(1, 100);
+    assertThat(fixture.wal.getCurrentSyncLatencyNanos()).isBetween(1_000_000L, 1_200_000L);
+  }
 }

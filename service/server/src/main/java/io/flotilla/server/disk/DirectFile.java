@@ -21,8 +21,6 @@ import java.util.function.Consumer;
  * #BLOCK_BYTES}. Calls are serialized, so that none uses the descriptor after its closure.
  */
 final class DirectFile implements DiskFile {
-  private static final int O_DIRECT =
-      "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
   private static final int EINVAL = 22;
   private static final int SEEK_END = 2;
 
@@ -50,7 +48,7 @@ final class DirectFile implements DiskFile {
     this.path = path;
     this.closeListener = closeListener;
     try {
-      descriptor = Libc.openFile(path, Libc.O_RDWR | O_DIRECT);
+      descriptor = Libc.openFile(path, Libc.O_RDWR | Libc.O_DIRECT);
     } catch (Libc.ErrnoException e) {
       if (e.errno != EINVAL) {
         throw e;

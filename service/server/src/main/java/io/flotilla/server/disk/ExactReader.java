@@ -1,5 +1,6 @@
 package io.flotilla.server.disk;
 
+import static io.flotilla.common.runtime.DiskFile.BLOCK_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -13,9 +14,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * Reads through the page cache without readahead, which the JDK cannot turn off. The kernel reads
- * ahead by megabytes, and a WAL write waits behind all of them
- * (journal/experiments/history-reads.md).
+ * Reads without readahead, which the JDK cannot turn off. The kernel reads ahead by megabytes, and
+ * a WAL write waits behind all of them (journal/experiments/history-reads.md).
  */
 final class ExactReader {
   /** The most that one thread has queued at the device. */
@@ -30,6 +30,12 @@ final class ExactReader {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final ThreadLocal<MemorySegment> CHUNKS =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(CHUNK_BYTES));
+
+  /** A larger read saves few calls, and delays the WAL for longer. */
+  private static final int DIRECT_CHUNK_BYTES = 640 << 10;
+
+  private static final ThreadLocal<MemorySegment> DIRECT_CHUNKS =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(DIRECT_CHUNK_BYTES, BLOCK_BYTES));
 
   private ExactReader() {}
 
@@ -50,6 +56,19 @@ final class ExactReader {
     }
   }
 
+  /** See {@link io.flotilla.common.runtime.Disk#readUncachedRange}. */
+  static void readUncachedRange(Path path, long position, ByteBuffer target) throws IOException {
+    try {
+      Libc.callWithFile(
+          path,
+          Libc.O_RDONLY | Libc.O_DIRECT,
+          "read",
+          (state, descriptor) -> readAlignedChunks(state, descriptor, position, target));
+    } catch (NoSuchFileException _) {
+      // An absent file counts as empty.
+    }
+  }
+
   /** See {@link io.flotilla.common.runtime.Disk#evictCache}. */
   static void evictCache(Path path) throws IOException {
     try {
@@ -62,6 +81,28 @@ final class ExactReader {
     } catch (NoSuchFileException _) {
       // The next read reports the loss.
     }
+  }
+
+  /** Like {@link #readChunks}, in whole blocks. */
+  private static long readAlignedChunks(
+      MemorySegment state, int descriptor, long position, ByteBuffer target) throws Throwable {
+    MemorySegment chunk = DIRECT_CHUNKS.get();
+    for (long nextPosition = position; target.hasRemaining(); ) {
+      long skippedBytes = nextPosition % BLOCK_BYTES;
+      long blockCount = Math.ceilDiv(skippedBytes + target.remaining(), BLOCK_BYTES);
+      long lengthBytes = Math.min(DIRECT_CHUNK_BYTES, blockCount * BLOCK_BYTES);
+      long readBytes =
+          (long)
+              Libc.PREAD.invokeExact(
+                  state, descriptor, chunk, lengthBytes, nextPosition - skippedBytes);
+      if (readBytes <= skippedBytes) {
+        return readBytes;
+      }
+      long copiedBytes = Math.min(readBytes - skippedBytes, target.remaining());
+      target.put(chunk.asSlice(skippedBytes, copiedBytes).asByteBuffer());
+      nextPosition += copiedBytes;
+    }
+    return 0;
   }
 
   /** Returns -1 after an error, which is then in {@code state}. */

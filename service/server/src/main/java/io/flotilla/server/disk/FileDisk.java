@@ -95,6 +95,11 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void readUncachedRange(String path, long position, ByteBuffer target) throws IOException {
+    ExactReader.readUncachedRange(root.resolve(path), position, target);
+  }
+
+  @Override
   public void evictCache(String path) throws IOException {
     ExactReader.evictCache(root.resolve(path));
   }

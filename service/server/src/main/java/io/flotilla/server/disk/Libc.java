@@ -20,6 +20,7 @@ final class Libc {
   // The values of Linux on x86-64 and AArch64.
   static final int O_RDONLY = 0;
   static final int O_RDWR = 2;
+  static final int O_DIRECT = "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int ENOENT = 2;
 

@@ -16,31 +16,39 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens peer connections without blocking the node thread. */
-final class Connector implements AutoCloseable {
+/** Opens peer connections for one event loop, without blocking it. */
+final class Connector {
   /** Netty has no exception type for ECONNREFUSED, but its message has the error number. */
   private static final String REFUSAL_MESSAGE_PART = "error(-111)";
 
-  /** Receives the outcome on the node thread, never before {@link #connect} returns. */
+  /** Receives the outcome on the event loop, never before {@link #connect} returns. */
   interface Callback {
     void handleConnected(Channel channel);
 
     void handleConnectFailure(Throwable cause);
   }
 
+  /** Like {@link HostResolver#resolveHost}, but called and answered on the event loop. */
+  interface Resolver {
+    void resolveHost(String host, Consumer<List<InetAddress>> callback);
+  }
+
   private final NodeThread nodeThread;
   private final @Nullable NodeTls tls;
   private final TransportOptions options;
 
-  private final HostResolver resolver;
+  private final Resolver resolver;
 
-  Connector(NodeThread nodeThread, @Nullable NodeTls tls, TransportOptions options) {
+  Connector(
+      NodeThread nodeThread, @Nullable NodeTls tls, TransportOptions options, Resolver resolver) {
     this.nodeThread = nodeThread;
     this.tls = tls;
     this.options = options;
-    this.resolver = new HostResolver(nodeThread::execute, InetAddress::getAllByName);
+    this.resolver = resolver;
   }
 
   static boolean isRefusal(Throwable cause) {
@@ -77,11 +85,6 @@ final class Connector implements AutoCloseable {
             }
           });
     }
-  }
-
-  @Override
-  public void close() {
-    resolver.close();
   }
 
   private ChannelHandler createInitializer(HostAndPort address, ChannelHandler handler) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The sending end of one lane to one peer, across reconnects. Owned by the node thread. */
+/** The sending end of one lane to one peer, across reconnects. Owned by one event loop. */
 final class OutboundConnection implements Connector.Callback {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundConnection.class);
 
@@ -25,7 +25,7 @@ final class OutboundConnection implements Connector.Callback {
   /** A connection that lasted this long renews the probes. */
   private static final long STABLE_CONNECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** What all connections of a transport share. */
+  /** What all connections of an event loop share. */
   record Context(
       NodeThread nodeThread, TransportOptions options, Connector connector, byte[] handshake) {}
 

@@ -14,36 +14,31 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Peer frames over TCP on the node thread, with one connection per peer, lane and direction. The
- * sockets close with the node thread.
+ * Peer frames over TCP, with one connection per peer, lane and direction. The bulk lane has its own
+ * event loop. The other lanes run on the node thread, and their sockets close with it.
  */
 public final class PeerTransport implements Transport, AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
 
   /** The sender closes an idle connection first. The receiver closes those of vanished senders. */
   private static final int INBOUND_IDLE_TIMEOUT_FACTOR = 3;
 
-  private static final long ADDRESS_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final NodeThread nodeThread;
   private final @Nullable NodeTls tls;
-  private final OutboundConnection.Context context;
-  private final Map<Lane, Map<String, OutboundConnection>> connections = new EnumMap<>(Lane.class);
+  private final TransportOptions options;
+  private final NodeThread bulkThread;
+  private final HostResolver resolver;
+  private final OutboundConnections connections;
+  private final OutboundConnections bulkConnections;
   private @Nullable Listener listener;
-  private long droppedFrameCount;
 
   private PeerTransport(
       NodeThread nodeThread,
@@ -52,12 +47,20 @@ public final class PeerTransport implements Transport, AutoCloseable {
       TransportOptions options) {
     this.nodeThread = nodeThread;
     this.tls = tls;
-    this.context =
-        new OutboundConnection.Context(
-            nodeThread,
-            options,
-            new Connector(nodeThread, tls, options),
-            Handshake.encodeFrame(advertisedAddress));
+    this.options = options;
+    bulkThread = new NodeThread("peer-bulk", nodeThread::failNode);
+    resolver = new HostResolver(nodeThread::execute, InetAddress::getAllByName);
+    byte[] handshake = Handshake.encodeFrame(advertisedAddress);
+    var connector = new Connector(nodeThread, tls, options, resolver::resolveHost);
+    connections =
+        new OutboundConnections(
+            new OutboundConnection.Context(nodeThread, options, connector, handshake),
+            this::reportRefusal);
+    var bulkConnector = new Connector(bulkThread, tls, options, this::resolveBulkHost);
+    bulkConnections =
+        new OutboundConnections(
+            new OutboundConnection.Context(bulkThread, options, bulkConnector, handshake),
+            address -> nodeThread.execute(() -> reportRefusal(address)));
   }
 
   /** Binds {@code listenAddress}. Blocks, so it must not be called on the node thread. */
@@ -78,6 +81,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
             .bind(listenAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
+      transport.close();
       throw new IOException(
           "Cannot listen for peers on %s (--peer-port %d): %s"
               .formatted(
@@ -86,8 +90,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
                   binding.cause().getMessage()),
           binding.cause());
     }
-    nodeThread.scheduleRepeatedly(options.idleTimeout().toNanos(), transport::closeIdleConnections);
-    nodeThread.scheduleRepeatedly(ADDRESS_CHECK_INTERVAL_NANOS, transport::closeMovedConnections);
+    transport.connections.startMaintenance();
+    transport.bulkConnections.startMaintenance();
     return transport;
   }
 
@@ -98,20 +102,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
           "Frame too large: address=%s lane=%s frameBytes=%d maxFrameBytes=%d"
               .formatted(address, lane, frame.length, MAX_FRAME_BYTES));
     }
-    Map<String, OutboundConnection> laneConnections =
-        connections.computeIfAbsent(lane, _ -> new HashMap<>());
-    OutboundConnection connection = laneConnections.get(address);
-    if (connection == null) {
-      HostAndPort target = HostAndPort.parseAddress(address).orElse(null);
-      if (target == null) {
-        LOGGER.warn("Dropped a frame for a malformed address: address={}", address);
-        return;
-      }
-      connection = new OutboundConnection(context, target, lane, () -> reportRefusal(address));
-      laneConnections.put(address, connection);
-    }
-    if (!connection.sendFrame(frame)) {
-      droppedFrameCount++;
+    if (lane == Lane.BULK) {
+      bulkThread.execute(() -> bulkConnections.sendFrame(address, lane, frame));
+    } else {
+      connections.sendFrame(address, lane, frame);
     }
   }
 
@@ -122,13 +116,14 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
   /** Returns the number of frames that met a full queue. Called on the node thread. */
   public long getDroppedFrameCount() {
-    return droppedFrameCount;
+    return connections.getDroppedFrameCount() + bulkConnections.getDroppedFrameCount();
   }
 
-  /** Stops the resolver threads. Call it after the node thread has stopped. */
+  /** Stops the bulk thread and the resolver threads. Call it after the node thread has stopped. */
   @Override
   public void close() {
-    context.connector().close();
+    bulkThread.close();
+    resolver.close();
   }
 
   private void deliverFrame(String senderAddress, byte[] frame) {
@@ -144,14 +139,16 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
   }
 
-  private void closeMovedConnections() {
-    connections.values().forEach(lane -> lane.values().forEach(OutboundConnection::closeIfMoved));
+  private @Nullable Lane findLane(byte[] frame) {
+    return listener == null ? null : listener.findLane(frame);
   }
 
-  private void closeIdleConnections() {
-    for (Map<String, OutboundConnection> laneConnections : connections.values()) {
-      laneConnections.values().removeIf(OutboundConnection::closeIfIdle);
-    }
+  /** All lanes share the known addresses, so that each can connect during an outage of DNS. */
+  private void resolveBulkHost(String host, Consumer<List<InetAddress>> callback) {
+    nodeThread.execute(
+        () ->
+            resolver.resolveHost(
+                host, addresses -> bulkThread.execute(() -> callback.accept(addresses))));
   }
 
   private final class InboundInitializer extends ChannelInitializer<Channel> {
@@ -170,12 +167,15 @@ public final class PeerTransport implements Transport, AutoCloseable {
         tls.secureAcceptedChannel(channel, AuditLog.Port.PEER);
         channel.pipeline().addLast(new PeerAuthenticator());
       }
-      long timeoutNanos = INBOUND_IDLE_TIMEOUT_FACTOR * context.options().idleTimeout().toNanos();
       channel
           .pipeline()
           .addLast(
-              new ReadTimeoutHandler(timeoutNanos, TimeUnit.NANOSECONDS),
-              new InboundHandler(nodeThread, PeerTransport.this::deliverFrame));
+              new InboundHandler(
+                  nodeThread,
+                  bulkThread,
+                  options.idleTimeout().multipliedBy(INBOUND_IDLE_TIMEOUT_FACTOR),
+                  PeerTransport.this::findLane,
+                  PeerTransport.this::deliverFrame));
     }
   }
 }

@@ -1,4 +1,4 @@
-/** Peer connections on the node thread. */
+/** Peer connections. */
 @NullMarked
 package io.flotilla.server.transport;
 

@@ -179,6 +179,22 @@ class FileDiskTest {
   }
 
   @Test
+  void readUncachedRangeNeedsNoAlignmentAndStopsAtEndOfFile() throws IOException {
+    byte[] contents = createContents(2_000_000);
+    Files.write(root.resolve("file"), contents);
+    ByteBuffer middle = ByteBuffer.allocate(10_000);
+    ByteBuffer suffix = ByteBuffer.allocate(contents.length);
+
+    disk.readUncachedRange("absent", 0, suffix);
+    disk.readUncachedRange("file", 4000, middle);
+    disk.readUncachedRange("file", 7, suffix);
+
+    assertThat(middle.flip()).isEqualTo(ByteBuffer.wrap(contents, 4000, 10_000));
+    assertThat(suffix.flip()).isEqualTo(ByteBuffer.wrap(contents, 7, contents.length - 7));
+    assertThat(disk.exists("absent")).isFalse();
+  }
+
+  @Test
   void readRangeReportsUnreadableFile() throws IOException {
     disk.createDirectory("directory");
 

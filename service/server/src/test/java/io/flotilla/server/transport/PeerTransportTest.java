@@ -10,6 +10,7 @@ import io.flotilla.common.runtime.Transport;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,8 +68,51 @@ class PeerTransportTest {
   }
 
   @Test
+  void bulkLaneReadsABoundedAmountWhileNodeThreadIsBlocked() throws Exception {
+    byte[] frame = new byte[1 << 20];
+    byte[] encodedFrame = encodeFrames(frame);
+    var writtenCount = new AtomicInteger();
+    var blocker = new CompletableFuture<Void>();
+    try (Socket socket = new Socket()) {
+      socket.setSendBufferSize(1 << 16);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), receiver.port));
+      socket.getOutputStream().write(encodeFrames(Handshake.encodeFrame(sender.address), frame));
+      receiver.takeFrame();
+      // The connection moves in the tasks that follow the delivery.
+      for (int i = 0; i < 4; i++) {
+        receiver.nodeThread.callAndWait(() -> true);
+      }
+      receiver.nodeThread.execute(blocker::join);
+      var writer =
+          new FutureTask<>(
+              () -> {
+                for (; writtenCount.get() < 100; writtenCount.incrementAndGet()) {
+                  socket.getOutputStream().write(encodedFrame);
+                }
+                return true;
+              });
+      new Thread(writer).start();
+      while (writtenCount.get() < 5) {
+        Thread.sleep(10);
+      }
+      Thread.sleep(500);
+      assertThat(writtenCount.get()).isLessThan(60);
+
+      blocker.complete(null);
+      writer.get();
+      for (int i = 0; i < 100; i++) {
+        assertThat(receiver.takeFrame().frame()).hasSameSizeAs(frame);
+      }
+    } finally {
+      blocker.complete(null);
+    }
+  }
+
+  @Test
   void resolvesHostNames() throws Exception {
     sender.sendFrame("not an address", Lane.CONTROL, FRAME);
+    sender.sendFrame("localhost:" + receiver.port, Lane.BULK, FRAME);
+    assertThat(receiver.takeFrame().frame()).isEqualTo(FRAME);
     sender.sendFrame("localhost:" + receiver.port, Lane.CONTROL, FRAME);
 
     assertThat(receiver.takeFrame().frame()).isEqualTo(FRAME);
@@ -90,11 +137,10 @@ class PeerTransportTest {
       for (int i = 0; i < 100; i++) {
         sender.sendFrame(getAddress(listener), Lane.BULK, new byte[1 << 20]);
       }
-      assertThat(sender.nodeThread.callAndWait(sender.transport::getDroppedFrameCount))
-          .isBetween(50L, 68L);
 
       try (Socket stalled = listener.accept();
           Socket replacement = listener.accept()) {
+        assertThat(sender.transport.getDroppedFrameCount()).isBetween(50L, 68L);
         assertThat(replacement.getPort()).isNotEqualTo(stalled.getPort());
         assertThat(sender.refusedAddresses).isEmpty();
       }

@@ -66,6 +66,12 @@ final class TestPeer implements Transport.Listener, AutoCloseable {
     frames.add(new ReceivedFrame(senderAddress, frame));
   }
 
+  /** A test marks the frames of the bulk lane by their size. */
+  @Override
+  public Lane findLane(byte[] frame) {
+    return frame.length >= 1000 ? Lane.BULK : null;
+  }
+
   @Override
   public void handleConnectionRefused(String refusedAddress) {
     refusedAddresses.add(refusedAddress);

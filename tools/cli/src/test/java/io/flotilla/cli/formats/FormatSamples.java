@@ -1,5 +1,6 @@
 package io.flotilla.cli.formats;
 
+import java.nio.ByteBuffer;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.lang.reflect.AnnotatedElement;
@@ -50,6 +51,7 @@ record FormatSamples(int version) {
           case "String" -> Integer.toString(number);
           case "UUID" -> new UUID(0, number);
           case "byte[]" -> new byte[] {(byte) number};
+          case "ByteBuffer" -> ByteBuffer.wrap(new byte[] {(byte) number});
           case "int[]" -> new int[] {number};
           case "long[]" -> new long[] {number};
           default -> throw new IllegalArgumentException("No sample: type=" + type);
