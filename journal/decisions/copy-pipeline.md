@@ -35,14 +35,18 @@ Copies had fallen to 2.6 MB/s under steal. Reading the code gave two causes:
 - **One slow fsync counted for a second.** The signal was the WAL's moving average, which a nearly idle WAL, such as a learner's, reported unchanged to
   100 probes. That is a reduction to 2%. The signal now covers 10 ms, and each write is about one sample.
 - **A lasting rise was learned only in the pauses,** by a factor of two every 5 s. Now a delay that has reduced the rate to an eighth, and persists,
-  counts as normal until the next pause, and the rate grows as at the start.
+  counts as normal until the next pause.
+
+A trace on a machine with a load average of 200 showed two more. One false alarm in the first 100 ms ended the fast start, after which the rate needed 2 s to reach 100 MB/s.
+Growth now accelerates from 2% to 15% per step, after 20 steps without congestion. This replaced a first version that restarted the fast growth only when it had learned a delay.
+And before the first pause, the baseline sank to the lowest median of five samples: 1.0 ms on a disk whose usual latency was 2.5 ms. For disks it now takes 15.
 
 Rejected without a run: a threshold of a quarter, since 4 MiB of queued writes can keep a slow disk busy for as long as that reduction takes; and pauses on demand,
 since a receiver that pauses alone takes the queues of the others for normal. On a link the learned delay stays within 10 ms of the minimum, because a link that the
 appends fill looks exactly like noise.
 
 Simulated (`PacingTest`, one seed), with fsyncs of 3 to 9 ms instead of 0.5 ms for half of the time and a cap of 100 MB/s: bursts of 0.1, 0.3 and 1 s
-leave 72, 85 and 79 MB/s.
+leave 64, 84 and 78 MB/s. Processes that run for half of the time, in slices of 2, 5 and 15 ms, get 81, 66 and 46 MB/s.
 
 **Cost.** While a neighbor disturbs a disk, a copy adds up to a quarter to that delay, for up to 5 s after it has ended.
 

@@ -4,12 +4,17 @@ import io.flotilla.common.runtime.Scheduler;
 
 /**
  * The rate through one resource. It grows while it is in use and the resource's foreground delay
- * stays near the baseline, and shrinks while that delay is elevated.
+ * stays near the baseline, and shrinks while that delay is elevated. The growth accelerates once
+ * the rate has passed that of the last congestion, so a false alarm costs little.
  */
 final class AdaptiveRate {
-  private static final double STARTUP_GROWTH = 1.15;
   static final double GROWTH = 1.02;
   static final double REDUCTION = 0.96;
+  private static final double MAX_GROWTH = 1.15;
+  private static final double GROWTH_INCREMENT = 0.005;
+
+  /** These steps of {@link #GROWTH} undo the reductions that a real queue usually causes. */
+  private static final int SLOW_STEP_COUNT = 20;
 
   /** Only a rate that is in use has shown that there is room for more. */
   private static final double MAX_RATIO_TO_USED_RATE = 1.5;
@@ -27,7 +32,9 @@ final class AdaptiveRate {
   private long intervalBytes;
   private long intervalStartNanos;
   private long lastRequestNanos;
-  private boolean startingUp = true;
+  private boolean congestionSeen;
+  private double growth = MAX_GROWTH;
+  private int stepCount = SLOW_STEP_COUNT;
 
   AdaptiveRate(Scheduler scheduler, double initialBytesPerSecond) {
     this.scheduler = scheduler;
@@ -46,12 +53,7 @@ final class AdaptiveRate {
   }
 
   boolean hasSeenCongestion() {
-    return !startingUp;
-  }
-
-  /** Grows as fast as at the start, until the next congestion. */
-  void restartGrowth() {
-    startingUp = true;
+    return congestionSeen;
   }
 
   boolean isInUse() {
@@ -84,12 +86,18 @@ final class AdaptiveRate {
     if (congested) {
       // Another limit can be lower, and a reduction of an unused rate would have no effect.
       bytesPerSecond = Math.min(bytesPerSecond, AVERAGE_LAG_RATIO * usedBytesPerSecond) * REDUCTION;
-      startingUp = false;
+      congestionSeen = true;
+      growth = GROWTH;
+      stepCount = 0;
     } else if (isInUse()) {
       bytesPerSecond +=
-          startingUp
-              ? (STARTUP_GROWTH - 1) * bytesPerSecond
-              : (GROWTH - 1) * Math.max(bytesPerSecond, fairRate);
+          (growth - 1) * bytesPerSecond
+              + (congestionSeen ? (GROWTH - 1) * Math.max(0, fairRate - bytesPerSecond) : 0);
+      if (stepCount < SLOW_STEP_COUNT) {
+        stepCount++;
+      } else {
+        growth = Math.min(MAX_GROWTH, growth + GROWTH_INCREMENT);
+      }
     }
     bytesPerSecond = Math.clamp(bytesPerSecond, minRate, maxRate);
   }

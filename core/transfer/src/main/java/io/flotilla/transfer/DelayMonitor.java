@@ -23,8 +23,17 @@ final class DelayMonitor {
   /** A link on which the foreground alone queues for longer has no spare capacity. */
   private static final long MAX_LINK_QUEUE_NANOS = 10_000_000;
 
+  /** The queue of other transfers drains only briefly. */
+  private static final int EARLY_LINK_SAMPLE_COUNT = 5;
+
+  /**
+   * Fsyncs vary so much that the lowest median of fewer would be far below their normal latency.
+   */
+  private static final int EARLY_DISK_SAMPLE_COUNT = 15;
+
   private final class Peer {
-    final DelaySignal roundTrip = new DelaySignal(MAX_LINK_QUEUE_NANOS, options.targetDelayNanos());
+    final DelaySignal roundTrip =
+        new DelaySignal(MAX_LINK_QUEUE_NANOS, options.targetDelayNanos(), EARLY_LINK_SAMPLE_COUNT);
     final DelaySignal fsyncLatency = createDiskSignal();
     long lastChunkNanos;
     boolean probing;
@@ -88,18 +97,6 @@ final class DelayMonitor {
     return peer != null && peer.congestion != null && peer.slowNetwork;
   }
 
-  /** See {@link DelaySignal#takeExternalDelayFound}. */
-  boolean takeLocalExternalDelayFound() {
-    return localFsyncLatency.takeExternalDelayFound();
-  }
-
-  /** Like {@link #takeLocalExternalDelayFound}, for the path to a source and its disk. */
-  boolean takeExternalDelayFound(int nodeId) {
-    Peer peer = peers.get(nodeId);
-    return peer != null
-        && (peer.roundTrip.takeExternalDelayFound() || peer.fsyncLatency.takeExternalDelayFound());
-  }
-
   /** Takes the next samples. */
   void probeDelays() {
     long nowNanos = scheduler.getNanoTime();
@@ -148,6 +145,6 @@ final class DelayMonitor {
   }
 
   private DelaySignal createDiskSignal() {
-    return new DelaySignal(Long.MAX_VALUE, options.targetDelayNanos());
+    return new DelaySignal(Long.MAX_VALUE, options.targetDelayNanos(), EARLY_DISK_SAMPLE_COUNT);
   }
 }

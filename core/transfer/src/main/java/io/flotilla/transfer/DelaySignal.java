@@ -27,7 +27,9 @@ final class DelaySignal {
 
   private final long maxQueueNanos;
   private final long targetNanos;
+  private final int earlySampleCount;
   private final long[] recentSamples = new long[SAMPLE_COUNT];
+  private final LongArrayList earlySamples = new LongArrayList();
   private final LongArrayList pauseSamples = new LongArrayList();
   private long sampleCount;
   private long minDelayNanos;
@@ -36,16 +38,17 @@ final class DelaySignal {
   private boolean measuredInPause;
   private long externalDelayNanos;
   private int missingSampleCount;
-  private boolean externalDelayFound;
 
   /** The fraction of the rate that the verdicts of this signal alone have left. */
   private double rateFraction = 1;
 
   /**
    * The baseline exceeds the lowest delay by at most {@code maxQueueNanos}. A queue that outlasts a
-   * pause would otherwise become the baseline, and transfers would add to it.
+   * pause would otherwise become the baseline, and transfers would add to it. Until the first
+   * pause, the baseline is the lowest median of {@code earlySampleCount} consecutive samples.
    */
-  DelaySignal(long maxQueueNanos, long targetNanos) {
+  DelaySignal(long maxQueueNanos, long targetNanos, int earlySampleCount) {
+    this.earlySampleCount = earlySampleCount;
     this.targetNanos = targetNanos;
     this.maxQueueNanos = maxQueueNanos;
   }
@@ -63,20 +66,12 @@ final class DelaySignal {
     }
   }
 
-  /** Returns whether reductions have proved needless since the previous call. */
-  boolean takeExternalDelayFound() {
-    boolean found = externalDelayFound;
-    externalDelayFound = false;
-    return found;
-  }
-
   private void updateRateFraction() {
     rateFraction =
         Math.min(1, rateFraction * (isElevated() ? AdaptiveRate.REDUCTION : AdaptiveRate.GROWTH));
     if (rateFraction < MIN_RATE_FRACTION) {
       rateFraction = 1;
       externalDelayNanos = limitQueue(computeMedian(recentSamples.clone()));
-      externalDelayFound = !isElevated();
     }
   }
 
@@ -91,7 +86,11 @@ final class DelaySignal {
       updateBaseline(computeMedian(recentSamples.clone()));
     } else if (sampleCount > SAMPLE_COUNT && !measuredInPause) {
       // The first samples can include the queue of another node's transfers.
-      baselineNanos = Math.min(baselineNanos, computeMedian(recentSamples.clone()));
+      earlySamples.add(delayNanos);
+      if (earlySamples.size() == earlySampleCount) {
+        baselineNanos = Math.min(baselineNanos, computeMedian(earlySamples.toLongArray()));
+        earlySamples.clear();
+      }
     }
     if (paused) {
       pauseSamples.add(delayNanos);

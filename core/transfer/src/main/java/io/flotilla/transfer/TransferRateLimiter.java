@@ -96,26 +96,19 @@ final class TransferRateLimiter {
       sourceRates.values().forEach(AdaptiveRate::skipInterval);
       return;
     }
-    if (monitor.takeLocalExternalDelayFound()) {
-      receiverRate.restartGrowth();
-    }
     receiverRate.adjustRate(
         !expedited && monitor.isLocalDiskCongested(), guaranteedRate, 0, maxRate);
     double fairRate = receiverRate.getUsedBytesPerSecond() / Math.max(1, sourceRates.size());
     double minSourceRate = getMinBacklogRate() / SOURCES_PER_MIN_RATE;
     sourceRates.forEach(
-        (nodeId, rate) -> {
-          if (monitor.takeExternalDelayFound(nodeId)) {
-            rate.restartGrowth();
-          }
-          rate.adjustRate(
-              expedited
-                  ? monitor.isNetworkCongested(nodeId)
-                  : monitor.findCongestion(nodeId) != null,
-              minSourceRate,
-              fairRate,
-              maxRate);
-        });
+        (nodeId, rate) ->
+            rate.adjustRate(
+                expedited
+                    ? monitor.isNetworkCongested(nodeId)
+                    : monitor.findCongestion(nodeId) != null,
+                minSourceRate,
+                fairRate,
+                maxRate));
   }
 
   TransferStatus createStatus(long receivedBytes, boolean downloading) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class DelaySignalTest {
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
 
-  private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10), TARGET_NANOS);
+  private final DelaySignal signal = new DelaySignal(MILLISECONDS.toNanos(10), TARGET_NANOS, 5);
 
   @Test
   void onlyADelayOfAllRecentSamplesIsCongestion() {

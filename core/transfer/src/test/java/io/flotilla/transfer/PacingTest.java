@@ -114,6 +114,37 @@ class PacingTest {
     assertThat(rate).isGreaterThan(60 * MEGABYTE);
   }
 
+  /** Both processes run for half of the time, in slices that vary, as under steal. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 15})
+  void stealLeavesMuchOfTheRate(int meanSliceMillis) {
+    TestNode receiver = createNode(2, 100 * MEGABYTE);
+    stealCpu(source, meanSliceMillis);
+    stealCpu(receiver, meanSliceMillis);
+    downloadEndlessly(receiver);
+
+    long rate = measureRate(List.of(receiver), 20);
+    assertThat(rate).isGreaterThan(40 * MEGABYTE);
+  }
+
+  @Test
+  void suddenLossOfBandwidthDelaysHeartbeatsBriefly() {
+    NetworkConditions conditions = NetworkConditions.HEALTHY;
+    simulation.getNetwork().setConditions(conditions.withBandwidth(100 * MEGABYTE));
+    TestNode receiver = createNode(2, 0);
+    downloadEndlessly(receiver);
+    simulation.runFor(SECONDS.toNanos(3));
+    List<Long> roundTrips = measureHeartbeats(receiver);
+
+    simulation.getNetwork().setConditions(conditions.withBandwidth(10 * MEGABYTE));
+    simulation.runFor(SECONDS.toNanos(1));
+    assertThat(Collections.max(roundTrips)).isLessThan(MILLISECONDS.toNanos(200));
+    roundTrips.clear();
+    simulation.runFor(SECONDS.toNanos(5));
+
+    assertThat(Collections.max(roundTrips)).isLessThan(MILLISECONDS.toNanos(20));
+  }
+
   @Test
   void guaranteedRateMakesUpForStallsOfTheProcess() {
     TestNode receiver = createNode(2, MEGABYTE);
@@ -144,6 +175,19 @@ class PacingTest {
         nodeId,
         TransferOptions.createDefault().withMaxBytesPerSecond(maxBytesPerSecond),
         SegmentStoreOptions.createDefault(0));
+  }
+
+  private void stealCpu(TestNode node, int meanSliceMillis) {
+    simulation.schedule(
+        (long) (MILLISECONDS.toNanos(meanSliceMillis) * simulation.getRandom().nextExponential()),
+        () -> {
+          if (node.process.isPaused()) {
+            node.process.resume();
+          } else {
+            node.process.pause();
+          }
+          stealCpu(node, meanSliceMillis);
+        });
   }
 
   /** Keeps two downloads running, so that the end of one leaves no gap. */
