@@ -53,4 +53,6 @@ leave 64, 84 and 78 MB/s. Processes that run for half of the time, in slices of 
 ## The floor and the cap
 
 The guaranteed rate made up for only 2 ms of lateness, so a process that ran for 20 ms of every 100 got a fifth of it. It now makes up for 200 ms.
+That alone gave 2.30 MB/s instead of 2.5 on real processes, since the window allowed only 25 KB per round trip. Window and chunks now grow with the lateness of the pacer's own timer.
+They do not grow with the backlog, which a full link causes too.
 The append rate, which adds to floor and cap, was smoothed over 10 s and fixed for a whole round. It is now the mean of 3 s, and is queried every second.

@@ -30,6 +30,11 @@ final class TransferRateLimiter {
   /** The guaranteed rate makes up for a stall this long, such as one period of a CPU quota. */
   private static final long MAX_STALL_NANOS = 200_000_000;
 
+  /** The requests in which the guaranteed bytes of one stall are sent. */
+  private static final int CHUNKS_PER_STALL = 4;
+
+  private static final double STALL_DECAY = 0.9;
+
   private final Scheduler scheduler;
   private final TransferOptions options;
   private final DelayMonitor monitor;
@@ -41,6 +46,11 @@ final class TransferRateLimiter {
   private double maxBacklogRate;
   private double guaranteedRate;
   private long expeditedUntilNanos;
+  private long lastAdjustmentNanos;
+
+  /** The recent lateness of adjustments, which shows that the process does not run continuously. */
+  private double stallNanos;
+
   private boolean paused;
 
   TransferRateLimiter(
@@ -57,6 +67,7 @@ final class TransferRateLimiter {
     }
     setMaxBytesPerSecond(options.maxBytesPerSecond());
     expeditedUntilNanos = scheduler.getNanoTime();
+    lastAdjustmentNanos = scheduler.getNanoTime();
     guaranteedSchedule = new RequestSchedule(scheduler, MAX_STALL_NANOS);
     guaranteedRate = getMinBacklogRate();
     receiverRate = createRate();
@@ -80,6 +91,7 @@ final class TransferRateLimiter {
 
   /** Called once per probe interval while there are downloads. */
   void adjustRates() {
+    measureStall();
     monitor.probeDelays();
     paused = monitor.isPaused();
     long liveRate = liveBytesPerSecond.getAsLong();
@@ -147,7 +159,8 @@ final class TransferRateLimiter {
   int getChunkBytes(int nodeId) {
     int maxToMinRatio = getSourceRate(nodeId).hasSeenCongestion() ? 64 : 16;
     return Math.clamp(
-        getBytesIn(nodeId, RequestSchedule.BURST_NANOS),
+        Math.max(
+            getBytesIn(nodeId, RequestSchedule.BURST_NANOS), getStallBytes() / CHUNKS_PER_STALL),
         Math.max(1, options.chunkBytes() / maxToMinRatio),
         options.chunkBytes());
   }
@@ -155,7 +168,22 @@ final class TransferRateLimiter {
   /** Returns the bytes that may be requested from {@code nodeId} and not received yet. */
   long getWindowBytes(int nodeId) {
     long latencyNanos = SERVICE_NANOS + 2 * monitor.getBaselineRoundTripNanos(nodeId);
-    return Math.max(getBytesIn(nodeId, latencyNanos), 2L * getChunkBytes(nodeId));
+    return Math.max(getBytesIn(nodeId, latencyNanos) + getStallBytes(), 2L * getChunkBytes(nodeId));
+  }
+
+  /** A longer gap is taken for a time without downloads. */
+  private void measureStall() {
+    long nowNanos = scheduler.getNanoTime();
+    long latenessNanos = nowNanos - lastAdjustmentNanos - options.probeIntervalNanos();
+    lastAdjustmentNanos = nowNanos;
+    stallNanos =
+        latenessNanos > MAX_STALL_NANOS
+            ? 0
+            : Math.max((double) latenessNanos, STALL_DECAY * stallNanos);
+  }
+
+  private long getStallBytes() {
+    return (long) (guaranteedRate * stallNanos / NANOS_PER_SECOND);
   }
 
   private long getBytesIn(int nodeId, long durationNanos) {

@@ -62,6 +62,7 @@ public final class Messenger implements Transport.Listener {
   }
 
   /** The result of {@link #createResponseEncoder}. It can be sent once. */
+  @SuppressWarnings("UnusedTypeParameter") // It ties the response to its endpoint.
   public static final class EncodedResponse<R> {
     private final byte[] frame;
 

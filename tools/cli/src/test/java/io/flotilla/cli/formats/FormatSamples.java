@@ -1,6 +1,5 @@
 package io.flotilla.cli.formats;
 
-import java.nio.ByteBuffer;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.lang.reflect.AnnotatedElement;
@@ -10,6 +9,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
