@@ -44,6 +44,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [A recreated topic still starts at offset 0](offsets-of-a-recreated-topic.md)
 - [A topic's name is confirmed by one of its owners](recreated-topics.md)
 - [Deleting a topic while its partitions move](topic-deletion.md)
+- [Topic settings and deletions by offset](topic-settings.md)
 
 ## Producers and clients
 

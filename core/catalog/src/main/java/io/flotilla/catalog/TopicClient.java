@@ -12,6 +12,7 @@ import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Scheduler;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +67,12 @@ final class TopicClient {
     }
     String retentionError =
         TopicRules.findRetentionError(request.retentionMs(), request.retentionBytes());
-    if (retentionError != null) {
-      callback.accept(
-          new AdminResponse.Failure(AdminResponse.FailureKind.INVALID_REQUEST, retentionError));
+    String error =
+        retentionError != null
+            ? retentionError
+            : TopicSetting.findError(request.settings(), cluster.getView().getFormatVersion());
+    if (error != null) {
+      callback.accept(new AdminResponse.Failure(AdminResponse.FailureKind.INVALID_REQUEST, error));
       return;
     }
     Retention retention = new Retention(request.retentionMs(), request.retentionBytes());
@@ -79,7 +84,10 @@ final class TopicClient {
         request.requestId(),
         request.names().stream()
             .distinct()
-            .map(name -> new TopicService.NewTopic(name, count, retention))
+            .map(
+                name ->
+                    new TopicService.NewTopic(
+                        name, count, retention, null, new TreeMap<>(request.settings())))
             .toList(),
         /* atomic= */ true,
         /* validateOnly= */ false,
@@ -121,7 +129,8 @@ final class TopicClient {
                         deriveTopicId(requestId, topic.name()),
                         topic.partitionCount(),
                         topic.retention(),
-                        topic.importId()))
+                        topic.importId(),
+                        topic.settings()))
             .toList();
     var request =
         new TopicCreation.Request(

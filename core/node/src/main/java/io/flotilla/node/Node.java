@@ -40,6 +40,7 @@ import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
 import io.flotilla.node.replica.ReplicaRecovery;
 import io.flotilla.node.replica.SetAsideRetention;
+import io.flotilla.node.retention.RecordDeleter;
 import io.flotilla.node.retention.SegmentTrimmer;
 import io.flotilla.node.rollback.DiskVerifier;
 import io.flotilla.raft.Member;
@@ -113,6 +114,7 @@ public final class Node {
             host,
             appends,
             new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
+            RecordDeleter.start(context.getMessenger(), router),
             reads,
             new ProducerIdAllocator(context),
             forwarder);

@@ -7,6 +7,7 @@ import io.flotilla.common.log.MigratingClient;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RecordParser;
 import io.flotilla.common.log.RedirectPolicy;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
@@ -16,6 +17,7 @@ import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.read.ReadService;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
+import io.flotilla.node.retention.RecordDeleter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ record NodeLogService(
     ReplicaHost host,
     AppendService appends,
     BatchImporter importer,
+    RecordDeleter deleter,
     ReadService reads,
     ProducerIdAllocator producerIds,
     Forwarder forwarder)
@@ -77,6 +80,16 @@ record NodeLogService(
   public void importBatches(
       List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback) {
     importer.importBatches(imports, callback);
+  }
+
+  @Override
+  public void deleteRecords(int partitionId, long offset, Consumer<Offsets> callback) {
+    deleter.deleteRecords(partitionId, offset, callback);
+  }
+
+  @Override
+  public long getSetting(ClusterSetting setting) {
+    return context.getSettings().getOrDefault(setting, setting.getDefaultValue());
   }
 
   @Override

@@ -175,6 +175,7 @@ final class NodeReporter {
   private void applySettings(@Nullable GroupResponse response) {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
       Map<ClusterSetting, Long> values = ControlEndpoints.Settings.CODEC.decode(bytes).values();
+      context.setSettings(values);
       context.getProducerBudget().applySettings(values);
       context
           .getTransfer()

@@ -160,6 +160,20 @@ public final class OwnedPartition {
     return startOffset;
   }
 
+  /**
+   * Returns the offset from which the segments have the batches as they were appended. Deleted
+   * records stay until their whole segment is dropped, so it can be below the start offset.
+   */
+  public long getOriginalStartOffset() {
+    return Math.min(
+        startOffset,
+        streamClosedSegments()
+            .map(SegmentInfo::id)
+            .findFirst()
+            .orElseGet(this::getNextSegmentId)
+            .baseOffset());
+  }
+
   public long getEndOffset() {
     return endOffset;
   }
@@ -260,7 +274,7 @@ public final class OwnedPartition {
         closedSegments.stream());
   }
 
-  boolean hasActiveRecordsBelow(long offset) {
+  public boolean hasActiveRecordsBelow(long offset) {
     return activeSegment != null && activeSegment.getId().baseOffset() < offset;
   }
 

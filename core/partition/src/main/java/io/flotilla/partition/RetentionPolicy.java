@@ -23,14 +23,16 @@ public final class RetentionPolicy {
     segments.addAll(partition.getClosedSegments());
     long remainingBytes = partition.getLocalBytes() + partition.getRemoteBytes();
     long startOffset = partition.getStartOffset();
+    boolean droppingSegment = false;
     for (SegmentInfo segment : segments) {
       remainingBytes -= segment.sizeBytes();
       boolean overSize =
           retention.maxBytes() != Retention.UNLIMITED && remainingBytes >= retention.maxBytes();
-      if (!overSize && segment.endOffset() > expiredEndOffset) {
+      if (!overSize && segment.endOffset() > Math.max(expiredEndOffset, startOffset)) {
         break;
       }
-      startOffset = segment.endOffset();
+      startOffset = Math.max(startOffset, segment.endOffset());
+      droppingSegment = true;
     }
     // An open segment is closed once it holds expired records, so that a slow partition expires
     // too.
@@ -40,7 +42,7 @@ public final class RetentionPolicy {
             && (partition.hasActiveRecordsBelow(expiredEndOffset)
                 || (retention.maxBytes() != Retention.UNLIMITED
                     && active.getSizeBytes() >= retention.maxBytes()));
-    return closeSegment || startOffset > partition.getStartOffset()
+    return closeSegment || droppingSegment
         ? new GroupCommand.Expiry(partition.getOwnership(), startOffset, closeSegment)
         : null;
   }

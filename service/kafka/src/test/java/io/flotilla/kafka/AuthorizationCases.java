@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -74,6 +75,7 @@ final class AuthorizationCases {
           List.of(grantTopic(DESCRIBE));
       case CREATE_TOPICS,
           DELETE_TOPICS,
+          DELETE_RECORDS,
           CREATE_PARTITIONS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS ->
@@ -175,6 +177,14 @@ final class AuthorizationCases {
         yield body;
       }
       case DELETE_TOPICS -> new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+      case DELETE_RECORDS ->
+          new DeleteRecordsRequestData()
+              .setTopics(
+                  List.of(
+                      new DeleteRecordsRequestData.DeleteRecordsTopic()
+                          .setName(TOPIC)
+                          .setPartitions(
+                              List.of(new DeleteRecordsRequestData.DeleteRecordsPartition()))));
       case CREATE_PARTITIONS -> {
         var body = new CreatePartitionsRequestData();
         body.topics().add(new CreatePartitionsTopic().setName(TOPIC).setCount(2));

@@ -10,13 +10,13 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.PartitionService;
 import io.flotilla.common.log.RedirectPolicy;
 import io.flotilla.common.log.ResolvedTopics;
-import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.quota.QuotaResult;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.schema.FormatVersion;
 import java.util.ArrayList;
@@ -124,6 +124,7 @@ final class InMemoryCluster implements TopicService {
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
   volatile boolean ownersAvailable = true;
+  volatile boolean autoCreatingTopics;
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
 
@@ -205,7 +206,7 @@ final class InMemoryCluster implements TopicService {
 
   /** Creates a topic that the view lacks until the next refresh. */
   Topic createUnpublishedTopic(String name, int partitionCount) {
-    return callOnNodeThread(() -> addTopic(name, partitionCount, Retention.FOREVER));
+    return callOnNodeThread(() -> addTopic(new NewTopic(name, partitionCount)));
   }
 
   /** Changes the leader without updating the view, so that only a leader hint reveals it. */
@@ -333,8 +334,17 @@ final class InMemoryCluster implements TopicService {
     return ids;
   }
 
-  private Topic addTopic(String name, int partitionCount, Retention retention) {
-    topics.put(name, new Topic(name, UUID.randomUUID(), addPartitions(partitionCount), retention));
+  private Topic addTopic(NewTopic topic) {
+    String name = topic.name();
+    topics.put(
+        name,
+        new Topic(
+            name,
+            UUID.randomUUID(),
+            addPartitions(topic.partitionCount()),
+            topic.retention(),
+            null,
+            topic.settings()));
     return topics.get(name);
   }
 
@@ -347,10 +357,7 @@ final class InMemoryCluster implements TopicService {
       if (topics.containsKey(name)) {
         results.add(new CreationResult(name, Outcome.ALREADY_EXISTS, name + " exists", null));
       } else {
-        Topic topic =
-            validateOnly || validatingOnly
-                ? null
-                : addTopic(name, newTopic.partitionCount(), newTopic.retention());
+        Topic topic = validateOnly || validatingOnly ? null : addTopic(newTopic);
         results.add(new CreationResult(name, Outcome.CREATED, "", topic));
       }
     }
@@ -388,16 +395,9 @@ final class InMemoryCluster implements TopicService {
         int[] addedIds = addPartitions(validatingOnly ? 0 : count - topic.partitionIds().length);
         int[] ids =
             IntStream.concat(IntStream.of(topic.partitionIds()), IntStream.of(addedIds)).toArray();
-        yield new Topic(topic.name(), topic.topicId(), ids, topic.retention());
+        yield topic.withPartitionIds(ids);
       }
-      case TopicChange.SetRetention(Long maxAgeMillis, Long maxBytes) ->
-          new Topic(
-              topic.name(),
-              topic.topicId(),
-              topic.partitionIds(),
-              new Retention(
-                  maxAgeMillis == null ? topic.retention().maxAgeMillis() : maxAgeMillis,
-                  maxBytes == null ? topic.retention().maxBytes() : maxBytes));
+      case TopicChange.SetRetention change -> change.applyTo(topic);
     };
   }
 
@@ -495,6 +495,11 @@ final class InMemoryCluster implements TopicService {
                 error == LogError.NONE
                     ? partitions.get(partitionId).findBatch(timestamp, parser)
                     : new byte[0]));
+      }
+
+      @Override
+      public long getSetting(ClusterSetting setting) {
+        return setting == ClusterSetting.AUTO_CREATE_TOPICS && autoCreatingTopics ? 1 : 0;
       }
 
       @Override

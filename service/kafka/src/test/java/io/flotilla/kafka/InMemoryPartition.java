@@ -107,7 +107,7 @@ final class InMemoryPartition {
 
   private static long computeMaxTimestamp(byte[] batch, LogService.TimestampParser parser) {
     try {
-      return parser.computeMaxTimestamp(batch);
+      return parser.computeMaxTimestamp(batch, 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

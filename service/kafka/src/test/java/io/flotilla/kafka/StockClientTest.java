@@ -29,7 +29,6 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -103,7 +102,7 @@ class StockClientTest {
   void transactionalProducerFailsAtInitialization() {
     try (var producer = createProducer(Map.of("transactional.id", "payments"))) {
       assertThatThrownBy(producer::initTransactions)
-          .isInstanceOf(TransactionalIdAuthorizationException.class);
+          .hasStackTraceContaining("Flotilla does not support transactions");
     }
   }
 
@@ -145,13 +144,13 @@ class StockClientTest {
     try (Admin admin = Admin.create(servers.createClientConfig(Map.of()))) {
       assertThatThrownBy(() -> createTopic(admin, new NewTopic("auth", 1, (short) 3)))
           .hasCauseInstanceOf(TopicExistsException.class);
-      var compacted = new NewTopic("c", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
+      var tiered = new NewTopic("c", 1, (short) 3).configs(Map.of("remote.storage.enable", "true"));
       NewTopic negative = new NewTopic("c", 1, (short) 3).configs(Map.of("retention.ms", "-2"));
       assertThatThrownBy(() -> createTopic(admin, negative))
           .hasMessageContaining("retention.ms=-2");
-      assertThatThrownBy(() -> createTopic(admin, compacted))
+      assertThatThrownBy(() -> createTopic(admin, tiered))
           .hasCauseInstanceOf(InvalidConfigurationException.class)
-          .hasMessageContaining("cleanup.policy=compact");
+          .hasMessageContaining("remote.storage.enable=true");
       assertThatThrownBy(() -> createTopic(admin, new NewTopic("c", 1, (short) 0)))
           .hasCauseInstanceOf(InvalidReplicationFactorException.class);
       assertThatThrownBy(() -> createTopic(admin, new NewTopic("c", Map.of(0, List.of(1)))))

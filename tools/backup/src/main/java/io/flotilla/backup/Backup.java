@@ -154,7 +154,7 @@ public final class Backup {
       if (entries != null) {
         savedTopics.add(
             new BackupManifest.SavedTopic(
-                topic.name(), topic.topicId(), topic.retention(), entries));
+                topic.name(), topic.topicId(), topic.retention(), entries, topic.settings()));
       }
     }
     return savedTopics;

@@ -159,7 +159,8 @@ public final class Restore {
                           saved.name(),
                           saved.partitions().size(),
                           saved.retention(),
-                          manifest.backupId()))
+                          manifest.backupId(),
+                          saved.settings()))
               .toList();
       if (topics.size() > previousCount) {
         timer.recordSuccess();

@@ -6,6 +6,7 @@ import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +42,38 @@ public sealed interface AdminRequest {
       List<String> names,
       int partitionCount,
       long retentionMs,
-      long retentionBytes)
+      long retentionBytes,
+      @Since(4) Map<String, String> settings)
       implements AdminRequest {
+    public CreateTopics(
+        String requestId,
+        List<String> names,
+        int partitionCount,
+        long retentionMs,
+        long retentionBytes) {
+      this(requestId, names, partitionCount, retentionMs, retentionBytes, Map.of());
+    }
+
     public CreateTopics(String requestId, List<String> names, int partitionCount) {
       this(requestId, names, partitionCount, Retention.UNLIMITED, Retention.UNLIMITED);
     }
   }
 
   /**
-   * Changes the retention limits that are not null. Answered with {@link
+   * Changes the retention limits that are not null, and the given settings. Answered with {@link
    * AdminResponse.TopicDescription}.
    */
   @Tag(0x4bbe96d9)
-  record AlterTopic(String name, @Nullable Long retentionMs, @Nullable Long retentionBytes)
-      implements AdminRequest {}
+  record AlterTopic(
+      String name,
+      @Nullable Long retentionMs,
+      @Nullable Long retentionBytes,
+      @Since(4) Map<String, String> settings)
+      implements AdminRequest {
+    public AlterTopic(String name, @Nullable Long retentionMs, @Nullable Long retentionBytes) {
+      this(name, retentionMs, retentionBytes, Map.of());
+    }
+  }
 
   /**
    * Adds partitions up to {@code partitionCount}. Answered with {@link AdminResponse.TopicList}.

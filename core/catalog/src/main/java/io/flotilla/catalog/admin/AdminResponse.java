@@ -162,7 +162,8 @@ public sealed interface AdminResponse {
       UUID topicId,
       long retentionMs,
       long retentionBytes,
-      List<PartitionStatus> partitions)
+      List<PartitionStatus> partitions,
+      @Since(4) Map<String, String> settings)
       implements AdminResponse {}
 
   /** One partition. The offsets are null if its group did not answer. */

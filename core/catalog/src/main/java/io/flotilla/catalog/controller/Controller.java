@@ -14,10 +14,12 @@ import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -298,8 +300,16 @@ public final class Controller {
       throws RefusalException {
     String name = request.name();
     Topic topic = SpecChecks.getTopic(context.state(), name);
-    var limits = new TopicChange.SetRetention(request.retentionMs(), request.retentionBytes());
+    var limits =
+        new TopicChange.SetRetention(
+            request.retentionMs(),
+            request.retentionBytes(),
+            new TreeMap<>(request.settings()),
+            List.of());
     String error = context.state().getTopics().findActionError(topic, limits);
+    if (error == null) {
+      error = TopicSetting.findError(request.settings(), steps.getMessenger().getFormatVersion());
+    }
     if (error != null) {
       throw new RefusalException(AdminResponse.FailureKind.INVALID_REQUEST, error);
     }

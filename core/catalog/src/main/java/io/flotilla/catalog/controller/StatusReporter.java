@@ -118,7 +118,8 @@ final class StatusReporter {
                       topic.topicId(),
                       topic.retention().maxAgeMillis(),
                       topic.retention().maxBytes(),
-                      partitions));
+                      partitions,
+                      topic.settings()));
             });
   }
 

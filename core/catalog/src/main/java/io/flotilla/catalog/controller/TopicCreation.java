@@ -84,7 +84,12 @@ public final class TopicCreation {
               topic.topicId().getLeastSignificantBits() ^ topicsVersion);
       topics.add(
           new CatalogCommand.TopicDefinition(
-              topic.name(), topicId, topic.partitionCount(), topic.retention(), topic.importId()));
+              topic.name(),
+              topicId,
+              topic.partitionCount(),
+              topic.retention(),
+              topic.importId(),
+              topic.settings()));
     }
     return new CatalogCommand.CreateTopics(topics, command.atomic(), command.stoppedGroupIds());
   }

@@ -87,7 +87,10 @@ public final class SurvivingHistory {
     NavigableMap<Long, HeldSegment> selection = new TreeMap<>();
     for (HeldSegment held : heldSegments) {
       if (latestSeal != null && held.epoch <= latestSeal.epoch()) {
-        selectSegment(held, latestSeal.startOffset(), latestSeal.endOffset(), selection);
+        // After a deletion by offset, the first segment begins below the start offset.
+        long minBaseOffset =
+            held.segment.endOffset() > latestSeal.startOffset() ? 0 : latestSeal.startOffset();
+        selectSegment(held, minBaseOffset, latestSeal.endOffset(), selection);
       } else {
         selectSegment(held, 0, Long.MAX_VALUE, selection);
       }

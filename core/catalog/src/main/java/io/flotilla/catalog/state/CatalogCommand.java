@@ -89,9 +89,10 @@ public sealed interface CatalogCommand {
       UUID topicId,
       int partitionCount,
       Retention retention,
-      @Since(4) @Nullable UUID importId) {
+      @Since(4) @Nullable UUID importId,
+      @Since(4) Map<String, String> settings) {
     public TopicDefinition(String name, UUID topicId, int partitionCount, Retention retention) {
-      this(name, topicId, partitionCount, retention, null);
+      this(name, topicId, partitionCount, retention, null, Map.of());
     }
   }
 

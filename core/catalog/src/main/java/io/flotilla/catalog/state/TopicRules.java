@@ -21,7 +21,8 @@ public final class TopicRules {
     String name = definition.name();
     if (name.equals(OffsetsTopic.NAME)
         && (definition.partitionCount() != OffsetsTopic.PARTITION_COUNT
-            || !definition.retention().equals(Retention.FOREVER))) {
+            || !definition.retention().equals(Retention.FOREVER)
+            || !definition.settings().isEmpty())) {
       return OffsetsTopic.READ_ONLY_MESSAGE;
     }
     if (NAME.matcher(name).matches()) {

@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -107,7 +106,13 @@ public final class TopicTable {
     for (CatalogCommand.TopicDefinition definition : command.topics()) {
       if (canCreate(definition)) {
         Topic empty =
-            new Topic(definition.name(), definition.topicId(), new int[0], definition.retention());
+            new Topic(
+                definition.name(),
+                definition.topicId(),
+                new int[0],
+                definition.retention(),
+                null,
+                definition.settings());
         Topic topic = addPartitions(empty, definition.partitionCount(), groupIds);
         UUID importId = definition.importId();
         putTopic(importId == null ? topic : TopicImports.beginImport(topic, importId));
@@ -133,19 +138,7 @@ public final class TopicTable {
       case TopicChange.Publish _ -> putTopic(TopicImports.publishTopic(topic));
       case TopicChange.EndImports end ->
           putTopic(TopicImports.endImports(topic, end.partitionIds()));
-      case TopicChange.SetRetention limits -> {
-        Retention retention =
-            new Retention(
-                Objects.requireNonNullElse(limits.maxAgeMillis(), topic.retention().maxAgeMillis()),
-                Objects.requireNonNullElse(limits.maxBytes(), topic.retention().maxBytes()));
-        putTopic(
-            new Topic(
-                topic.name(),
-                topic.topicId(),
-                topic.partitionIds(),
-                retention,
-                topic.importState()));
-      }
+      case TopicChange.SetRetention limits -> putTopic(limits.applyTo(topic));
     }
   }
 
@@ -184,12 +177,7 @@ public final class TopicTable {
           later.name(),
           own == null || !own.topicId().equals(later.topicId())
               ? later
-              : new Topic(
-                  later.name(),
-                  later.topicId(),
-                  later.partitionIds(),
-                  own.retention().selectLongerLimits(later.retention()),
-                  later.importState()));
+              : later.withRetention(own.retention().selectLongerLimits(later.retention())));
     }
     for (Topic own : topics.values()) {
       if (Arrays.stream(own.partitionIds()).noneMatch(laterIds::get)) {
@@ -265,7 +253,13 @@ public final class TopicTable {
     UUID topicId =
         UUID.nameUUIDFromBytes(
             (lost.topicId() + "/" + partitionIds[0]).getBytes(StandardCharsets.UTF_8));
-    return new Topic(prefix + number, topicId, partitionIds, lost.retention(), lost.importState());
+    return new Topic(
+        prefix + number,
+        topicId,
+        partitionIds,
+        lost.retention(),
+        lost.importState(),
+        lost.settings());
   }
 
   private boolean isNameFree(String name) {
@@ -293,7 +287,7 @@ public final class TopicTable {
       partitionIds[i] =
           partitions.addPartition(groupIds.get(partitions.getPartitionCount() % groupIds.size()));
     }
-    return new Topic(topic.name(), topic.topicId(), partitionIds, topic.retention());
+    return topic.withPartitionIds(partitionIds);
   }
 
   private void putTopic(Topic topic) {

@@ -74,6 +74,26 @@ class SurvivingHistoryTest {
   }
 
   @Test
+  void keepsSegmentThatContainsStartOffset() {
+    SegmentInfo deleted = createSegment(0, 0, 10);
+    SegmentInfo partial = createSegment(0, 10, 20);
+    var seal =
+        new Recovery.Seal(
+            PARTITION_ID,
+            Integer.MAX_VALUE,
+            /* startOffset= */ 15,
+            /* endOffset= */ 20,
+            COMMITTED_EPOCH);
+
+    List<Recovery.Copy> history =
+        new SurvivingHistory(
+                PARTITION_ID, createHistory(deleted, partial), new StoredSegments(Map.of()))
+            .assembleHistory(seal);
+
+    assertThat(history.stream().flatMap(copy -> copy.segments().stream())).containsExactly(partial);
+  }
+
+  @Test
   void keepsLaterSegmentsOfReplayWhoseComparedBatchIsUnreadable() {
     SegmentInfo copied = createSegment(0, 0, 10);
     SegmentInfo unreadableHead = createSegment(REPLAY_BRANCH_ID, 4, 12);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * {@code expectedEndOffset}, so a repeated or delayed import has no effect. Offsets that no batch
  * covers become gaps.
  *
- * @param startOffset the partition's start offset if it still ends at 0, and otherwise ignored
+ * @param startOffset the partition's start offset if it still ends at 0, and otherwise ignored. It
+ *     can be inside the first batch
  * @param endOffset the partition's end offset afterwards
  * @param batches whole batches without a producer, in offset order, between those offsets
  */
@@ -57,8 +58,14 @@ public record BatchImport(
         ordered && position < batches.length;
         position += RecordBatches.getSizeBytes(batches, position)) {
       long baseOffset = RecordBatches.getBaseOffset(batches, position);
-      ordered = baseOffset >= nextOffset && baseOffset <= MAX_OFFSET;
-      nextOffset = RecordBatches.getEndOffset(batches, position);
+      long batchEndOffset = RecordBatches.getEndOffset(batches, position);
+      boolean coversStart =
+          expectedEndOffset == 0
+              && position == 0
+              && baseOffset >= 0
+              && batchEndOffset > startOffset;
+      ordered = (baseOffset >= nextOffset || coversStart) && baseOffset <= MAX_OFFSET;
+      nextOffset = batchEndOffset;
     }
     return ordered && nextOffset <= endOffset && endOffset <= MAX_OFFSET
         ? null

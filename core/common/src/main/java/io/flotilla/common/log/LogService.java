@@ -1,5 +1,6 @@
 package io.flotilla.common.log;
 
+import io.flotilla.common.runtime.ClusterSetting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ public interface LogService extends PartitionService {
 
   /** As an expected leader epoch: skips the check. */
   int ANY_LEADER_EPOCH = -1;
+
+  /** As an offset below which to delete: the end offset. */
+  long END_OFFSET = -1;
 
   /** As a timestamp to look up: the highest one in the partition. */
   long MAX_TIMESTAMP = -3;
@@ -50,8 +54,11 @@ public interface LogService extends PartitionService {
 
   /** Parses records, which are opaque to a node. Callable from any thread. */
   interface TimestampParser {
-    /** Returns the highest timestamp of the records of {@code batch}, whatever its header says. */
-    long computeMaxTimestamp(byte[] batch) throws IOException;
+    /**
+     * Returns the highest timestamp of the records from {@code minOffset} on, whatever the header
+     * of {@code batch} says.
+     */
+    long computeMaxTimestamp(byte[] batch, long minOffset) throws IOException;
   }
 
   /** The bounds of a partition. {@code endOffset} is exclusive. Offsets are -1 after an error. */
@@ -97,6 +104,19 @@ public interface LogService extends PartitionService {
 
   /** Commits valid imports in their order, and reports their results in the same order. */
   void importBatches(List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback);
+
+  /**
+   * Raises the start offset to {@code offset}, which is at most the end offset, at the partition's
+   * leader. After an error, it may have been raised.
+   */
+  default void deleteRecords(int partitionId, long offset, Consumer<Offsets> callback) {
+    callback.accept(new Offsets(LogError.UNAVAILABLE, -1, -1, null));
+  }
+
+  /** Returns the value that this node has last received. */
+  default long getSetting(ClusterSetting setting) {
+    return setting.getDefaultValue();
+  }
 
   DiskUsage getDiskUsage();
 

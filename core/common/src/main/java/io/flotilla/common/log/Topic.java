@@ -1,6 +1,8 @@
 package io.flotilla.common.log;
 
 import io.flotilla.schema.Since;
+import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +11,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitionIds the cluster-wide partition ID of each partition index
  * @param importState null if all partitions take appends
+ * @param settings the given values, by the key of their {@link TopicSetting}
  */
 public record Topic(
     String name,
     UUID topicId,
     int[] partitionIds,
     Retention retention,
-    @Since(4) @Nullable TopicImport importState) {
+    @Since(4) @Nullable TopicImport importState,
+    @Since(4) Map<String, String> settings) {
+  public Topic(
+      String name,
+      UUID topicId,
+      int[] partitionIds,
+      Retention retention,
+      @Nullable TopicImport importState) {
+    this(name, topicId, partitionIds, retention, importState, Map.of());
+  }
+
   public Topic(String name, UUID topicId, int[] partitionIds, Retention retention) {
     this(name, topicId, partitionIds, retention, null);
   }
@@ -31,10 +44,45 @@ public record Topic(
   }
 
   public Topic withRetention(Retention newRetention) {
-    return new Topic(name, topicId, partitionIds, newRetention, importState);
+    return withConfiguration(newRetention, settings);
   }
 
   public Topic withImportState(@Nullable TopicImport newImportState) {
-    return new Topic(name, topicId, partitionIds, retention, newImportState);
+    return new Topic(name, topicId, partitionIds, retention, newImportState, settings);
+  }
+
+  public Topic withPartitionIds(int[] newPartitionIds) {
+    return new Topic(name, topicId, newPartitionIds, retention, importState, settings);
+  }
+
+  public Topic withConfiguration(Retention newRetention, Map<String, String> newSettings) {
+    return new Topic(name, topicId, partitionIds, newRetention, importState, newSettings);
+  }
+
+  public String getSetting(TopicSetting setting) {
+    return settings.getOrDefault(setting.getKey(), setting.getDefaultValue());
+  }
+
+  public long getLongSetting(TopicSetting setting) {
+    return Long.parseLong(getSetting(setting));
+  }
+
+  /** Returns whether only the latest record of each key has to be kept. */
+  public boolean isCompacted() {
+    return hasCleanupPolicy("compact");
+  }
+
+  /** Returns whether the retention limits and deletions by offset apply. */
+  public boolean allowsDeletion() {
+    return hasCleanupPolicy("delete");
+  }
+
+  /** Returns the limits that apply under the cleanup policy. */
+  public Retention getEffectiveRetention() {
+    return allowsDeletion() ? retention : Retention.FOREVER;
+  }
+
+  private boolean hasCleanupPolicy(String policy) {
+    return getSetting(TopicSetting.CLEANUP_POLICY).toLowerCase(Locale.ROOT).contains(policy);
   }
 }

@@ -1,8 +1,12 @@
 package io.flotilla.common.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +31,32 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   @Tag(0x7c8fab3a)
   public record Extend(int partitionCount) implements Action {}
 
-  /** Changes the limits that are not null. See {@link Retention}. */
+  /**
+   * Changes the limits that are not null (see {@link Retention}), removes the settings with {@code
+   * removedKeys}, and then adds {@code settings}.
+   */
   @Tag(0x12cd64fc)
-  public record SetRetention(@Nullable Long maxAgeMillis, @Nullable Long maxBytes)
-      implements Action {}
+  public record SetRetention(
+      @Nullable Long maxAgeMillis,
+      @Nullable Long maxBytes,
+      @Since(4) Map<String, String> settings,
+      @Since(4) List<String> removedKeys)
+      implements Action {
+    public SetRetention(@Nullable Long maxAgeMillis, @Nullable Long maxBytes) {
+      this(maxAgeMillis, maxBytes, Map.of(), List.of());
+    }
+
+    public Topic applyTo(Topic topic) {
+      Map<String, String> newSettings = new TreeMap<>(topic.settings());
+      removedKeys.forEach(newSettings::remove);
+      newSettings.putAll(settings);
+      return topic.withConfiguration(
+          new Retention(
+              requireNonNullElse(maxAgeMillis, topic.retention().maxAgeMillis()),
+              requireNonNullElse(maxBytes, topic.retention().maxBytes())),
+          newSettings);
+    }
+  }
 
   /** Shows an imported topic to clients. No partition of it ends above {@code maxEndOffset}. */
   @Tag(4400)

@@ -30,7 +30,16 @@ public interface TopicService {
   }
 
   /** A topic to create. With an {@code importId}, it is an unpublished {@link TopicImport}. */
-  record NewTopic(String name, int partitionCount, Retention retention, @Nullable UUID importId) {
+  record NewTopic(
+      String name,
+      int partitionCount,
+      Retention retention,
+      @Nullable UUID importId,
+      Map<String, String> settings) {
+    public NewTopic(String name, int partitionCount, Retention retention, @Nullable UUID importId) {
+      this(name, partitionCount, retention, importId, Map.of());
+    }
+
     public NewTopic(String name, int partitionCount, Retention retention) {
       this(name, partitionCount, retention, null);
     }

@@ -41,7 +41,19 @@ public enum ClusterSetting {
       Unit.BOOLEAN,
       0,
       0,
-      "Whether a disk counts as current after a reboot. Unsafe with disk snapshots");
+      "Whether a disk counts as current after a reboot. Unsafe with disk snapshots"),
+  /**
+   * Lets applications that rely on Kafka's auto.create.topics.enable run unchanged. Off by default,
+   * because a misspelled name then takes records that nobody reads, and a running client revives a
+   * deleted topic. Turn it on only for such applications. See journal/decisions/topic-settings.md.
+   */
+  @Tag(5800)
+  @Since(4)
+  AUTO_CREATE_TOPICS(
+      Unit.BOOLEAN,
+      0,
+      0,
+      "Whether a client's request for an unknown topic creates it, with one partition");
 
   /** Removes a limit, or turns off what a delay or threshold triggers. */
   public static final long UNLIMITED = -1;
@@ -76,7 +88,8 @@ public enum ClusterSetting {
   }
 
   public boolean isAvailableAt(int formatVersion) {
-    return (this != PRODUCER_EXPIRY && this != AUTO_CONFIRM_REBOOTS) || formatVersion >= 4;
+    return (this != PRODUCER_EXPIRY && this != AUTO_CONFIRM_REBOOTS && this != AUTO_CREATE_TOPICS)
+        || formatVersion >= 4;
   }
 
   public Unit getUnit() {

@@ -220,7 +220,7 @@ final class DuplicateFilter {
     private void compareBatches(Iterator<ProducerWindow.Batch> storedBatches) {
       long offset = storedBatches.hasNext() ? storedBatches.next().baseOffset() : -1;
       // The offsets descend, so retention has deleted the rest too.
-      if (offset < partition.getStartOffset()) {
+      if (offset < partition.getOriginalStartOffset()) {
         resumeAppend();
         return;
       }

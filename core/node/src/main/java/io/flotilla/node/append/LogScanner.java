@@ -24,7 +24,7 @@ final class LogScanner {
   }
 
   long getStartOffset() {
-    return partition.getStartOffset();
+    return partition.getOriginalStartOffset();
   }
 
   /** Returns whether the replica has led and owned the partition without an interruption. */

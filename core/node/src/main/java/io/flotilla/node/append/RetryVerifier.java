@@ -91,7 +91,7 @@ final class RetryVerifier {
           || partition == null
           || retry.baseOffset() - (retry.late() ? 1 : 0) >= partition.getEndOffset()) {
         failRetry(retry, LogError.OUTCOME_UNKNOWN);
-      } else if (retry.baseOffset() < partition.getStartOffset()) {
+      } else if (retry.baseOffset() < partition.getOriginalStartOffset()) {
         // Retention has deleted the batch, so the records cannot be compared. A refusal would make
         // correct clients store it again.
         failRetry(retry, LogError.OUTCOME_UNKNOWN, partition.getStartOffset());
@@ -125,7 +125,7 @@ final class RetryVerifier {
       Long foundOffset = foundOffsets.get(key);
       SequenceSearch.findBatch(
           source,
-          foundOffset == null ? partition.getStartOffset() : foundOffset,
+          foundOffset == null ? partition.getOriginalStartOffset() : foundOffset,
           foundOffset == null ? retry.baseOffset() : Math.min(foundOffset + 1, retry.baseOffset()),
           retry.batch(),
           stored -> {

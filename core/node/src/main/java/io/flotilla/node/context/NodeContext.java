@@ -13,6 +13,7 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Disk;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
@@ -56,6 +57,7 @@ public final class NodeContext {
   private final long steadyClockOriginMillis;
   private final NodeMetrics metrics = new NodeMetrics();
   private final ProducerBudget producerBudget;
+  private Map<ClusterSetting, Long> settings = Map.of();
   private long catchUpBytesPerSecond;
   private DiskSpace diskSpace = new DiskSpace(0, 0);
 
@@ -106,6 +108,15 @@ public final class NodeContext {
   /** See {@link Cluster#monitorHealth}. */
   public void monitorHealth(Supplier<Map<Integer, RaftStatus>> voterStatuses) {
     cluster.monitorHealth(voterStatuses);
+  }
+
+  /** Returns the settings that differ from their defaults. */
+  public Map<ClusterSetting, Long> getSettings() {
+    return settings;
+  }
+
+  public void setSettings(Map<ClusterSetting, Long> newSettings) {
+    settings = newSettings;
   }
 
   public NodeTuning getTuning() {

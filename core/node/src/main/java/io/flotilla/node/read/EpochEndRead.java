@@ -22,7 +22,10 @@ record EpochEndRead(NodeContext context, ServingGroup group, OwnedPartition part
             callback.accept(
                 endOffset.isPresent()
                     ? new LogService.Offsets(
-                        LogError.NONE, startOffset, endOffset.getAsLong(), route)
+                        LogError.NONE,
+                        startOffset,
+                        Math.max(startOffset, endOffset.getAsLong()),
+                        route)
                     : new LogService.Offsets(LogError.UNAVAILABLE, -1, -1, route));
     if (leaderEpoch >= route.leaderEpoch()) {
       resultHandler.accept(OptionalLong.of(partition.getEndOffset()));

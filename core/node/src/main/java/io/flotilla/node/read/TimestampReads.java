@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * failing that, from another node.
  *
  * <p>Those timestamps and the block indexes derive from batch headers, which can be wrong below
- * {@link OwnedPartition#getUnvalidatedEndOffset}. There the records are parsed first.
+ * {@link OwnedPartition#getUnvalidatedEndOffset}. There the records are parsed first, as in a
+ * segment that begins below the start offset.
  */
 final class TimestampReads {
   private static final int SCAN_READ_BYTES = 1 << 20;
@@ -41,6 +42,7 @@ final class TimestampReads {
   private final NodeContext context;
   private final Replica replica;
   private final List<Location> locations;
+  private final long startOffset;
   private final long unvalidatedEndOffset;
   private final TimestampSummaries summaries;
   private final TimestampScanner scanner;
@@ -65,6 +67,7 @@ final class TimestampReads {
     this.context = context;
     this.replica = replica;
     locations = listLocations(partition);
+    startOffset = partition.getStartOffset();
     unvalidatedEndOffset = partition.getUnvalidatedEndOffset();
     this.summaries = summaries;
     this.scanner = scanner;
@@ -79,10 +82,7 @@ final class TimestampReads {
         && (match == null || timestamp == LogService.MAX_TIMESTAMP)) {
       Location location = locations.get(locationIndex++);
       SegmentExtent extent = location.extent;
-      Summary summary =
-          extent.id().baseOffset() < unvalidatedEndOffset
-              ? summaries.getSummary(extent)
-              : new Summary(extent.endOffset(), extent.maxTimestamp(), true);
+      Summary summary = getInitialSummary(extent);
       if (summary.endOffset() < extent.endOffset()) {
         completeSummary(location, summary);
         return;
@@ -94,8 +94,25 @@ final class TimestampReads {
     } else if (match.headersCorrect) {
       readIndexedBatch(match.location, match.timestamp);
     } else {
-      scanForBatch(match.location, match.timestamp, match.location.extent.id().baseOffset());
+      scanForBatch(
+          match.location,
+          match.timestamp,
+          Math.max(startOffset, match.location.extent.id().baseOffset()));
     }
+  }
+
+  private Summary getInitialSummary(SegmentExtent extent) {
+    boolean validated = extent.id().baseOffset() >= unvalidatedEndOffset;
+    if (hasDeletedRecords(extent) && (!validated || extent.maxTimestamp() >= timestamp)) {
+      return new Summary(startOffset, Long.MIN_VALUE, /* headersCorrect= */ false);
+    }
+    return validated
+        ? new Summary(extent.endOffset(), extent.maxTimestamp(), true)
+        : summaries.getSummary(extent);
+  }
+
+  private boolean hasDeletedRecords(SegmentExtent extent) {
+    return extent.id().baseOffset() < startOffset;
   }
 
   private void updateMatch(Location location, Summary summary) {
@@ -107,7 +124,9 @@ final class TimestampReads {
   }
 
   private void completeSummary(Location location, Summary summary) {
-    if (summary.endOffset() >= location.extent.endOffset()) {
+    boolean matched = timestamp != LogService.MAX_TIMESTAMP && summary.maxTimestamp() >= timestamp;
+    if (summary.endOffset() >= location.extent.endOffset()
+        || (matched && hasDeletedRecords(location.extent))) {
       updateMatch(location, summary);
       searchSegments();
     } else if (context.getNanoTime() - deadlineNanos >= 0) {
@@ -115,13 +134,15 @@ final class TimestampReads {
     } else {
       Consumer<Summary> continueScan =
           extended -> {
-            summaries.addSummary(location.extent.id(), extended);
+            if (!hasDeletedRecords(location.extent)) {
+              summaries.addSummary(location.extent.id(), extended);
+            }
             completeSummary(location, extended);
           };
       readBatches(
           location,
           summary.endOffset(),
-          read -> scanner.extendSummary(summary, read, continueScan));
+          read -> scanner.extendSummary(summary, read, startOffset, continueScan));
     }
   }
 
@@ -139,6 +160,7 @@ final class TimestampReads {
         read ->
             scanner.findBatch(
                 read,
+                startOffset,
                 target,
                 batch -> {
                   if (batch.length > 0) {

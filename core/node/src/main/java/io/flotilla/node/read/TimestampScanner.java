@@ -17,14 +17,14 @@ record TimestampScanner(IoExecutor executor, TimestampParser parser, Runnable on
   private static final Logger LOGGER = LoggerFactory.getLogger(TimestampScanner.class);
 
   /** {@code read} has the batches that follow those of {@code summary}. */
-  void extendSummary(Summary summary, ReadResult read, Consumer<Summary> callback) {
+  void extendSummary(Summary summary, ReadResult read, long minOffset, Consumer<Summary> callback) {
     submitTask(
         () -> {
           long maxTimestamp = summary.maxTimestamp();
           boolean headersCorrect = summary.headersCorrect();
           for (int position = 0; position < read.batches().length; ) {
             byte[] batch = copyBatch(read, position);
-            long batchTimestamp = parser.computeMaxTimestamp(batch);
+            long batchTimestamp = parser.computeMaxTimestamp(batch, minOffset);
             maxTimestamp = Math.max(maxTimestamp, batchTimestamp);
             headersCorrect &= batchTimestamp == RecordBatches.getMaxTimestamp(batch, 0);
             position += batch.length;
@@ -35,12 +35,12 @@ record TimestampScanner(IoExecutor executor, TimestampParser parser, Runnable on
   }
 
   /** Passes the first batch with a record of at least {@code timestamp}, or an empty array. */
-  void findBatch(ReadResult read, long timestamp, Consumer<byte[]> callback) {
+  void findBatch(ReadResult read, long minOffset, long timestamp, Consumer<byte[]> callback) {
     submitTask(
         () -> {
           for (int position = 0; position < read.batches().length; ) {
             byte[] batch = copyBatch(read, position);
-            if (parser.computeMaxTimestamp(batch) >= timestamp) {
+            if (parser.computeMaxTimestamp(batch, minOffset) >= timestamp) {
               return batch;
             }
             position += batch.length;

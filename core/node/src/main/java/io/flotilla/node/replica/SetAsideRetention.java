@@ -111,7 +111,7 @@ public final class SetAsideRetention {
                 topic.topicId(),
                 topology.version(),
                 last == null ? 0 : last.ageMillis() + elapsedMillis);
-        long maxAgeMillis = topic.retention().maxAgeMillis();
+        long maxAgeMillis = topic.getEffectiveRetention().maxAgeMillis();
         expired = maxAgeMillis != Retention.UNLIMITED && last.ageMillis() > maxAgeMillis;
       } else {
         expired =

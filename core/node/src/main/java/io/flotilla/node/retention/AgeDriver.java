@@ -46,9 +46,8 @@ public final class AgeDriver {
   }
 
   /** Both kinds of ages are lower bounds, so the one that expires more applies. */
-  AppendAges getAges(OwnedPartition partition, Retention retention) {
+  AppendAges getAges(OwnedPartition partition, long maxAgeMillis) {
     AppendAges local = getLocalAges(partition);
-    long maxAgeMillis = retention.maxAgeMillis();
     return local.getExpiredEndOffset(maxAgeMillis)
             > partition.getAges().getExpiredEndOffset(maxAgeMillis)
         ? local
@@ -109,7 +108,8 @@ public final class AgeDriver {
 
   private boolean isStepDue(long elapsedMillis) {
     for (Topic topic : context.listTopics()) {
-      if (elapsedMillis >= getStepIntervalMillis(topic.retention()) && hasRecords(topic)) {
+      if (elapsedMillis >= getStepIntervalMillis(topic.getEffectiveRetention())
+          && hasRecords(topic)) {
         return true;
       }
     }

@@ -1,12 +1,9 @@
 package io.flotilla.kafka.admin;
 
-import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -16,7 +13,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** AlterConfigs and IncrementalAlterConfigs. Only the retention limits of a topic can change. */
+/** AlterConfigs and IncrementalAlterConfigs, for topics. */
 public final class AlterConfigsHandler {
   private record Setting(String name, @Nullable String value, byte operation) {}
 
@@ -26,7 +23,7 @@ public final class AlterConfigsHandler {
     this.backend = backend;
   }
 
-  /** AlterConfigs: a limit that the request omits returns to its default, unlimited. */
+  /** AlterConfigs: a setting that the request omits returns to its default. */
   public void handleReplacement(Request request) {
     AlterConfigsRequestData body = request.parseBody(AlterConfigsRequestData::new);
     var response = new AlterConfigsResponseData();
@@ -49,13 +46,13 @@ public final class AlterConfigsHandler {
                           config.value(),
                           config.value() == null ? OpType.DELETE.id() : OpType.SET.id()))
               .toList(),
-          Retention.UNLIMITED,
+          /* replacing= */ true,
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
     batch.submitChanges(body.validateOnly(), /* timeoutMillis= */ 0, response);
   }
 
-  /** IncrementalAlterConfigs: a limit that the request omits stays as it is. */
+  /** IncrementalAlterConfigs: a setting that the request omits stays as it is. */
   public void handleIncrement(Request request) {
     IncrementalAlterConfigsRequestData body =
         request.parseBody(IncrementalAlterConfigsRequestData::new);
@@ -74,7 +71,7 @@ public final class AlterConfigsHandler {
           resource.configs().stream()
               .map(config -> new Setting(config.name(), config.value(), config.configOperation()))
               .toList(),
-          /* omittedLimit= */ null,
+          /* replacing= */ false,
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
     batch.submitChanges(body.validateOnly(), /* timeoutMillis= */ 0, response);
@@ -85,7 +82,7 @@ public final class AlterConfigsHandler {
       byte resourceType,
       String resourceName,
       List<Setting> settings,
-      @Nullable Long omittedLimit,
+      boolean replacing,
       TopicChangeBatch.ResultWriter writer) {
     if (resourceType != ConfigResource.Type.TOPIC.id()) {
       TopicChangeBatch.refuseChange(
@@ -95,39 +92,26 @@ public final class AlterConfigsHandler {
               .formatted(ConfigResource.Type.forId(resourceType)));
       return;
     }
-    Map<String, Long> limits = new HashMap<>();
+    var configs = new TopicConfigs(backend.getView());
     for (Setting setting : settings) {
-      String reason = findRefusalReason(setting);
-      if (reason == null
-          && TopicConfigs.isLimit(setting.name())
-          && limits.put(setting.name(), parseLimit(setting)) != null) {
-        reason = "The topic setting %s is given twice".formatted(setting.name());
-      }
-      if (reason != null) {
-        TopicChangeBatch.refuseChange(writer, Errors.INVALID_CONFIG, reason);
-        return;
+      if (setting.operation() == OpType.SET.id()) {
+        configs.setValue(setting.name(), setting.value());
+      } else if (setting.operation() == OpType.DELETE.id()) {
+        configs.resetValue(setting.name());
+      } else {
+        configs.refuseChange(
+            "The topic setting %s can only be set or deleted: configOperation=%d"
+                .formatted(setting.name(), setting.operation()));
       }
     }
-    var action =
-        new TopicChange.SetRetention(
-            limits.getOrDefault(TopicConfigs.RETENTION_MS, omittedLimit),
-            limits.getOrDefault(TopicConfigs.RETENTION_BYTES, omittedLimit));
-    batch.addChange(new TopicChange(resourceName, null, action), writer);
-  }
-
-  /** Deleting a setting restores its default, which every setting but the limits always has. */
-  private @Nullable String findRefusalReason(Setting setting) {
-    if (setting.operation() == OpType.SET.id()) {
-      return TopicConfigs.findRefusalReason(
-          setting.name(), setting.value(), backend.getView().getReplicationFactor());
+    if (replacing) {
+      configs.resetOtherValues();
     }
-    return setting.operation() == OpType.DELETE.id()
-        ? null
-        : "The topic setting %s can only be set or deleted: configOperation=%d"
-            .formatted(setting.name(), setting.operation());
-  }
-
-  private static long parseLimit(Setting setting) {
-    return TopicConfigs.parseLimit(setting.operation() == OpType.SET.id() ? setting.value() : null);
+    String reason = configs.findRefusalReason();
+    if (reason == null) {
+      batch.addChange(new TopicChange(resourceName, null, configs.createChange()), writer);
+    } else {
+      TopicChangeBatch.refuseChange(writer, Errors.INVALID_CONFIG, reason);
+    }
   }
 }

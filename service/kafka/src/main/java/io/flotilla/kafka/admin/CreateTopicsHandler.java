@@ -10,6 +10,7 @@ import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.api.TopicResolver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,12 +31,21 @@ public final class CreateTopicsHandler implements ApiHandler {
   private static final int SERVER_DEFAULT = -1;
   private static final int DEFAULT_PARTITION_COUNT = 1;
 
-  private record Refusal(Errors error, String message) {}
+  private record Refusal(Errors error, String message) {
+    /** Scripts create a topic unless it exists, so its existence takes precedence over these. */
+    boolean concernsOnlyNewTopic() {
+      return error == Errors.INVALID_CONFIG
+          || error == Errors.INVALID_REPLICATION_FACTOR
+          || error == Errors.INVALID_REPLICA_ASSIGNMENT;
+    }
+  }
 
   private final Backend backend;
+  private final TopicResolver topicResolver;
 
-  public CreateTopicsHandler(Backend backend) {
+  public CreateTopicsHandler(Backend backend, TopicResolver topicResolver) {
     this.backend = backend;
+    this.topicResolver = topicResolver;
   }
 
   @Override
@@ -47,27 +56,57 @@ public final class CreateTopicsHandler implements ApiHandler {
             .collect(
                 Collectors.groupingBy(
                     CreatableTopic::name, LinkedHashMap::new, Collectors.toList()));
-    var response = new CreateTopicsResponseData();
+    Map<String, Refusal> refusals = new LinkedHashMap<>();
     List<TopicService.NewTopic> newTopics = new ArrayList<>();
     topicsByName.forEach(
         (name, entries) -> {
+          var configs = new TopicConfigs(backend.getView());
+          entries
+              .getFirst()
+              .configs()
+              .forEach(config -> configs.setValue(config.name(), config.value()));
           Refusal refusal =
               request.isTopicAllowed(Permission.MANAGE, name)
-                  ? findRefusal(entries, backend.getView().getReplicationFactor())
+                  ? findRefusal(entries, configs, backend.getView().getReplicationFactor())
                   : new Refusal(
                       Errors.TOPIC_AUTHORIZATION_FAILED,
                       "Creating the topic requires the permission 'manage'");
           if (refusal == null) {
             int count = entries.getFirst().numPartitions();
             newTopics.add(
-                new TopicService.NewTopic(
-                    name,
-                    count == SERVER_DEFAULT ? DEFAULT_PARTITION_COUNT : count,
-                    TopicConfigs.parseRetention(entries.getFirst())));
+                configs.createNewTopic(
+                    name, count == SERVER_DEFAULT ? DEFAULT_PARTITION_COUNT : count));
           } else {
-            response.topics().add(createErrorResult(name, refusal.error(), refusal.message()));
+            refusals.put(name, refusal);
           }
         });
+    topicResolver.resolveTopics(
+        request,
+        _ -> refusals.values().stream().noneMatch(Refusal::concernsOnlyNewTopic),
+        lookup -> {
+          var response = new CreateTopicsResponseData();
+          refusals.forEach(
+              (name, refusal) ->
+                  response
+                      .topics()
+                      .add(
+                          refusal.concernsOnlyNewTopic()
+                                  && lookup.confirmed()
+                                  && lookup.findTopic(name) != null
+                              ? createErrorResult(
+                                  name,
+                                  Errors.TOPIC_ALREADY_EXISTS,
+                                  "Topic '%s' already exists".formatted(name))
+                              : createErrorResult(name, refusal.error(), refusal.message())));
+          createTopics(request, body, newTopics, response);
+        });
+  }
+
+  private void createTopics(
+      Request request,
+      CreateTopicsRequestData body,
+      List<TopicService.NewTopic> newTopics,
+      CreateTopicsResponseData response) {
     if (newTopics.isEmpty()) {
       request.sendResponse(response);
       return;
@@ -88,7 +127,7 @@ public final class CreateTopicsHandler implements ApiHandler {
   }
 
   private static @Nullable Refusal findRefusal(
-      List<CreatableTopic> entries, int replicationFactor) {
+      List<CreatableTopic> entries, TopicConfigs configs, int replicationFactor) {
     CreatableTopic topic = entries.getFirst();
     if (entries.size() > 1) {
       return new Refusal(
@@ -117,14 +156,8 @@ public final class CreateTopicsHandler implements ApiHandler {
           "replicationFactor=%d exceeds the %d of this cluster; 'flotilla status' lists the voters of each group"
               .formatted(topic.replicationFactor(), replicationFactor));
     }
-    for (CreatableTopicConfig config : topic.configs()) {
-      String reason =
-          TopicConfigs.findRefusalReason(config.name(), config.value(), replicationFactor);
-      if (reason != null) {
-        return new Refusal(Errors.INVALID_CONFIG, reason);
-      }
-    }
-    return null;
+    String reason = configs.findRefusalReason();
+    return reason == null ? null : new Refusal(Errors.INVALID_CONFIG, reason);
   }
 
   private CreatableTopicResult convertResult(

@@ -1,10 +1,9 @@
 package io.flotilla.kafka.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.flotilla.common.log.ResolvedTopics;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.Backend;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -26,7 +24,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DescribeConfigs. Topics have fixed settings and their retention, and brokers have none. */
+/** DescribeConfigs. Only topics have settings. */
 public final class DescribeConfigsHandler implements ApiHandler {
   private static final byte TOPIC_RESOURCE_TYPE = 2;
   private static final byte TOPIC_CONFIG_SOURCE = 1;
@@ -34,11 +32,12 @@ public final class DescribeConfigsHandler implements ApiHandler {
   private static final int MAX_RESOURCE_COUNT = 100_000;
 
   /** Shared by all results, since encoding does not modify them. */
-  private final List<DescribeConfigsResourceResult> fixedConfigs =
-      new TreeMap<>(TopicConfigs.FIXED_VALUES)
-          .entrySet().stream()
-              .map(config -> describeFixedValue(config.getKey(), config.getValue()))
-              .toList();
+  private final List<DescribeConfigsResourceResult> defaultConfigs =
+      Stream.of(TopicSetting.values())
+          .map(
+              setting ->
+                  describeValue(setting.getKey(), setting.getDefaultValue(), DEFAULT_CONFIG_SOURCE))
+          .toList();
 
   private final Backend backend;
   private final TopicResolver topicResolver;
@@ -102,17 +101,20 @@ public final class DescribeConfigsHandler implements ApiHandler {
           resolved.complete() ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.REQUEST_TIMED_OUT;
       boolean validName = TopicLookup.isValidName(resource.resourceName());
       result.setErrorCode((validName ? error : Errors.INVALID_TOPIC_EXCEPTION).code());
-    } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE) {
-      Retention retention = requireNonNull(topic).retention();
+    } else if (resource.resourceType() == TOPIC_RESOURCE_TYPE && topic != null) {
+      Retention retention = topic.retention();
       int minInSyncReplicas =
           TopicConfigs.getMinInSyncReplicas(backend.getView().getReplicationFactor());
       List<String> keys = resource.configurationKeys();
       result.setConfigs(
           Stream.concat(
-                  fixedConfigs.stream(),
+                  defaultConfigs.stream().map(config -> selectValue(topic, config)),
                   Stream.of(
-                      describeFixedValue(
-                          TopicConfigs.MIN_IN_SYNC_REPLICAS, String.valueOf(minInSyncReplicas)),
+                      describeValue(
+                              TopicConfigs.MIN_IN_SYNC_REPLICAS,
+                              String.valueOf(minInSyncReplicas),
+                              DEFAULT_CONFIG_SOURCE)
+                          .setReadOnly(true),
                       describeLimit(TopicConfigs.RETENTION_BYTES, retention.maxBytes()),
                       describeLimit(TopicConfigs.RETENTION_MS, retention.maxAgeMillis())))
               .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
@@ -121,19 +123,26 @@ public final class DescribeConfigsHandler implements ApiHandler {
     return result;
   }
 
-  private static DescribeConfigsResourceResult describeFixedValue(String name, String value) {
+  private static DescribeConfigsResourceResult selectValue(
+      Topic topic, DescribeConfigsResourceResult defaultConfig) {
+    String value = topic.settings().get(defaultConfig.name());
+    return value == null
+        ? defaultConfig
+        : describeValue(defaultConfig.name(), value, TOPIC_CONFIG_SOURCE);
+  }
+
+  private static DescribeConfigsResourceResult describeValue(
+      String name, String value, byte source) {
     return new DescribeConfigsResourceResult()
         .setName(name)
         .setValue(value)
-        .setReadOnly(true)
-        .setConfigSource(DEFAULT_CONFIG_SOURCE);
+        .setConfigSource(source);
   }
 
   private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
-    return new DescribeConfigsResourceResult()
-        .setName(name)
-        .setValue(String.valueOf(limit))
-        .setConfigSource(
-            limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
+    return describeValue(
+        name,
+        String.valueOf(limit),
+        limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
   }
 }

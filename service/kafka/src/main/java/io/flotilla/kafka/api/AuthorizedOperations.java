@@ -11,10 +11,18 @@ public final class AuthorizedOperations {
   /** The value of a field that the client has not requested. */
   public static final int OMITTED = Integer.MIN_VALUE;
 
-  /** These need no grant, and no other operation on the cluster is supported. */
-  public static final int CLUSTER_OPERATIONS =
+  /** These need no grant. */
+  private static final int COMMON_CLUSTER_OPERATIONS =
       encodeOperations(
           AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
+
+  /** No grant gives these, so a principal has them only on a server without authentication. */
+  private static final int OTHER_CLUSTER_OPERATIONS =
+      encodeOperations(
+          AclOperation.CREATE,
+          AclOperation.ALTER,
+          AclOperation.ALTER_CONFIGS,
+          AclOperation.CLUSTER_ACTION);
 
   private static final Map<Permission, Integer> TOPIC_OPERATIONS =
       Map.of(
@@ -36,6 +44,11 @@ public final class AuthorizedOperations {
           Permission.MANAGE, encodeOperations(AclOperation.DELETE));
 
   private AuthorizedOperations() {}
+
+  public static int getClusterOperations(Request request) {
+    return COMMON_CLUSTER_OPERATIONS
+        | (request.client().authorizer.equals(Authorizer.ALLOW_ALL) ? OTHER_CLUSTER_OPERATIONS : 0);
+  }
 
   public static int getTopicOperations(Request request, String topicName) {
     return selectOperations(request, TOPIC_OPERATIONS, ResourceType.TOPIC, topicName);

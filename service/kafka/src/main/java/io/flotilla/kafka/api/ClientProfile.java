@@ -121,6 +121,13 @@ public final class ClientProfile {
     return software == Software.LIBRDKAFKA;
   }
 
+  /**
+   * The Java client prints the message of FindCoordinator only with a code that it does not expect.
+   */
+  public boolean hidesAuthorizationMessage() {
+    return software == Software.JAVA;
+  }
+
   /** The Java client removes the duplicates from the group lists of several nodes. */
   public boolean mergesGroupListings() {
     return software == Software.JAVA;

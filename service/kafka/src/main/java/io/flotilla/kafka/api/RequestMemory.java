@@ -82,6 +82,7 @@ public final class RequestMemory {
       case BACKUP,
           CREATE_TOPICS,
           DELETE_TOPICS,
+          DELETE_RECORDS,
           CREATE_PARTITIONS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS,

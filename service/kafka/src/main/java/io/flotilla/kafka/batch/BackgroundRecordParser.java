@@ -34,9 +34,9 @@ public record BackgroundRecordParser(
   }
 
   @Override
-  public long computeMaxTimestamp(byte[] batch) throws IOException {
+  public long computeMaxTimestamp(byte[] batch, long minOffset) throws IOException {
     try {
-      return VALIDATORS.get().computeMaxTimestamp(batch);
+      return VALIDATORS.get().computeMaxTimestamp(batch, minOffset);
     } catch (InvalidBatchException e) {
       throw new IOException(e);
     }

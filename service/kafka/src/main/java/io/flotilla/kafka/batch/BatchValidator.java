@@ -9,9 +9,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,11 @@ public final class BatchValidator {
   private final BufferSupplier decompressionBuffers = BufferSupplier.create();
   private @Nullable ZstdDecoder zstdDecoder;
 
+  /** Receives each record after it has been parsed. */
+  private interface RecordVisitor {
+    void visitRecord(int offsetDelta, boolean hasKey, long timestamp) throws InvalidBatchException;
+  }
+
   /** The highest timestamp of the records that were parsed last. */
   private long maxTimestamp;
 
@@ -44,9 +49,15 @@ public final class BatchValidator {
    * @return the number of bytes decompressed, or 0 if the batch is not compressed
    */
   public long validateBatch(byte[] batch, long maxDecompressedBytes) throws InvalidBatchException {
-    checkEnvelope(batch);
+    return validateBatch(batch, maxDecompressedBytes, BatchRules.DEFAULT);
+  }
+
+  /** Also throws if {@code batch} violates {@code rules}. */
+  public long validateBatch(byte[] batch, long maxDecompressedBytes, BatchRules rules)
+      throws InvalidBatchException {
+    checkEnvelope(batch, rules.maxBatchBytes());
     checkHeader(batch);
-    long decompressedBytes = parseRecords(batch, maxDecompressedBytes, null, _ -> {});
+    long decompressedBytes = parseRecords(batch, maxDecompressedBytes, null, rules::checkRecord);
     if (RecordBatches.getMaxTimestamp(batch, 0) != maxTimestamp) {
       RecordBatches.setMaxTimestamp(batch, maxTimestamp);
     }
@@ -80,17 +91,28 @@ public final class BatchValidator {
     }
   }
 
-  /** Returns the highest timestamp of the records of a stored batch. */
-  public long computeMaxTimestamp(byte[] batch) throws InvalidBatchException {
-    long _ = parseRecords(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE, null, _ -> {});
-    return maxTimestamp;
+  /** Returns the highest timestamp of a stored batch's records from {@code minOffset} on. */
+  public long computeMaxTimestamp(byte[] batch, long minOffset) throws InvalidBatchException {
+    long baseOffset = RecordBatches.getBaseOffset(batch, 0);
+    var result = new AtomicLong(Long.MIN_VALUE);
+    long _ =
+        parseRecords(
+            batch,
+            /* maxDecompressedBytes= */ Integer.MAX_VALUE,
+            null,
+            (offsetDelta, _, timestamp) -> {
+              if (baseOffset + offsetDelta >= minOffset) {
+                result.accumulateAndGet(timestamp, Math::max);
+              }
+            });
+    return result.get();
   }
 
   /** Returns a digest of the keys, values and headers of a valid batch, without its timestamps. */
   public byte[] digestRecords(byte[] batch, long maxDecompressedBytes)
       throws InvalidBatchException {
     MessageDigest digest = createDigest();
-    long _ = parseRecords(batch, maxDecompressedBytes, digest, _ -> {});
+    long _ = parseRecords(batch, maxDecompressedBytes, digest, (_, _, _) -> {});
     return digest.digest();
   }
 
@@ -129,7 +151,8 @@ public final class BatchValidator {
             batch,
             maxDecompressedBytes,
             digest,
-            timestamp -> consumer.accept(digest.digest(buffer.putLong(0, timestamp).array())));
+            (_, _, timestamp) ->
+                consumer.accept(digest.digest(buffer.putLong(0, timestamp).array())));
   }
 
   private static MessageDigest createDigest() {
@@ -145,18 +168,17 @@ public final class BatchValidator {
       byte[] batch,
       long maxDecompressedBytes,
       @Nullable MessageDigest digest,
-      LongConsumer timestampConsumer)
+      RecordVisitor visitor)
       throws InvalidBatchException {
     try {
       if (Codecs.getCodec(batch, 0) == Codecs.NONE) {
-        checkRecords(
-            new RecordCursor(batch, RecordBatches.HEADER_BYTES), batch, digest, timestampConsumer);
+        checkRecords(new RecordCursor(batch, RecordBatches.HEADER_BYTES), batch, digest, visitor);
         return 0;
       }
       try (InputStream stream =
           Codecs.openRecordStream(batch, decompressionBuffers, this::getZstdDecoder)) {
         var cursor = new RecordCursor(stream, window, maxDecompressedBytes);
-        checkRecords(cursor, batch, digest, timestampConsumer);
+        checkRecords(cursor, batch, digest, visitor);
         return cursor.getPosition();
       }
     } catch (IOException | RuntimeException e) {
@@ -178,12 +200,11 @@ public final class BatchValidator {
     return zstdDecoder;
   }
 
-  private static void checkEnvelope(byte[] batch) throws InvalidBatchException {
-    if (batch.length > RecordBatches.MAX_BATCH_BYTES) {
+  private static void checkEnvelope(byte[] batch, int maxBatchBytes) throws InvalidBatchException {
+    if (batch.length > maxBatchBytes) {
       throw new InvalidBatchException(
           Errors.MESSAGE_TOO_LARGE,
-          "batchBytes=%d exceeds maxBatchBytes=%d"
-              .formatted(batch.length, RecordBatches.MAX_BATCH_BYTES));
+          "batchBytes=%d exceeds maxBatchBytes=%d".formatted(batch.length, maxBatchBytes));
     }
     if (batch.length > MAGIC_POSITION && batch[MAGIC_POSITION] != MAGIC) {
       throw new InvalidBatchException(
@@ -234,10 +255,7 @@ public final class BatchValidator {
   }
 
   private void checkRecords(
-      RecordCursor cursor,
-      byte[] batch,
-      @Nullable MessageDigest digest,
-      LongConsumer timestampConsumer)
+      RecordCursor cursor, byte[] batch, @Nullable MessageDigest digest, RecordVisitor visitor)
       throws IOException, InvalidBatchException {
     int recordCount = RecordBatches.getRecordCount(batch, 0);
     long baseTimestamp = RecordBatches.getBaseTimestamp(batch, 0);
@@ -248,9 +266,7 @@ public final class BatchValidator {
         throw new InvalidBatchException(
             "The batch has %d records but recordCount=%d".formatted(recordIndex, recordCount));
       }
-      long timestampDelta = checkRecord(cursor, recordIndex);
-      maxTimestamp = Math.max(maxTimestamp, baseTimestamp + timestampDelta);
-      timestampConsumer.accept(baseTimestamp + timestampDelta);
+      checkRecord(cursor, recordIndex, baseTimestamp, visitor);
     }
     if (!cursor.isAtEnd()) {
       throw new InvalidBatchException(
@@ -258,19 +274,20 @@ public final class BatchValidator {
     }
   }
 
-  /** Returns the record's timestamp delta. */
-  private static long checkRecord(RecordCursor cursor, int recordIndex)
+  private void checkRecord(
+      RecordCursor cursor, int recordIndex, long baseTimestamp, RecordVisitor visitor)
       throws IOException, InvalidBatchException {
     int declaredBytes = cursor.readVarint();
     long startPosition = cursor.getPosition();
     cursor.skipBytes(1); // Attributes.
-    long timestampDelta = cursor.readVarlong();
+    long timestamp = baseTimestamp + cursor.readVarlong();
     int offsetDelta = cursor.readVarint();
     if (offsetDelta != recordIndex) {
       throw new InvalidBatchException(
           "offsetDelta=%d differs from recordIndex=%d".formatted(offsetDelta, recordIndex));
     }
-    cursor.skipBytes(cursor.readLength("keyLength", -1));
+    int keyLength = cursor.readLength("keyLength", -1);
+    cursor.skipBytes(keyLength);
     cursor.skipBytes(cursor.readLength("valueLength", -1));
     int headerCount = cursor.readLength("headerCount", 0);
     for (int i = 0; i < headerCount; i++) {
@@ -283,6 +300,7 @@ public final class BatchValidator {
           "Wrong record length: recordIndex=%d declaredBytes=%d actualBytes=%d"
               .formatted(recordIndex, declaredBytes, actualBytes));
     }
-    return timestampDelta;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    visitor.visitRecord(offsetDelta, keyLength >= 0, timestamp);
   }
 }

@@ -13,21 +13,24 @@ public final class TimestampSearch {
   private TimestampSearch() {}
 
   /**
-   * Returns the first record whose timestamp is at least {@code timestamp}. If the producer's
-   * header overstates the highest timestamp and no record qualifies, the batch's first record
-   * stands in, so that a reader skips nothing.
+   * Returns the first record from {@code minOffset} on whose timestamp is at least {@code
+   * timestamp}. If the producer's header overstates the highest timestamp and no record qualifies,
+   * the batch's first record stands in, so that a reader skips nothing.
    */
-  public static Match findRecord(byte[] bytes, long timestamp) {
+  public static Match findRecord(byte[] bytes, long minOffset, long timestamp) {
     MutableRecordBatch batch =
         MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).batches().iterator().next();
     try (var records = batch.skipKeyValueIterator(BufferSupplier.NO_CACHING)) {
       while (records.hasNext()) {
         var candidate = records.next();
-        if (candidate.timestamp() >= timestamp) {
+        if (candidate.timestamp() >= timestamp && candidate.offset() >= minOffset) {
           return new Match(candidate.offset(), candidate.timestamp(), batch.partitionLeaderEpoch());
         }
       }
     }
-    return new Match(batch.baseOffset(), batch.maxTimestamp(), batch.partitionLeaderEpoch());
+    return new Match(
+        Math.max(minOffset, batch.baseOffset()),
+        batch.maxTimestamp(),
+        batch.partitionLeaderEpoch());
   }
 }

@@ -5,6 +5,7 @@ import io.flotilla.kafka.admin.AlterConfigsHandler;
 import io.flotilla.kafka.admin.BackupHandler;
 import io.flotilla.kafka.admin.CreatePartitionsHandler;
 import io.flotilla.kafka.admin.CreateTopicsHandler;
+import io.flotilla.kafka.admin.DeleteRecordsHandler;
 import io.flotilla.kafka.admin.DeleteTopicsHandler;
 import io.flotilla.kafka.admin.DescribeConfigsHandler;
 import io.flotilla.kafka.admin.DescribeLogDirsHandler;
@@ -140,7 +141,8 @@ public final class ApiHandlers {
       case ALTER_CONFIGS -> new AlterConfigsHandler(backend)::handleReplacement;
       case INCREMENTAL_ALTER_CONFIGS -> new AlterConfigsHandler(backend)::handleIncrement;
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsHandler(backend);
-      case CREATE_TOPICS -> new CreateTopicsHandler(backend);
+      case CREATE_TOPICS -> new CreateTopicsHandler(backend, topicResolver);
+      case DELETE_RECORDS -> new DeleteRecordsHandler(backend, topicResolver);
       case INIT_PRODUCER_ID -> new InitProducerIdHandler(backend);
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend, topicResolver);
       case DESCRIBE_CLIENT_QUOTAS -> new QuotaHandlers(backend)::describeQuotas;

@@ -114,19 +114,22 @@ public final class ListOffsetsHandler implements ApiHandler {
             setOffset(result, offsets.startOffset(), route.leaderEpoch(), version);
           } else {
             timestampQueries.add(
-                createTimestampQuery(route.partitionId(), partition, version, result));
+                createTimestampQuery(
+                    route.partitionId(), offsets.startOffset(), partition, version, result));
           }
         });
   }
 
   private static TimestampLookup.Query createTimestampQuery(
       int partitionId,
+      long startOffset,
       ListOffsetsPartition partition,
       short version,
       ListOffsetsPartitionResponse result) {
     return new TimestampLookup.Query(
         partitionId,
         partition.currentLeaderEpoch(),
+        startOffset,
         partition.timestamp(),
         (error, match) -> {
           result.setErrorCode(

@@ -35,7 +35,12 @@ public final class TimestampLookup {
   }
 
   /** {@code timestamp} is at least 0, or {@link LogService#MAX_TIMESTAMP}. */
-  record Query(int partitionId, int currentLeaderEpoch, long timestamp, ResultConsumer consumer) {}
+  record Query(
+      int partitionId,
+      int currentLeaderEpoch,
+      long startOffset,
+      long timestamp,
+      ResultConsumer consumer) {}
 
   private record Outcome(
       LogError error, CompletableFuture<Optional<TimestampSearch.Match>> search) {}
@@ -124,7 +129,7 @@ public final class TimestampLookup {
                     leaderEpoch,
                     query.timestamp(),
                     parser,
-                    found -> startSearch(found, query.timestamp(), callback)),
+                    found -> startSearch(found, query, callback)),
         outcome -> {
           // A failed search throws in join(), which closes the connection and is logged.
           query.consumer().acceptResult(outcome.error(), outcome.search().join().orElse(null));
@@ -133,16 +138,18 @@ public final class TimestampLookup {
   }
 
   /** Called on the node thread, which also runs {@code callback}. */
-  private void startSearch(
-      LogService.FoundBatch found, long timestamp, Consumer<Outcome> callback) {
+  private void startSearch(LogService.FoundBatch found, Query query, Consumer<Outcome> callback) {
     CompletableFuture<Optional<TimestampSearch.Match>> search =
         CompletableFuture.completedFuture(found.batch())
-            .thenApplyAsync(batch -> searchBatch(batch, timestamp), searchExecutor);
+            .thenApplyAsync(
+                batch -> searchBatch(batch, query.startOffset(), query.timestamp()),
+                searchExecutor);
     var outcome = new Outcome(found.error(), search);
     var _ = search.whenCompleteAsync((_, _) -> callback.accept(outcome), backend.nodeThread());
   }
 
-  private Optional<TimestampSearch.Match> searchBatch(byte[] batch, long timestamp) {
+  private Optional<TimestampSearch.Match> searchBatch(
+      byte[] batch, long startOffset, long timestamp) {
     if (batch.length == 0) {
       return Optional.empty();
     }
@@ -150,8 +157,9 @@ public final class TimestampLookup {
       return Optional.of(
           TimestampSearch.findRecord(
               batch,
+              startOffset,
               timestamp == LogService.MAX_TIMESTAMP
-                  ? parser.computeMaxTimestamp(batch)
+                  ? parser.computeMaxTimestamp(batch, startOffset)
                   : timestamp));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -84,7 +84,11 @@ public final class FindCoordinatorHandler implements ApiHandler {
 
   private Coordinator findCoordinator(Request request, byte keyType, String groupId) {
     if (keyType == TRANSACTION_KEY_TYPE) {
-      return createRefusal(Transactions.ERROR, Transactions.MESSAGE);
+      return createRefusal(
+          request.client().profile.hidesAuthorizationMessage()
+              ? Errors.UNSUPPORTED_VERSION
+              : Transactions.ERROR,
+          Transactions.MESSAGE);
     }
     if (keyType != GROUP_KEY_TYPE) {
       return createRefusal(

@@ -38,7 +38,7 @@ public final class DescribeClusterHandler implements ApiHandler {
       return;
     }
     if (body.includeClusterAuthorizedOperations()) {
-      response.setClusterAuthorizedOperations(AuthorizedOperations.CLUSTER_OPERATIONS);
+      response.setClusterAuthorizedOperations(AuthorizedOperations.getClusterOperations(request));
     }
     ClusterView view = backend.getView();
     response

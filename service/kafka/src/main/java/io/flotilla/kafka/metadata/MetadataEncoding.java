@@ -106,7 +106,7 @@ final class MetadataEncoding {
           if (version >= 8 && version <= 10) {
             output.writeInt(
                 includeClusterOperations
-                    ? AuthorizedOperations.CLUSTER_OPERATIONS
+                    ? AuthorizedOperations.getClusterOperations(request)
                     : AuthorizedOperations.OMITTED);
           }
           if (version >= 13) {

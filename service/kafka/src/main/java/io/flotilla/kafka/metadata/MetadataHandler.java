@@ -29,7 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Metadata. Known topics are answered on the event loop, and no topic is created.
+ * Metadata. Known topics are answered on the event loop.
  *
  * <p>A partition count also claims that no higher partition exists, and producers fail or drop the
  * records for one. So a node that has had no contact with the cluster first asks the catalog. An
@@ -42,12 +42,14 @@ public final class MetadataHandler implements ApiHandler {
 
   private final Backend backend;
   private final TopicResolver topicResolver;
+  private final TopicAutoCreator autoCreator;
   private final Map<Variant, MetadataEncoding> encodingsByVariant = new HashMap<>();
   private @Nullable ClusterView encodedView;
 
   public MetadataHandler(Backend backend, TopicResolver topicResolver) {
     this.backend = backend;
     this.topicResolver = topicResolver;
+    autoCreator = new TopicAutoCreator(backend);
   }
 
   @Override
@@ -121,13 +123,33 @@ public final class MetadataHandler implements ApiHandler {
                   && topics.stream()
                       .allMatch(topic -> findTopic(lookup, topic) != null || hasInvalidName(topic)),
           lookup ->
-              reserveResponse(
+              autoCreator.createTopics(
                   request,
-                  lookup,
-                  topics.stream().flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
-                  (current, encoding) ->
-                      sendRequestedTopics(request, body, current, encoding, recent)));
+                  listCreatableNames(body, lookup),
+                  pendingNames ->
+                      reserveResponse(
+                          request,
+                          lookup,
+                          topics.stream()
+                              .flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
+                          (current, encoding) ->
+                              sendRequestedTopics(
+                                  request, body, current, encoding, recent, pendingNames))));
     }
+  }
+
+  private static List<String> listCreatableNames(MetadataRequestData body, TopicLookup lookup) {
+    if (!body.allowAutoTopicCreation() || !lookup.confirmed()) {
+      return List.of();
+    }
+    return body.topics().stream()
+        .filter(
+            topic ->
+                !isRequestedById(topic)
+                    && !hasInvalidName(topic)
+                    && findTopic(lookup, topic) == null)
+        .map(MetadataRequestTopic::name)
+        .toList();
   }
 
   /** Waits before the topics are encoded, and holds no view meanwhile. */
@@ -199,7 +221,8 @@ public final class MetadataHandler implements ApiHandler {
       MetadataRequestData body,
       TopicLookup lookup,
       MetadataEncoding encoding,
-      boolean recent) {
+      boolean recent,
+      Set<String> pendingNames) {
     boolean flexible = Api.METADATA.isFlexible(request.version());
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
@@ -216,6 +239,12 @@ public final class MetadataHandler implements ApiHandler {
             encoding.encodeMissingTopic(
                 Errors.TOPIC_AUTHORIZATION_FAILED,
                 requested.name(),
+                TopicLookup.convertTopicId(requested.topicId())));
+      } else if (topic == null && name != null && pendingNames.contains(name)) {
+        encodedTopics.add(
+            encoding.encodeMissingTopic(
+                Errors.LEADER_NOT_AVAILABLE,
+                name,
                 TopicLookup.convertTopicId(requested.topicId())));
       } else if (topic == null) {
         encodedTopics.add(encodeMissingTopic(encoding, requested, lookup));

@@ -7,6 +7,7 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
 import io.flotilla.kafka.api.ErrorMapping;
 import io.flotilla.kafka.api.TopicLookup;
+import io.flotilla.kafka.batch.BatchRules;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
@@ -24,6 +25,7 @@ final class PartitionAppend implements LogService.AppendCallback {
   final int partitionIndex;
   int partitionId = TopicLookup.NO_PARTITION;
   byte[] batch;
+  BatchRules rules = BatchRules.DEFAULT;
   long producerId = RecordBatches.NO_PRODUCER_ID;
   short producerEpoch;
   int baseSequence;

@@ -14,6 +14,7 @@ import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.api.Transactions;
+import io.flotilla.kafka.batch.BatchRules;
 import io.flotilla.kafka.network.Connection;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -125,8 +126,9 @@ public final class ProduceHandler implements ApiHandler {
       if (OffsetsTopic.NAME.equals(append.topicName)) {
         append.refuse(Errors.INVALID_TOPIC_EXCEPTION, OffsetsTopic.READ_ONLY_MESSAGE);
       }
-      append.partitionId =
-          TopicLookup.findPartitionId(topics.get(append.topicName), append.partitionIndex);
+      Topic topic = topics.get(append.topicName);
+      append.rules = BatchRules.create(topic);
+      append.partitionId = TopicLookup.findPartitionId(topic, append.partitionIndex);
       resolved &= append.partitionId != TopicLookup.NO_PARTITION;
     }
     return resolved;

@@ -101,7 +101,8 @@ public final class ProduceValidator {
       ProduceOperation operation,
       long maxDecompressedBytes)
       throws InvalidBatchException {
-    long decompressedBytes = validator.validateBatch(append.batch, maxDecompressedBytes);
+    long decompressedBytes =
+        validator.validateBatch(append.batch, maxDecompressedBytes, append.rules);
     if (operation.version < FIRST_VERSION_WITH_ZSTD && Codecs.containsZstd(append.batch)) {
       append.refuse(Errors.UNSUPPORTED_COMPRESSION_TYPE, null);
     }

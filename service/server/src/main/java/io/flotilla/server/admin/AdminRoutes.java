@@ -60,10 +60,12 @@ final class AdminRoutes {
               .withRandomRequestId()
               .withDefault("partition_count", 1)
               .withDefault("retention_ms", Retention.UNLIMITED)
-              .withDefault("retention_bytes", Retention.UNLIMITED),
+              .withDefault("retention_bytes", Retention.UNLIMITED)
+              .withDefault("settings", Map.of()),
           createCommand("/v1/topics/alter", AdminRequest.AlterTopic.class)
               .withDefault("retention_ms", null)
-              .withDefault("retention_bytes", null),
+              .withDefault("retention_bytes", null)
+              .withDefault("settings", Map.of()),
           createCommand("/v1/topics/extend", AdminRequest.ExtendTopic.class),
           createCommand("/v1/topics/delete", AdminRequest.DeleteTopic.class)
               .withDefault("topic_id", null),

@@ -17,7 +17,7 @@ final class OpaqueRecordParser implements RecordParser {
   }
 
   @Override
-  public long computeMaxTimestamp(byte[] batch) {
+  public long computeMaxTimestamp(byte[] batch, long minOffset) {
     return RecordBatches.getMaxTimestamp(batch, 0);
   }
 }

@@ -127,7 +127,7 @@ final class ForwardedReadScenarioTest extends ScenarioBase {
               other.getPartitionId(),
               LogService.ANY_LEADER_EPOCH,
               /* timestamp= */ 0,
-              _ -> -1,
+              (_, _) -> -1,
               found::complete);
         });
 

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -170,6 +171,12 @@ final class ScenarioCluster {
   void setRetentionBytes(String topicName, long maxBytes) {
     executeAdminRequest(
         new AdminRequest.AlterTopic(topicName, null, maxBytes),
+        AdminResponse.TopicDescription.class);
+  }
+
+  void setTopicSettings(String topicName, Map<String, String> settings) {
+    executeAdminRequest(
+        new AdminRequest.AlterTopic(topicName, null, null, settings),
         AdminResponse.TopicDescription.class);
   }
 

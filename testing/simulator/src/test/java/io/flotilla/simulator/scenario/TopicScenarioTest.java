@@ -228,7 +228,7 @@ final class TopicScenarioTest extends ScenarioBase {
             target.getPartitionId(),
             LogService.ANY_LEADER_EPOCH,
             timestamp < 0 ? timestamp : SimulatedProcess.INITIAL_WALL_CLOCK_MILLIS + timestamp,
-            _ -> {
+            (_, _) -> {
               throw new AssertionError("A partition of format version 2 needs no scan");
             },
             result::complete);

@@ -100,7 +100,7 @@ class UnvalidatedTimestampTest {
     createCluster(1);
     appendBatches(5, _ -> -1);
     LogService.TimestampParser failingParser =
-        _ -> {
+        (_, _) -> {
           throw new IOException("The codec is not available");
         };
 
@@ -166,7 +166,7 @@ class UnvalidatedTimestampTest {
     return cluster.waitForResult(result);
   }
 
-  private long parseBatch(byte[] batch) {
+  private long parseBatch(byte[] batch, long minOffset) {
     parsedBatchCount++;
     return RecordBatches.getBaseTimestamp(batch, 0);
   }

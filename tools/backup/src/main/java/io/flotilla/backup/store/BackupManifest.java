@@ -35,7 +35,11 @@ public record BackupManifest(
 
   /** {@code partitions} are ordered by index. */
   public record SavedTopic(
-      String name, UUID topicId, Retention retention, List<SavedPartition> partitions) {}
+      String name,
+      UUID topicId,
+      Retention retention,
+      List<SavedPartition> partitions,
+      Map<String, String> settings) {}
 
   /** {@code endOffset} exceeds that of {@code tail} if the log is empty or ends with a gap. */
   public record SavedPartition(LogTail tail, long endOffset) {}

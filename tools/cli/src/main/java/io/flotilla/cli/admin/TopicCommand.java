@@ -9,10 +9,13 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
 import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.TopicSetting;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +34,7 @@ public final class TopicCommand {
               description = "Partitions of each topic (default: 1).")
           int partitionCount,
       @Mixin RetentionOptions retention,
+      @Mixin TopicSettingOptions settingOptions,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
       throws InterruptedException {
@@ -41,24 +45,33 @@ public final class TopicCommand {
             names,
             partitionCount,
             Objects.requireNonNullElse(retention.maxAgeMillis, Retention.UNLIMITED),
-            Objects.requireNonNullElse(retention.maxBytes, Retention.UNLIMITED));
+            Objects.requireNonNullElse(retention.maxBytes, Retention.UNLIMITED),
+            settingOptions.collectSettings());
     printTopics(admin.createConnection().execute(request, TopicList.class), output);
   }
 
   @Command(
       name = "alter",
-      description = "Change a topic's retention. A limit that is not given stays as it is.")
+      description = "Change a topic's retention or settings. What is not given stays as it is.")
   void alterTopic(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin RetentionOptions retention,
+      @Mixin TopicSettingOptions settingOptions,
       @Mixin ConfirmationOptions confirmation,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
       throws IOException, InterruptedException {
-    if (retention.maxAgeMillis == null && retention.maxBytes == null) {
-      throw CommandException.createUsageError("give --retention, --retention-bytes or both");
+    Map<String, String> settings = settingOptions.collectSettings();
+    if (retention.maxAgeMillis == null && retention.maxBytes == null && settings.isEmpty()) {
+      throw CommandException.createUsageError(
+          "give --retention, --retention-bytes, --cleanup-policy or --setting");
     }
-    if (retention.hasLimit()) {
+    String cleanupPolicy = settings.get(TopicSetting.CLEANUP_POLICY.getKey());
+    if (cleanupPolicy != null) {
+      confirmation.requireExplicitConfirmation(
+          "The records of topic '%s' that the cleanup policy %s and the limits do not keep will be deleted."
+              .formatted(name, cleanupPolicy));
+    } else if (retention.hasLimit()) {
       confirmation.requireExplicitConfirmation(
           "The records of topic '%s' beyond these limits will be deleted.".formatted(name));
     }
@@ -66,7 +79,8 @@ public final class TopicCommand {
         admin
             .createConnection()
             .execute(
-                new AdminRequest.AlterTopic(name, retention.maxAgeMillis, retention.maxBytes),
+                new AdminRequest.AlterTopic(
+                    name, retention.maxAgeMillis, retention.maxBytes, settings),
                 TopicDescription.class);
     output.printResult(topic, formatRetention(topic));
   }
@@ -142,11 +156,16 @@ public final class TopicCommand {
   }
 
   private static String formatRetention(TopicDescription topic) {
-    return "Topic %s: retention %s, retention-bytes %s"
+    // A node of release 0.3 sends no settings.
+    Map<String, String> settings = Objects.requireNonNullElse(topic.settings(), Map.of());
+    return "Topic %s: retention %s, retention-bytes %s%s"
         .formatted(
             topic.name(),
             RetentionOptions.AGE.formatLimit(topic.retentionMs()),
-            RetentionOptions.SIZE.formatLimit(topic.retentionBytes()));
+            RetentionOptions.SIZE.formatLimit(topic.retentionBytes()),
+            settings.entrySet().stream()
+                .map(setting -> ", " + setting)
+                .collect(Collectors.joining()));
   }
 
   private static void printTopics(TopicList topics, OutputOptions output) {

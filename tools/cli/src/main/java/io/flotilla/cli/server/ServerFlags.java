@@ -4,6 +4,7 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.security.TlsFiles;
 import io.flotilla.server.ServerOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +99,11 @@ final class ServerFlags {
       throw CommandException.createUsageError(
           "%s is required, on the command line or in the file of --config"
               .formatted(nodeId == null ? "--node-id" : "--data-directory"));
+    }
+    if (dataDirectory.toString().contains(",") && !Files.isDirectory(dataDirectory)) {
+      throw CommandException.createUsageError(
+          "--data-directory takes one directory, but is the list '%s'; run one node per disk, with a common --host. If this is one name, create that directory first"
+              .formatted(dataDirectory));
     }
     try {
       return ServerOptions.createBuilder(nodeId, dataDirectory)

@@ -42,6 +42,12 @@ class ServerFlagsTest {
   }
 
   @Test
+  void rejectsListOfDataDirectories() {
+    assertThatThrownBy(() -> parseOptions("node-id=1\ndata-directory=d1,d2"))
+        .hasMessageContaining("takes one directory");
+  }
+
+  @Test
   void rejectsUnknownKeyByName() {
     assertThatThrownBy(() -> parseOptions("node-id=1\nkafka_port=1"))
         .hasMessageContaining("unknown key 'kafka_port'");
