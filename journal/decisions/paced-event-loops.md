@@ -10,6 +10,7 @@ Nothing in `core/` knows of it, so no result depends on the clock.
 - **When.** At 2,000 Produce requests per second or more, if most come from connections that have sent none for 5 ms. A client that waits for each response sends sooner, and pacing
   would lower its throughput. The decision covers the last 50 ms and expires after 100 ms.
 - **Interval.** The fsync latency plus 0.5 ms, at most 2 ms. An unpaced request waits half an fsync for the running one, so the added wait is about 0.25 ms on any disk below 1.5 ms.
+- **Tail readers.** A Fetch that follows a response with all available records waits for a tail tick, at least 3 ms after the last one. A reader that is behind, or that permits a wait of under 10 ms, is not deferred.
 - **Several loops** release together. Otherwise the first loop's burst starts an fsync, and the second waits for two.
 
 The first barrier awaited every loop that had finished the previous tick. Two saturated loops can finish alternate ticks forever, so a release is now deferred by one tick at most.

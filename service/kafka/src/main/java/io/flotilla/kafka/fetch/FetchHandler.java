@@ -35,6 +35,9 @@ public final class FetchHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_WAIT_MILLIS = 30_000;
 
+  /** A client that permits less of a wait is never deferred as a tail reader. */
+  private static final int MIN_DEFERRABLE_WAIT_MILLIS = 10;
+
   /** The longest pause of a connection whose poll found no records and could not wait. */
   private static final int MAX_PAUSE_MILLIS = 250;
 
@@ -103,7 +106,7 @@ public final class FetchHandler implements ApiHandler {
     if (fetch.sessionEpoch() == NEW_SESSION_EPOCH && response.isEmpty() && !session.isEmpty()) {
       var _ = session.tryRetain();
     }
-    pollSession(request, fetch, session, response);
+    schedulePoll(request, fetch, session, response);
   }
 
   private void handleIncrementalFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
@@ -127,7 +130,7 @@ public final class FetchHandler implements ApiHandler {
     var response = new FetchResponseBuilder(request.version());
     setPositions(request, fetch, lookup, session, response);
     if (response.isEmpty() && session.tryRetain()) {
-      pollSession(request, fetch, session, response);
+      schedulePoll(request, fetch, session, response);
     } else {
       sendSessionError(request, Errors.FETCH_SESSION_ID_NOT_FOUND);
     }
@@ -202,6 +205,22 @@ public final class FetchHandler implements ApiHandler {
     return request.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
   }
 
+  /** A tail reader would otherwise send a request, with a ReadIndex round, for every commit. */
+  private void schedulePoll(
+      Request request,
+      FetchRequestData fetch,
+      FetchSession session,
+      FetchResponseBuilder response) {
+    if (state.caughtUp && response.isEmpty() && fetch.maxWaitMs() >= MIN_DEFERRABLE_WAIT_MILLIS) {
+      request
+          .getConnection()
+          .scheduleTailPoll(
+              () -> request.runIfOpen(() -> pollSession(request, fetch, session, response)));
+    } else {
+      pollSession(request, fetch, session, response);
+    }
+  }
+
   private void pollSession(
       Request request,
       FetchRequestData fetch,
@@ -237,6 +256,7 @@ public final class FetchHandler implements ApiHandler {
             request.runIfOpen(
                 () -> {
                   state.readingTail = !budgeted;
+                  state.caughtUp = FetchState.isCaughtUp(results, maxBytes);
                   sendResults(request, session, response, results);
                   if (pauseMillis > 0 && response.getBatchBytes() == 0) {
                     pauseConnection(connection, pauseMillis);

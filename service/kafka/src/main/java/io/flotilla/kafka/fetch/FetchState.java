@@ -1,5 +1,9 @@
 package io.flotilla.kafka.fetch;
 
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogReader.PartitionData;
+import io.flotilla.common.log.RecordBatches;
+import java.util.List;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.MemoryBudget;
 import java.util.function.Supplier;
@@ -25,6 +29,9 @@ public final class FetchState {
 
   /** Whether the latest poll has read so little that its result needed no response budget. */
   boolean readingTail;
+
+  /** Whether the latest response has left no records unread, so that the next poll is not urgent. */
+  boolean caughtUp;
 
   private final Supplier<MemoryBudget> responseBudgets;
   private final int maxFetchBytes;
@@ -70,6 +77,32 @@ public final class FetchState {
         Math.clamp(desiredBytes - MIN_ALLOWANCE_BYTES, 0L, responseBudget.getAvailableBytes() / 2);
     responseBudget.charge(reservedBytes);
     return (int) Math.min(desiredBytes, MIN_ALLOWANCE_BYTES + reservedBytes);
+  }
+
+  /**
+   * Returns whether {@code results} reach the end of their partitions. One that fills half of its
+   * limit does not count, because further partitions can have been left out.
+   */
+  static boolean isCaughtUp(List<PartitionData> results, int maxBytes) {
+    long sizeBytes = 0;
+    for (PartitionData result : results) {
+      byte[] batches = result.batches();
+      sizeBytes += batches.length;
+      if (result.error() != LogError.NONE
+          || sizeBytes >= Math.min(maxBytes, MIN_ALLOWANCE_BYTES) / 2
+          || (batches.length > 0 && getEndOffset(batches) < result.endOffset())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long getEndOffset(byte[] batches) {
+    int position = 0;
+    while (position + RecordBatches.getSizeBytes(batches, position) < batches.length) {
+      position += RecordBatches.getSizeBytes(batches, position);
+    }
+    return RecordBatches.getEndOffset(batches, position);
   }
 
   void finishPoll(long returnedBytes) {

@@ -62,6 +62,12 @@ public final class BurstPacer {
         : new BurstQueue(handler::scheduleHandOver, bursts::add);
   }
 
+  /** Returns the executor for the polls of tail readers, which is confined to {@code eventLoop}. */
+  Executor createTailPollExecutor(Executor eventLoop) {
+    PacedIoHandler handler = handlersByLoop.get(eventLoop);
+    return handler == null ? Runnable::run : handler::scheduleTailPoll;
+  }
+
   void releaseBursts() {
     if (!bursts.isEmpty()) {
       BurstQueue.submitUnlessStopped(nodeThread, releaseTask);

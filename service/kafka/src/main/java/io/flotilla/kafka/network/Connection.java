@@ -209,6 +209,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     group.toNodeThread.execute(quotas.isLimitingTime() ? () -> quotas.runMeasured(task) : task);
   }
 
+  /** Runs {@code poll} now or, on a paced node, soon and together with those of other readers. */
+  public void scheduleTailPoll(Runnable poll) {
+    group.tailPolls.execute(poll);
+  }
+
   /** Called on the node thread. Runs {@code task} on the event loop; it must not throw. */
   public void submitFromNodeThread(Runnable task) {
     group.fromNodeThread.execute(task);

@@ -46,6 +46,7 @@ public final class ConnectionGroup {
   final Executor nodeThread;
   final StallDetector stalls;
   final BurstPacer.Policy pacingPolicy;
+  final Executor tailPolls;
   final BurstQueue toNodeThread;
   final BurstQueue fromNodeThread;
   final ClientAccounts accounts;
@@ -83,6 +84,7 @@ public final class ConnectionGroup {
     this.nodeThread = nodeThread;
     stalls = StallDetector.start(eventLoop);
     pacingPolicy = pacer.policy;
+    tailPolls = pacer.createTailPollExecutor(eventLoop);
     toNodeThread = pacer.createQueue(eventLoop);
     fromNodeThread = new BurstQueue(nodeThread, eventLoop);
     accounts = new ClientAccounts(this, quotaTable);

@@ -4,6 +4,8 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class PacedIoHandler implements IoHandler {
   private final int loopIndex;
   private volatile @Nullable Thread waitingThread;
   private @Nullable Runnable pendingHandOver;
+  private List<Runnable> tailPolls = new ArrayList<>();
   private int lastEventCount;
   private boolean paced;
 
@@ -56,12 +59,22 @@ final class PacedIoHandler implements IoHandler {
     }
   }
 
+  /** Runs {@code poll} at the next tick for tail readers, or now if the loop is not paced. */
+  void scheduleTailPoll(Runnable poll) {
+    if (paced) {
+      tailPolls.add(poll);
+    } else {
+      poll.run();
+    }
+  }
+
   @Override
   public int run(IoHandlerContext context) {
     boolean wasPaced = paced;
     paced = pacer.policy.isPaced(System.nanoTime());
     if (!paced) {
       if (wasPaced) {
+        runTailPolls();
         releaseBurst();
       }
       return delegate.run(context);
@@ -72,6 +85,9 @@ final class PacedIoHandler implements IoHandler {
     boolean tickDue = pacer.ticks.getRemainingNanos(loopIndex, System.nanoTime()) == 0;
     lastEventCount = delegate.run(NON_BLOCKING_CONTEXT);
     if (tickDue) {
+      if (pacer.ticks.isTailTickDue(loopIndex)) {
+        runTailPolls();
+      }
       runHandOver();
       if (pacer.ticks.finishTick(loopIndex)) {
         pacer.releaseBursts();
@@ -90,6 +106,12 @@ final class PacedIoHandler implements IoHandler {
               pacer.ticks.getRemainingNanos(loopIndex, nowNanos), context.delayNanos(nowNanos)));
     }
     waitingThread = null;
+  }
+
+  private void runTailPolls() {
+    List<Runnable> polls = tailPolls;
+    tailPolls = new ArrayList<>();
+    polls.forEach(Runnable::run);
   }
 
   private void releaseBurst() {

@@ -21,6 +21,9 @@ final class TickSchedule {
    */
   static final long MAX_INTERVAL_NANOS = MICROSECONDS.toNanos(2_000);
 
+  /** The least time between two ticks that start the polls of tail readers. */
+  static final long TAIL_INTERVAL_NANOS = MICROSECONDS.toNanos(3_000);
+
   private static final long NO_TICK = -1;
 
   /** By the index of the loop. */
@@ -30,9 +33,12 @@ final class TickSchedule {
   private long currentTick;
   private long releasedTick;
   private long nextTickNanos;
+  private long tailTick;
+  private long tailTickNanos;
 
   TickSchedule(long nowNanos) {
     nextTickNanos = nowNanos;
+    tailTickNanos = nowNanos;
   }
 
   /** Returns the index of the new loop. */
@@ -51,8 +57,17 @@ final class TickSchedule {
     if (lateNanos >= 0) {
       currentTick++;
       nextTickNanos = (lateNanos < intervalNanos ? nextTickNanos : nowNanos) + intervalNanos;
+      if (nowNanos - tailTickNanos >= TAIL_INTERVAL_NANOS) {
+        tailTick = currentTick;
+        tailTickNanos = nowNanos;
+      }
     }
     return finishedTicks.getLong(loopIndex) < currentTick ? 0 : nextTickNanos - nowNanos;
+  }
+
+  /** Returns whether the loop has not finished the latest tick for tail readers. */
+  synchronized boolean isTailTickDue(int loopIndex) {
+    return finishedTicks.getLong(loopIndex) < tailTick;
   }
 
   /**

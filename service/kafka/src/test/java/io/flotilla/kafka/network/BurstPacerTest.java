@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 class BurstPacerTest {
   private final ExecutorService nodeThread = Executors.newSingleThreadExecutor();
   private final AtomicInteger nodeTaskCount = new AtomicInteger();
+  private final ThreadLocal<Boolean> pacingSeen = ThreadLocal.withInitial(() -> false);
   private final BurstPacer pacer =
       new BurstPacer(
           task -> {
@@ -31,7 +32,7 @@ class BurstPacerTest {
             nodeThread.execute(task);
           },
           () -> 0,
-          _ -> this.paced);
+          _ -> reportPacing());
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(2, pacer.createFactory(EpollIoHandler.newFactory()));
   private final EventLoop loop = loops.next();
@@ -56,13 +57,11 @@ class BurstPacerTest {
   @Test
   void pacedLoopRunsTasksAndTimersButHoldsItsRequestsUntilTheTick() throws Exception {
     suspendTicks();
-    paced = true;
-    loop.schedule(() -> {}, 20, MILLISECONDS).sync();
+    startPacing();
     List<CompletableFuture<Void>> completions = List.of(submitTask(), submitTask());
     loop.schedule(() -> {}, 20, MILLISECONDS).sync();
     assertThat(nodeTaskCount).hasValue(0);
-    pacer.ticks.getRemainingNanos(0, System.nanoTime() + HOURS.toNanos(2));
-    loop.execute(() -> {});
+    loop.execute(() -> pacer.ticks.getRemainingNanos(0, System.nanoTime() + HOURS.toNanos(2)));
     completions.getLast().get();
     assertThat(completions.getFirst()).isDone();
     assertThat(nodeTaskCount).hasValue(1);
@@ -107,8 +106,7 @@ class BurstPacerTest {
   @Test
   void endOfPacingReleasesTheHeldRequests() throws Exception {
     suspendTicks();
-    paced = true;
-    loop.schedule(() -> {}, 20, MILLISECONDS).sync();
+    startPacing();
     CompletableFuture<Void> completion = submitTask();
     assertThat(completion).isNotDone();
     paced = false;
@@ -116,10 +114,56 @@ class BurstPacerTest {
     completion.get();
   }
 
+  @Test
+  void unpacedLoopStartsATailPollAtOnce() throws Exception {
+    suspendTicks();
+    assertThat(submitTailPoll()).isDone();
+  }
+
+  @Test
+  void pacedLoopRunsEveryTailPoll() throws Exception {
+    paced = true;
+    for (int count = 0; count < 20; count++) {
+      submitTailPoll().get();
+    }
+  }
+
+  @Test
+  void tailPollWaitsForItsTickOrTheEndOfPacing() throws Exception {
+    suspendTicks();
+    startPacing();
+    CompletableFuture<Void> completion = submitTailPoll();
+    loop.schedule(() -> {}, 20, MILLISECONDS).sync();
+    assertThat(completion).isNotDone();
+    paced = false;
+    loop.execute(() -> {});
+    completion.get();
+  }
+
+  private CompletableFuture<Void> submitTailPoll() throws InterruptedException {
+    var completion = new CompletableFuture<Void>();
+    loop.submit(() -> pacer.createTailPollExecutor(loop).execute(() -> completion.complete(null)))
+        .sync();
+    return completion;
+  }
+
   private CompletableFuture<Void> submitTask() throws InterruptedException {
     var completion = new CompletableFuture<Void>();
     loop.submit(() -> queue.execute(() -> completion.complete(null))).sync();
     return completion;
+  }
+
+  /** The loop asks the policy between its tasks, so this waits until it has been answered. */
+  private void startPacing() throws InterruptedException {
+    loop.submit(() -> paced = true).sync();
+    while (!loop.submit(() -> pacingSeen.get()).sync().getNow()) {
+      Thread.sleep(1);
+    }
+  }
+
+  private boolean reportPacing() {
+    pacingSeen.set(paced);
+    return pacingSeen.get();
   }
 
   private void suspendTicks() {

@@ -63,6 +63,19 @@ class TickScheduleTest {
         .isEqualTo(MAX_INTERVAL_NANOS);
   }
 
+  @Test
+  void everyLoopSeesEachTailTickOnceEvenIfItIsLate() {
+    int tailTick = (int) (TickSchedule.TAIL_INTERVAL_NANOS / MIN_INTERVAL_NANOS);
+    for (int tick = 1; tick <= tailTick + 2; tick++) {
+      schedule.getRemainingNanos(firstLoop, tick * MIN_INTERVAL_NANOS);
+      assertThat(schedule.isTailTickDue(firstLoop)).isEqualTo(tick == tailTick);
+      schedule.finishTick(firstLoop);
+    }
+    assertThat(schedule.isTailTickDue(secondLoop)).isTrue();
+    schedule.finishTick(secondLoop);
+    assertThat(schedule.isTailTickDue(secondLoop)).isFalse();
+  }
+
   private boolean finishTick(int loopIndex, int tick) {
     assertThat(schedule.getRemainingNanos(loopIndex, tick * MIN_INTERVAL_NANOS)).isZero();
     return schedule.finishTick(loopIndex);
