@@ -11,8 +11,8 @@ import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public final class ReadService {
   private final PartitionRouter router;
   private final TimestampSummaries timestampSummaries;
   private final IoExecutor scanExecutor;
-  private final Int2ObjectMap<List<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Set<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
 
   private ReadService(NodeContext context, PartitionRouter router) {
     this.context = context;
@@ -114,11 +114,13 @@ public final class ReadService {
   }
 
   void registerCursor(Cursor cursor) {
-    cursorsByPartition.computeIfAbsent(cursor.partitionId, _ -> new ArrayList<>(2)).add(cursor);
+    cursorsByPartition
+        .computeIfAbsent(cursor.partitionId, _ -> new ObjectLinkedOpenHashSet<>(2))
+        .add(cursor);
   }
 
   void unregisterCursor(Cursor cursor) {
-    List<Cursor> cursors = cursorsByPartition.get(cursor.partitionId);
+    Set<Cursor> cursors = cursorsByPartition.get(cursor.partitionId);
     cursors.remove(cursor);
     if (cursors.isEmpty()) {
       cursorsByPartition.remove(cursor.partitionId);
@@ -126,9 +128,9 @@ public final class ReadService {
   }
 
   private void wakeCursors(int partitionId) {
-    List<Cursor> cursors = cursorsByPartition.get(partitionId);
-    for (int i = 0; cursors != null && i < cursors.size(); i++) {
-      cursors.get(i).reader.wakeCursor(cursors.get(i));
+    Set<Cursor> cursors = cursorsByPartition.get(partitionId);
+    if (cursors != null) {
+      cursors.forEach(cursor -> cursor.reader.wakeCursor(cursor));
     }
   }
 

@@ -3,9 +3,9 @@ package io.flotilla.kafka.fetch;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
 import io.flotilla.common.log.RecordBatches;
-import java.util.List;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.MemoryBudget;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,9 @@ public final class FetchState {
   /** Whether the latest poll has read so little that its result needed no response budget. */
   boolean readingTail;
 
-  /** Whether the latest response has left no records unread, so that the next poll is not urgent. */
+  /**
+   * Whether the latest response has left no records unread, so that the next poll is not urgent.
+   */
   boolean caughtUp;
 
   private final Supplier<MemoryBudget> responseBudgets;
