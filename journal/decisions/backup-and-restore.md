@@ -59,7 +59,10 @@ needs a disk of 3 GB/s.
 
 A later run with 2.5 GB on a memory file system and 16 shared cores gave 275 and 108 MB/s, so the disk was not the limit there. Samples of the threads' CPU time showed no node thread above 30%,
 the compilers of the newly started nodes on most cores, and in the last seconds work on only one group. The busiest of 4,000 partitions has a tenth of the bytes, and its worker also had an eighth of
-its leader's other partitions. Partitions are now divided by size, the largest first: by the indexes in a restore, and by the new offsets in a backup.
+its leader's other partitions. Partitions are now divided by size, the largest first: by the indexes in a restore, and by the new offsets in a backup. The gain is not measured.
+
+An attempt at 10 GB (`scripts/backup-speed --rate 20000`, three runs before and three after that change, 32 cores) gave no figure: each was stopped after 170 s, and none printed its table.
+The machine had 23 GB of free disk, and the source's replicas alone take 30 GB. Its disk wrote 1.2 to 1.5 GB/s, which limits a restore on one machine to about 250 MB/s.
 
 ## Checks
 
