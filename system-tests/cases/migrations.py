@@ -3,12 +3,12 @@
 import itertools
 import time
 
-from harness import wire
-from harness.drivers import Driver, build_go_program, start_java
+from harness import network, wire
+from harness.drivers import Driver, build_go_program, start_java, start_kafkajs
 from harness.librdkafka import RecordingProducer
 from harness.packet_delay import delay_packets
 from harness.promise import check_equal, check_promise, mark_ci, mark_slow
-from harness.support import check_condition, wait_until
+from harness.support import check_condition, poll_until, wait_until
 
 PARTITIONS = range(4)
 MIGRATED_APPENDS = 'flotilla_forwarded_appends_total{reason="migration"}'
@@ -82,6 +82,34 @@ def test_sarama_producer_in_replacement(cluster):
     program = build_go_program(cluster, "sarama_numbered_producer.go")
     create_cluster(cluster)
     check_numbered_producer(cluster, Driver(program, cluster.get_bootstrap(), "auth"))
+
+
+def check_kafkajs_leaves(cluster, command):
+    """The client's node loses power when the command returns. A control takes another node."""
+    create_cluster(cluster)
+    first, second = cluster.list_followers()
+    arguments = first.get_address("kafka"), "kafkajs", 10, "{}"
+    producer = start_kafkajs("kafkajs_numbered_producer.js", *arguments)
+    wait_until("the producer appends", lambda: cluster.count_records("auth") > 50, 30)
+    node_id = (second if cluster.is_control else first).node_id
+    cluster.run_command(f"node {command.format(node_id)} --wait")
+    cluster.cut_links([node_id], [*cluster.nodes, network.CLIENT_ID])
+    cluster.kill_nodes([node_id])
+    end_count = cluster.count_records("auth") + 50
+    has_progress = poll_until(lambda: cluster.count_records("auth") > end_count, 8)
+    check_promise(has_progress, "50 appends within 8 s", has_progress)
+    producer.read_remaining_lines(60)
+    values = list(wire.read_values(cluster, 0).values())
+    check_equal(len(values), len(set(values)))
+
+
+@mark_ci
+def test_kafkajs_leaves_before_end_of_replacement(cluster):
+    check_kafkajs_leaves(cluster, "replace {} --with 4 --yes")
+
+
+def test_kafkajs_leaves_in_maintenance(cluster):
+    check_kafkajs_leaves(cluster, "maintenance start {}")
 
 
 def count_elections(cluster):

@@ -92,7 +92,7 @@ public final class CatalogHost {
             controller.handleReport(report);
           }
           responder.accept(
-              controller == null ? createRedirect() : controller.createReportResponse());
+              controller == null ? createRedirect() : controller.createReportResponse(report.node().nodeId()));
         });
     messenger.serve(
         TopologyConfirmation.ENDPOINT,

@@ -142,7 +142,7 @@ public final class Node {
             storage.getWal(),
             cluster.getProcessId(),
             consumerGroups,
-            forwarder::hasMigratingClients);
+            forwarder);
   }
 
   /** See {@link NodeStarter#startNode}. */

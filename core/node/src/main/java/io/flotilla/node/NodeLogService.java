@@ -51,6 +51,11 @@ record NodeLogService(
   }
 
   @Override
+  public void setDrainListener(Consumer<Boolean> listener) {
+    forwarder.getDrain().setListener(listener);
+  }
+
+  @Override
   public void serveForwardedRequests(RecordParser parser) {
     forwarder.serveRequests(parser);
   }

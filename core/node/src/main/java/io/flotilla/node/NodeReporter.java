@@ -1,5 +1,6 @@
 package io.flotilla.node;
 
+import io.flotilla.node.forward.Forwarder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -47,7 +48,7 @@ final class NodeReporter {
   private final long processId;
   private final Wal wal;
   private final Coordinator coordinator;
-  private final BooleanSupplier migrationCheck;
+  private final Forwarder forwarder;
   private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
@@ -62,8 +63,8 @@ final class NodeReporter {
       Wal wal,
       long processId,
       Coordinator coordinator,
-      BooleanSupplier migrationCheck) {
-    this.migrationCheck = migrationCheck;
+      Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.wal = wal;
     this.context = context;
     this.host = host;
@@ -153,7 +154,7 @@ final class NodeReporter {
             wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
             stallCause,
             context.getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
-                && migrationCheck.getAsBoolean());
+                && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()));
     context
         .getGroupClient()
         .call(
@@ -174,7 +175,9 @@ final class NodeReporter {
 
   private void applySettings(@Nullable GroupResponse response) {
     if (response instanceof GroupResponse.Encoded(byte[] bytes)) {
-      Map<ClusterSetting, Long> values = ControlEndpoints.Settings.CODEC.decode(bytes).values();
+      ControlEndpoints.Settings settings = ControlEndpoints.Settings.CODEC.decode(bytes);
+      forwarder.getDrain().setDraining(settings.draining());
+      Map<ClusterSetting, Long> values = settings.values();
       context.setSettings(values);
       context.getProducerBudget().applySettings(values);
       context

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.common.log.LogService;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.RefusalException;
@@ -213,10 +214,15 @@ public final class Controller {
     }
   }
 
-  public GroupResponse createReportResponse() {
+  public GroupResponse createReportResponse(int nodeId) {
+    boolean draining =
+        context.steps().getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
+            && (context.getMaintenance().isInMaintenance(nodeId)
+                || (context.getOperations().isRetiring(nodeId)
+                    && !context.getNodeGroupTable().hasMemberOn(List.of(nodeId))));
     return new GroupResponse.Encoded(
         ControlEndpoints.Settings.CODEC.encode(
-            new ControlEndpoints.Settings(context.getMaintenance().getSettings())));
+            new ControlEndpoints.Settings(context.getMaintenance().getSettings(), draining)));
   }
 
   public void handleRefusedConnection(int nodeId) {

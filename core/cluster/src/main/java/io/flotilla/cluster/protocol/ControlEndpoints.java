@@ -1,5 +1,6 @@
 package io.flotilla.cluster.protocol;
 
+import io.flotilla.schema.Since;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.ClusterSetting;
@@ -61,8 +62,11 @@ public final class ControlEndpoints {
   /** The groups that a node leads. */
   public record Leaderships(List<Integer> groupIds) {}
 
-  /** The settings that an operator has set. */
-  public record Settings(Map<ClusterSetting, Long> values) {
+  /**
+   * @param values the settings that an operator has set
+   * @param draining the node is about to be switched off, and sends all its clients to other nodes
+   */
+  public record Settings(Map<ClusterSetting, Long> values, @Since(4) boolean draining) {
     public static final Codec<Settings> CODEC = Codec.create(Settings.class);
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param producerLimitReached the groups of the node refuse new producers for lack of its memory
  * @param stateDiskHung a sync in the state directory has not returned for 10 s
  * @param stallCause why a replica of the node should not lead, or null
- * @param migratingClients clients still send requests for partitions that the node has handed over
+ * @param migratingClients clients still send appends that the node forwards, or would have to
  */
 public record NodeReport(
     NodeInfo node,

@@ -92,6 +92,12 @@ public interface LogService extends PartitionService {
     return this;
   }
 
+  /**
+   * Tells {@code listener} whether this node is in maintenance or at the end of its retirement. The
+   * clients of forwarding services must then be redirected, and the operation waits for that.
+   */
+  default void setDrainListener(Consumer<Boolean> listener) {}
+
   /** The requests that other nodes forward are refused until this has been called. */
   default void serveForwardedRequests(RecordParser parser) {}
 

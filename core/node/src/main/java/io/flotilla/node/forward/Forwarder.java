@@ -22,6 +22,7 @@ public final class Forwarder {
   private final LookupForwarder lookups;
   private final PollClient polls;
   private final MigrationContext migration;
+  private final ClientDrain drain;
   private final Int2ObjectMap<AppendLink> linksByNode = new Int2ObjectOpenHashMap<>();
 
   /** {@code processId} differs between the starts of the node. */
@@ -39,6 +40,7 @@ public final class Forwarder {
             fence,
             resources,
             this::sendAttempt);
+    drain = new ClientDrain(context::getNanoTime);
     AppendServer.start(context, resources);
     ReadServer.start(context, resources);
     context
@@ -62,6 +64,10 @@ public final class Forwarder {
   /** Returns whether clients still send requests for partitions that this node has handed over. */
   public boolean hasMigratingClients() {
     return migration.handovers().hasMigratingClients();
+  }
+
+  public ClientDrain getDrain() {
+    return drain;
   }
 
   /** See {@link LogService#serveForwardedRequests}. */
@@ -98,6 +104,7 @@ public final class Forwarder {
 
     @Override
     public void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
+      drain.recordAppend();
       pipelines
           .computeIfAbsent(
               partitionId, _ -> new AppendPipeline(context, fence, this, policy, partitionId))

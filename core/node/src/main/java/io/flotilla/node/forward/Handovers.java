@@ -17,7 +17,7 @@ final class Handovers {
   static final long RETENTION_NANOS = SECONDS.toNanos(24);
 
   /** Without a request for this long, the clients count as migrated. */
-  private static final long IDLE_NANOS = SECONDS.toNanos(1);
+  static final long IDLE_NANOS = SECONDS.toNanos(1);
 
   private final LongSupplier clock;
 

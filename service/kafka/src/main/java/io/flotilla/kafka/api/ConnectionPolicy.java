@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the requests of one connection are forwarded or redirected.
  *
- * <p>A client with a single leader stays until this node stops, retires or cannot reach a leader.
+ * <p>A client with a single leader stays until this node stops, retires, is in maintenance or cannot reach a leader.
  * Its requests then fail, and the next Metadata response names another node and ends the
  * connection. So the client has one open connection, and its periodic refresh does not change the
  * leader.
@@ -212,7 +212,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /** A retired node is no broker. */
   private boolean isLeaving(ClusterView view) {
-    return backend.forwardingStatus().isStopping()
+    return backend.forwardingStatus().isLeaving()
         || Brokers.findBroker(view, backend.localNodeId()) == null;
   }
 

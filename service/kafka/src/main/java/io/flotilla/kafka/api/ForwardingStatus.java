@@ -20,13 +20,18 @@ public final class ForwardingStatus {
   private final SequencedSet<Long> singleLeaderClientKeys = new LinkedHashSet<>();
 
   private volatile boolean stopping;
+  private volatile boolean draining;
 
   public void recordStop() {
     stopping = true;
   }
 
-  boolean isStopping() {
-    return stopping;
+  public void setDraining(boolean draining) {
+    this.draining = draining;
+  }
+
+  boolean isLeaving() {
+    return stopping || draining;
   }
 
   synchronized void recordSingleLeaderClient(long clientKey) {
