@@ -13,6 +13,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Warming up the JVM before it leads](jvm-warm-up.md)
 - [The cost of the load generator](load-generator-cost.md)
 - [Moving hundreds of partitions under load](mass-move.md)
+- [What a planned operation costs stock producers](migration-of-stock-producers.md)
 - [The long tail of simulated faults](open-faults.md)
 - [An operator's trial](operator-trial.md)
 - [The figures of 0.1 against their goals](performance-goals.md)

@@ -92,7 +92,9 @@ public final class CatalogHost {
             controller.handleReport(report);
           }
           responder.accept(
-              controller == null ? createRedirect() : controller.createReportResponse(report.node().nodeId()));
+              controller == null
+                  ? createRedirect()
+                  : controller.createReportResponse(report.node().nodeId()));
         });
     messenger.serve(
         TopologyConfirmation.ENDPOINT,

@@ -137,12 +137,7 @@ public final class Node {
     consumerGroups.connectPeers(context.getMessenger());
     reporter =
         new NodeReporter(
-            context,
-            host,
-            storage.getWal(),
-            cluster.getProcessId(),
-            consumerGroups,
-            forwarder);
+            context, host, storage.getWal(), cluster.getProcessId(), consumerGroups, forwarder);
   }
 
   /** See {@link NodeStarter#startNode}. */

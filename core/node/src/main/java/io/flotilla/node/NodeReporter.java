@@ -1,6 +1,5 @@
 package io.flotilla.node;
 
-import io.flotilla.node.forward.Forwarder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,6 +16,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.coordinator.Coordinator;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaHost;
@@ -30,7 +30,6 @@ import io.flotilla.storage.wal.Wal;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

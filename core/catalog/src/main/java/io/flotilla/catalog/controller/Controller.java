@@ -1,6 +1,5 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.common.log.LogService;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.planner.RefusalException;
@@ -13,6 +12,7 @@ import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.ReplicatedLog;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicSetting;

@@ -1,11 +1,11 @@
 package io.flotilla.cluster.protocol;
 
-import io.flotilla.schema.Since;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.raft.Member;
+import io.flotilla.schema.Since;
 import java.util.List;
 import java.util.Map;
 
@@ -63,6 +63,8 @@ public final class ControlEndpoints {
   public record Leaderships(List<Integer> groupIds) {}
 
   /**
+   * The response to a report.
+   *
    * @param values the settings that an operator has set
    * @param draining the node is about to be switched off, and sends all its clients to other nodes
    */

@@ -3,7 +3,9 @@ package io.flotilla.node.forward;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Tracks the producers that depend on forwarding, which must leave before a node is switched off. */
+/**
+ * Tracks the producers that depend on forwarding, which must leave before a node is switched off.
+ */
 public final class ClientDrain {
   private final LongSupplier clock;
   private Consumer<Boolean> listener = _ -> {};

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether the requests of one connection are forwarded or redirected.
  *
- * <p>A client with a single leader stays until this node stops, retires, is in maintenance or cannot reach a leader.
- * Its requests then fail, and the next Metadata response names another node and ends the
- * connection. So the client has one open connection, and its periodic refresh does not change the
- * leader.
+ * <p>A client with a single leader stays until this node stops, retires, is in maintenance or
+ * cannot reach a leader. Its requests then fail, and the next Metadata response names another node
+ * and ends the connection. So the client has one open connection, and its periodic refresh does not
+ * change the leader.
  */
 public final class ConnectionPolicy implements RedirectPolicy {
   /** How a request for a partition of another leader is served. */
