@@ -1,5 +1,6 @@
 package io.flotilla.kafka;
 
+import io.flotilla.kafka.network.LowPriorityThreadFactory;
 import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
@@ -105,7 +106,7 @@ public final class KafkaServer implements AutoCloseable {
     var handshakeLoops =
         new MultiThreadIoEventLoopGroup(
             tls == null ? 1 : options.handshakeThreadCount(),
-            new DefaultThreadFactory("kafka-handshake"),
+            tls == null ? new DefaultThreadFactory("kafka-accept") : new LowPriorityThreadFactory("kafka-handshake"),
             EpollIoHandler.newFactory());
     // The queue is bounded by the budgets of pending appends and of lookups by timestamp.
     ExecutorService validationExecutor =
