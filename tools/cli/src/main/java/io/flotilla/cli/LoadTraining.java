@@ -1,5 +1,11 @@
 package io.flotilla.cli;
 
+import io.flotilla.client.ClientOptions;
+import io.flotilla.client.FlotillaClient;
+import io.flotilla.client.Partition;
+import io.flotilla.client.ClientException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
@@ -36,6 +42,8 @@ public final class LoadTraining {
   private static final int MOVE_COUNT = 100;
   private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
   private static final Duration RESTART_INTERVAL = Duration.ofMillis(1500);
+  private static final int CONNECTING_CLIENT_COUNT = 4000;
+  private static final int CONNECTION_BURST_SIZE = 250;
   private static final String TOPIC = "training";
   private static final String USER_NAME = "training";
 
@@ -77,6 +85,7 @@ public final class LoadTraining {
             startLoad("stock", 200, 1, credentials));
     Deadline end = Deadline.createAfter(LOAD_DURATION);
     Thread.ofPlatform().daemon().start(() -> movePartitions(end));
+    Thread.ofPlatform().daemon().start(() -> openConnections(credentials, end));
     for (int round = 0; !end.isExpired(); round++) {
       Thread.sleep(RESTART_INTERVAL);
       int nodeIndex = round % NODE_COUNT;
@@ -114,6 +123,22 @@ public final class LoadTraining {
               .mapToObj(index -> TOPIC + ":" + (1 + 3 * index))
               .collect(
                   joining(" ", "move --yes --wait --to-group %d ".formatted(1 + round % 2), "")));
+    }
+  }
+
+  /** Makes the code of a new connection as hot as it is on the successor of a failed leader. */
+  private void openConnections(Credentials credentials, Deadline end) {
+    ClientOptions options =
+        ClientOptions.createDefault(listAddresses(LocalNode::getKafkaAddress))
+            .withCredentials(credentials);
+    for (int count = 0; count < CONNECTING_CLIENT_COUNT && !end.isExpired(); count += CONNECTION_BURST_SIZE) {
+      try (var client = new FlotillaClient(options)) {
+        List<Partition> partitions =
+            ClientException.awaitResult(client.listPartitions(List.of(TOPIC)));
+        var connections = new CompletableFuture<?>[CONNECTION_BURST_SIZE];
+        Arrays.setAll(connections, _ -> client.createProducer().openConnections(partitions));
+        ClientException.awaitResult(CompletableFuture.allOf(connections));
+      }
     }
   }
 
