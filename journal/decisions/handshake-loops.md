@@ -28,3 +28,28 @@ the test now checks an append with `acks=0` instead.
 
 **Cost and limits.** Up to 8 more threads, and one hand-off per connection. A client that sends one byte and its `ClientHello` only later passes the queue for free.
 Clients behind one address share one turn.
+
+## Priority
+
+A leader on 2 CPUs of a busy machine served 5,000 appends/s while ten `openssl s_time -new` loops connected to it. One run changed the priority of its two
+handshake loops every 3 s. Each cell has the three windows.
+
+| Handshake loops | p50 of appends, ms | p99, ms | Their CPU, cores |
+| --- | --- | --- | --- |
+| No handshakes | 1.3, 1.3, 1.3 | 4.5, 4.6, 6.3 | 0 |
+| Normal priority | 3.4, 2.9, 3.5 | 10, 7.9, 51 | 0.82, 0.89, 0.88 |
+| **Nice 5** | 2.3, 1.8, 1.8 | 9.9, 6.7, 8.1 | 0.62, 0.77, 0.69 |
+| Nice 19 | 2.8, 1.5, 1.5 | 56, 5.5, 7.2 | 0.55, 0.74, 0.71 |
+| `SCHED_IDLE` | 1.6, 1.6, 1.6 | 6.1, 67, 44 | 0.42, 0.54, 0.52 |
+
+Nice 5 has most of the gain. The lower priorities would admit no client on a saturated node, and a starved Java thread delays every safepoint, which can be
+the cause of their outliers; the machine's noise can be too. Because of the priority there is one loop per processor, so a new leader uses all idle cores.
+
+## What a connection costs
+
+The shares of a handshake loop's profile, with TLS 1.3 and SCRAM on a cold JVM: BoringSSL 34% (about half of it ML-KEM, and most of the rest X25519), the kernel 18%,
+compiled and interpreted Java 36%. SCRAM is 13% in all. No other part exceeds 4%.
+
+- Netty deflated the certificate in each handshake, which is now off.
+- X25519 without ML-KEM would save about a sixth, and give up the post-quantum key exchange with the clients that offer it. Not done.
+- Session tickets that all nodes accept would not help a new leader: clients keep their sessions by host and port.

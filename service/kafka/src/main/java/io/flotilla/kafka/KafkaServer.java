@@ -1,6 +1,5 @@
 package io.flotilla.kafka;
 
-import io.flotilla.kafka.network.LowPriorityThreadFactory;
 import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
@@ -14,6 +13,7 @@ import io.flotilla.kafka.dispatch.ApiHandlers;
 import io.flotilla.kafka.network.BurstPacer;
 import io.flotilla.kafka.network.ConnectionAcceptor;
 import io.flotilla.kafka.network.ConnectionGroup;
+import io.flotilla.kafka.network.LowPriorityThreadFactory;
 import io.flotilla.kafka.network.SharedBudgets;
 import io.flotilla.kafka.quota.QuotaTable;
 import io.flotilla.security.NodeTls;
@@ -106,7 +106,9 @@ public final class KafkaServer implements AutoCloseable {
     var handshakeLoops =
         new MultiThreadIoEventLoopGroup(
             tls == null ? 1 : options.handshakeThreadCount(),
-            tls == null ? new DefaultThreadFactory("kafka-accept") : new LowPriorityThreadFactory("kafka-handshake"),
+            tls == null
+                ? new DefaultThreadFactory("kafka-accept")
+                : new LowPriorityThreadFactory("kafka-handshake"),
             EpollIoHandler.newFactory());
     // The queue is bounded by the budgets of pending appends and of lookups by timestamp.
     ExecutorService validationExecutor =

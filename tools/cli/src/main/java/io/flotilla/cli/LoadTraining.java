@@ -1,11 +1,5 @@
 package io.flotilla.cli;
 
-import io.flotilla.client.ClientOptions;
-import io.flotilla.client.FlotillaClient;
-import io.flotilla.client.Partition;
-import io.flotilla.client.ClientException;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
@@ -15,7 +9,11 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Deadline;
 import io.flotilla.cli.local.FreePorts;
 import io.flotilla.cli.local.LocalNode;
+import io.flotilla.client.ClientException;
+import io.flotilla.client.ClientOptions;
 import io.flotilla.client.Credentials;
+import io.flotilla.client.FlotillaClient;
+import io.flotilla.client.Partition;
 import io.flotilla.security.Passwords;
 import io.flotilla.security.TlsFiles;
 import io.flotilla.server.Server;
@@ -25,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +131,9 @@ public final class LoadTraining {
     ClientOptions options =
         ClientOptions.createDefault(listAddresses(LocalNode::getKafkaAddress))
             .withCredentials(credentials);
-    for (int count = 0; count < CONNECTING_CLIENT_COUNT && !end.isExpired(); count += CONNECTION_BURST_SIZE) {
+    for (int count = 0;
+        count < CONNECTING_CLIENT_COUNT && !end.isExpired();
+        count += CONNECTION_BURST_SIZE) {
       try (var client = new FlotillaClient(options)) {
         List<Partition> partitions =
             ClientException.awaitResult(client.listPartitions(List.of(TOPIC)));
