@@ -37,7 +37,13 @@ import org.jspecify.annotations.Nullable;
  * election, move or certificate rotation (journal/experiments/jvm-warm-up.md).
  */
 public final class LoadTraining {
-  private static final int NODE_COUNT = 3;
+  /** More than the replication factor, so that a move copies between nodes. */
+  private static final int INITIAL_NODE_COUNT = 4;
+
+  /** The last node replaces the one before it. */
+  private static final int NODE_COUNT = INITIAL_NODE_COUNT + 1;
+
+  private static final int RESTARTED_NODE_COUNT = INITIAL_NODE_COUNT - 1;
   private static final int PARTITION_COUNT = 450;
   private static final int MOVE_COUNT = 100;
   private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
@@ -74,21 +80,23 @@ public final class LoadTraining {
   }
 
   private void runCluster() throws IOException, InterruptedException {
-    for (LocalNode node : nodes) {
+    for (LocalNode node : nodes.subList(0, INITIAL_NODE_COUNT)) {
       servers.add(startServer(node));
     }
-    runAdminCommand("init --groups 2 --expected-nodes " + NODE_COUNT);
+    runAdminCommand("init --groups 2 --expected-nodes " + INITIAL_NODE_COUNT);
+    servers.add(startServer(nodes.getLast()));
     Credentials credentials = tlsDirectory == null ? Credentials.NONE : createUser(tlsDirectory);
     List<BenchRun> loads =
         List.of(
             startLoad("light", 3000, tlsDirectory == null ? 60 : 200, credentials),
             startLoad("stock", 200, 1, credentials));
     Deadline end = Deadline.createAfter(LOAD_DURATION);
+    runAdminCommand("node replace %d --with %d --yes".formatted(INITIAL_NODE_COUNT, NODE_COUNT));
     Thread.ofPlatform().daemon().start(() -> movePartitions(end));
     Thread.ofPlatform().daemon().start(() -> openConnections(credentials, end));
     for (int round = 0; !end.isExpired(); round++) {
       Thread.sleep(RESTART_INTERVAL);
-      int nodeIndex = round % NODE_COUNT;
+      int nodeIndex = round % RESTARTED_NODE_COUNT;
       servers.get(nodeIndex).close();
       servers.set(nodeIndex, startServer(nodes.get(nodeIndex)));
       if (round == 0 && tlsDirectory != null) {
