@@ -66,3 +66,33 @@ whose classes the compiled pipeline had never seen. A node with three processors
 | --- | --- |
 | One cache: a plaintext cluster, then a secure one ("Train one cache on a plaintext and a secure cluster") | A plaintext node needed 2.1 to 2.2 s of CPU to start instead of 1.6 to 1.8, and 20 MB more, because it initialized BoringSSL. The two trainings ran in sequence |
 | **Two caches,** chosen by `--tls-cert` | Plaintext nodes are unchanged. The trainings run in parallel. The build has another 99 MB |
+
+The training also replaces a node, copies between nodes and opens thousands of connections. With three nodes it never copied, and a node's first copy
+linked classes and lambdas on the node thread for 15 to 25 ms.
+
+## Compiling without speculation
+
+**Problem.** In a short secure season, the C2 thread of each node used 17 to 34 s of CPU, and every operation caused 15 to 70 traps per node. Most were branches and
+types that the profile lacked: a full write buffer, a new allocator chunk, the first vote request. No training covers them all, and each trap discards a
+compilation unit with everything that it has inlined. Pauses were no cause: the longest safepoint of any node was 3.4 ms.
+
+**Options.** Three TLS nodes with 3 processors each, 3,000 clients and 10,000 appends/s, on 8 CPUs of a busy machine, one run each. Then a rotation, and a kill of the leader.
+The columns have the compiler threads' CPU seconds in all nodes, and their traps. The latencies of these runs were noise.
+
+| Flags | At start-up | First 24 s of load | Rotation | 5 s after the kill | Traps: rotation, kill |
+| --- | --- | --- | --- | --- | --- |
+| The plaintext cache (before) | 37 | 28 | 1.4 | 5.6 | 92, 74 |
+| The secure cache | 49 | 26 | 2.2 | 4.8 | 43, 58 |
+| The same with less inlining: depth 5, 100 bytes | 37 | 12 | 0.8 | 3.8 | 34, 70 |
+| Depth 3, 50 bytes | 31 | 9 | 0.6 | 2.5 | 29, 66 |
+| **Depth 5, 100 bytes, and trap limits of 0** | 41 | 15 | 1.5 | 4.5 | **3, 6** |
+| C1 only | 25 | 0 | 0 | 0.1 | 0, 0 |
+
+Trap limits of 0 had failed before, because C2 then inlines the rare paths too. With less inlining it needs less time than with the defaults.
+The training uses the same flags. With that cache, on 16 CPUs, the defaults needed 68, 36, 5.7 and 8.7 s and had 51 and 87 traps; the chosen flags needed 53, 16, 1.1 and 4.5 s and had 3 and 7.
+
+## The descriptor table
+
+Linux doubles a process's descriptor table at 256, 512, 1,024 and so on. In a process with several threads, the call that needs the new table waits for an RCU grace
+period, which took 28 to 31 ms here. A new leader with 3,000 clients passes that four times, and the node thread waits too if it connects or opens a file then.
+The launcher opens and closes a high descriptor while it is still one thread. That costs at most 1 MiB of kernel memory.

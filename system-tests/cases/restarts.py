@@ -161,6 +161,18 @@ def test_unreadable_inventory(cluster):
     check_unreadable_sector(cluster, lambda node: [(node.data_directory / "segments/inventory", 0)])
 
 
+@mark_ci
+def test_descriptor_table_size(cluster):
+    """The table has its final size from the start, because each doubling stalls the node."""
+    limit = 4096
+    for node in map(cluster.get_node, (1, 2, 3)):
+        node.command_prefix = ["prlimit", f"--nofile={limit}"]
+    cluster.initialize(3, 1)
+    with open(f"/proc/{cluster.nodes[1].process.pid}/status") as status:
+        sizes = [int(line.split()[1]) for line in status if line.startswith("FDSize:")]
+    check_equal(sizes, [limit])
+
+
 @mark_slow
 def test_open_file_limit(cluster, load_factor=1):
     """Each node has a limit of 4,096, appends to 4,000 partitions and 2,100 idle connections."""

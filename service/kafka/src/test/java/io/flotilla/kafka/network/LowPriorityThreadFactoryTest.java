@@ -23,6 +23,6 @@ class LowPriorityThreadFactoryTest {
   /** Returns field 19 of the calling thread's stat file, whose field 2 ends with a parenthesis. */
   private static int readNiceValue() throws IOException {
     String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ")[16]);
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
   }
 }
