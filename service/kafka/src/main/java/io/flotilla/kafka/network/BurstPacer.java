@@ -19,7 +19,9 @@ public final class BurstPacer {
   interface Policy {
     boolean isPaced(long nowNanos);
 
-    /** {@code gapNanos} is the time since the previous Produce request of the same connection. */
+    /**
+     * {@code gapNanos} is the time since the last Produce request or response of the connection.
+     */
     default void recordRequest(long nowNanos, long gapNanos) {}
   }
 

@@ -50,6 +50,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final @Nullable ConnectionHandover handover;
 
   private int suspensionCount;
+
+  /** When a Produce request last arrived or was completed. */
   private long lastProduceNanos = System.nanoTime();
 
   /** The earliest time at which the oldest unprocessed input can have arrived. */
@@ -112,8 +114,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     budget.release(response.requestBytes);
     AppendWindow.Ticket ticket = Objects.requireNonNull(response.ticket);
     group.appendWindow.finishRequest(ticket, budget.getUsedBytes() == 0);
+    lastProduceNanos = System.nanoTime();
     if (response.hasSucceeded()) {
-      group.appendWindow.recordSuccess(ticket, System.nanoTime());
+      group.appendWindow.recordSuccess(ticket, lastProduceNanos);
     }
     scheduleService();
     group.scheduleAppendTurns();

@@ -15,7 +15,9 @@ final class PacingPolicy implements BurstPacer.Policy {
   /** The infrequent requests per {@link #WINDOW_NANOS} at which pacing starts: 2,000 per second. */
   private static final int MIN_REQUEST_COUNT = 100;
 
-  /** A request is infrequent if the previous one of its connection is at least this old. */
+  /**
+   * A request is infrequent if its connection has had no Produce request or response for this long.
+   */
   private static final long MIN_REQUEST_GAP_NANOS = MILLISECONDS.toNanos(5);
 
   private long windowStartNanos;
