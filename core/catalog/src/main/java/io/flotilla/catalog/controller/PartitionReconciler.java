@@ -27,8 +27,15 @@ final class PartitionReconciler {
   /** The moves that one request names. */
   private record Batch(int sourceGroupId, int destinationGroupId, boolean cancelled) {}
 
+  /**
+   * From this rate on, redirected clients can connect faster than a leader with four cores
+   * completes TLS handshakes, which is about 1,700 per second before it has warmed up.
+   */
+  private static final double BUSY_APPENDS_PER_SECOND = 1000;
+
   private final ControllerContext context;
   private final StepExecutor steps;
+  private final Map<Long, SlowStart> slowStartsByOperationId = new TreeMap<>();
 
   PartitionReconciler(ControllerContext context) {
     this.context = context;
@@ -38,6 +45,8 @@ final class PartitionReconciler {
   void reconcile() {
     groupByOwner(context.getPartitions().listUnconfirmedIds()).forEach(this::createPartitions);
     groupByOwner(context.getPartitions().listDeletableIds()).forEach(this::deletePartitions);
+    // A paused operation starts its waves again.
+    slowStartsByOperationId.keySet().removeIf(id -> !context.getOperations().isRunning(id));
     context.getOperations().listRunning().forEach(this::beginMoves);
     groupIntoBatches(context.getPartitions().listOpenMoves()).forEach(this::driveMoves);
     groupIntoBatches(context.getPartitions().listCancelledMoves()).forEach(this::discardPrepared);
@@ -92,8 +101,7 @@ final class PartitionReconciler {
       return;
     }
     int[] partitionIds =
-        operation.getPlanOrEmpty().partitionMoves().stream()
-            .filter(move -> context.getNodeGroupTable().getGroup(move.destinationGroupId()).isCreated())
+        listReleasedMoves(operation).stream()
             .filter(
                 move ->
                     context
@@ -107,6 +115,48 @@ final class PartitionReconciler {
           List.of("begin-moves", operation.operationId()),
           new CatalogCommand.BeginMoves(operation.operationId(), partitionIds));
     }
+  }
+
+  private List<Plan.PartitionMove> listReleasedMoves(CatalogOperation operation) {
+    Plan plan = operation.getPlanOrEmpty();
+    SlowStart slowStart =
+        slowStartsByOperationId.computeIfAbsent(
+            operation.operationId(), _ -> new SlowStart(context.tuning().waveIntervalNanos()));
+    List<Plan.PartitionMove> released = new ArrayList<>();
+    plan.partitionMoves().stream()
+        .collect(
+            Collectors.groupingBy(
+                Plan.PartitionMove::destinationGroupId, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (groupId, moves) -> {
+              if (context.getNodeGroupTable().getGroup(groupId).isCreated()) {
+                released.addAll(
+                    plan.createsGroup(groupId) || areSourcesBusy(groupId, moves)
+                        ? slowStart.selectMoves(groupId, moves, context.scheduler().getNanoTime())
+                        : moves);
+              }
+            });
+    return released;
+  }
+
+  /** A source whose leader has not reported counts as busy. */
+  private boolean areSourcesBusy(int destinationGroupId, List<Plan.PartitionMove> moves) {
+    double appendsPerSecond =
+        moves.stream()
+            .filter(
+                move ->
+                    context.getPartitions().canBeginMove(move.partitionId(), destinationGroupId))
+            .map(move -> context.getPartitions().getOwner(move.partitionId()))
+            .distinct()
+            .mapToDouble(
+                groupId -> {
+                  NodeMonitor.Leader leader = context.nodes().findLeader(groupId);
+                  return leader == null
+                      ? BUSY_APPENDS_PER_SECOND
+                      : leader.leadership().appendsPerSecond();
+                })
+            .sum();
+    return appendsPerSecond >= BUSY_APPENDS_PER_SECOND;
   }
 
   /** The open moves of a paused operation finish, because they may already refuse appends. */
