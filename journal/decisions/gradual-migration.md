@@ -43,6 +43,27 @@ within 10 s are 1.5% of the reference run's appends, so the handshake would be t
 - Without sequences, the [fence](clients-that-switch-leaders.md) refuses a forwarded append after a direct one of that client, also after one that waits for the election.
 - Two delays make these refusals rare. The new leader repeats a batch with a sequence gap for up to 63 ms. It delays the first direct append without sequences by 20 ms.
 
+## kafkajs and readers
+
+kafkajs has one node whatever the leaders are. That node used to learn of its retirement only after the operation had succeeded. Now the response to its report tells it when its last
+replica is gone, or its maintenance has begun. It then sends these clients away, all at once, and the operation waits for up to 20 s.
+
+Readers are redirected at once. Forwarding for them was not built or measured. A forwarded poll costs the new leader's node thread a cursor per partition, twice per poll,
+while their handshakes run on other threads. A fleet of thousands of TLS readers is the case that would decide it.
+
+## The waves stay
+
+"Begin all moves of an operation at once" removed [the waves](slow-start.md), and "Restore the waves of moves" reverted it. The growth and the move of the secure season with
+3,000 clients, with data in memory, on 16 CPUs of a busy machine. The runs alternated, and all verified. A second run without waves was cut off by a time limit.
+
+| | Steady p99, ms | Growth: p99 / maximum, ms | Move: p99 / maximum, ms | Seal to activation, ms | Handoff of the growth, s |
+| --- | --- | --- | --- | --- | --- |
+| Waves | 11.0 | 28 / 87 | 27 / 56 | 3 to 12 | 6.1 |
+| None | 8.6 | 34 / 79 | 43 / 81 | 6 to 35 | 0.8 |
+| Waves | 7.4 | 18 / 44 | 12 / 27 | 3 to 15 | 6.1 |
+
+The connections no longer need the waves, but without them the p99 stayed at 30 to 59 ms for three to four seconds, about as long as the copies ran.
+
 ## Cost
 
 - Under load, a retirement, a maintenance and a stop take 1 s longer, and up to 21 s with 3,000 clients.

@@ -11,9 +11,9 @@ import java.util.TreeMap;
  * Releases the moves of one operation in waves, smallest partitions first.
  *
  * <p>A new group usually runs on JVMs that have never served a client. Given its whole share at
- * once, its leader falls seconds behind while it loads classes, compiles the append path and
- * accepts a connection from every client. With TLS, the connections alone have that effect on any
- * leader. A new controller starts the waves again.
+ * once, its leader falls seconds behind while it loads classes, compiles the append path and starts
+ * all copies. Before an upgrade is finished, it also gets a connection from every client at once. A
+ * new controller starts the waves again.
  */
 final class SlowStart {
   private static final int WAVE_COUNT = 8;
