@@ -6,6 +6,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The baseline](baseline.md)
 - [Client event loops: io_uring, poll intervals and the loop count](client-event-loops.md)
 - [The cost of the extra hop](cost-of-forwarding.md)
+- [Delays of the load generator](delays-of-the-load-generator.md)
 - [Garbage collector](garbage-collector.md)
 - [Reading history beside appends](history-reads.md)
 - [The CPU time of an idle node](idle-cost.md)

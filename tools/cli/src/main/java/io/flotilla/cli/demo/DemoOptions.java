@@ -35,6 +35,12 @@ final class DemoOptions {
   /** Leaves the clients' event loops room for the retries and connections after a move. */
   private static final int RATE_PER_THREAD = 5000;
 
+  /**
+   * With TLS, loops of 5,000 appends/s saturate
+   * (journal/experiments/delays-of-the-load-generator.md).
+   */
+  private static final int SECURE_RATE_PER_THREAD = 2_000;
+
   private static final int PRELOAD_RECORD_BYTES = 100_000;
   private static final int PRELOAD_RATE_PER_CORE = 40;
 
@@ -212,7 +218,10 @@ final class DemoOptions {
     options.clientCount = requireNonNullElse(clientCount, stock ? 2 : 16 * scale);
     options.probeRate = Math.clamp(options.rate / 100, 10, options.probeRate);
     options.threadCount =
-        Math.clamp(Math.ceilDiv(options.rate, RATE_PER_THREAD), 1, Math.ceilDiv(coreCount, 2));
+        Math.clamp(
+            Math.ceilDiv(options.rate, secure ? SECURE_RATE_PER_THREAD : RATE_PER_THREAD),
+            1,
+            Math.ceilDiv(coreCount, 2));
     options.partitionCount = partitionCount;
     options.warmup = warmup;
     options.duration = MAX_RUN_DURATION;
