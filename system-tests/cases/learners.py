@@ -43,7 +43,6 @@ def measure_copy_rate(node, duration_seconds):
 
 
 @mark_slow
-@mark_expected_failure
 def test_slow_learner_beside_slow_voter(cluster):
     """One voter syncs in 100 ms. So does the successor of another, except in a control run."""
     initialize_cluster(cluster)

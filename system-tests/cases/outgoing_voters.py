@@ -4,7 +4,7 @@ import time
 
 from harness import network
 from harness.bench import NO_READERS, Bench
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise, mark_slow
 
 
 def check_replacement(cluster, rate, sync_delay_ms=0, pause_seconds=0):
@@ -46,7 +46,6 @@ def test_busy_link(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_busy_link_and_slow_disk(cluster):
     check_replacement(cluster, 2200, sync_delay_ms=100)
 
@@ -57,12 +56,10 @@ def test_busy_link_and_pauses(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_nearly_full_link(cluster):
     check_replacement(cluster, 2200 if cluster.is_control else 2700)
 
 
 @mark_slow
-@mark_expected_failure
 def test_busy_link_and_very_slow_disk(cluster):
     check_replacement(cluster, 2200, sync_delay_ms=250)

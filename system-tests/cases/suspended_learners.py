@@ -4,12 +4,11 @@ import time
 
 from harness import network
 from harness.bench import NO_READERS, Bench
-from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 from harness.support import wait_until
 
 
 @mark_slow
-@mark_expected_failure
 def test_voter_dies_during_replacement(cluster):
     """The leader dies early in a follower's replacement at 75% of the link, or 37% in a control."""
     cluster.initialize(3, 1)

@@ -129,12 +129,17 @@ final class MembershipChanger {
       return MembershipResult.HISTORY_INCOMPLETE;
     }
     // Replacing a failed voter needs only a quorum, or two failures in five could never be
-    // repaired.
+    // repaired. A voter with a slow disk is no reason to wait, since the learner is as fast as the
+    // voter that it replaces.
     boolean votersAvailable =
         (voter != null && isKeepingUp(voter))
-            ? current.voters().stream().allMatch(this::isKeepingUp)
+            ? current.voters().stream().allMatch(this::isAvailable)
             : current.hasQuorum(this::isKeepingUp);
     return votersAvailable ? MembershipResult.ACCEPTED : MembershipResult.VOTER_UNAVAILABLE;
+  }
+
+  private boolean isAvailable(Member member) {
+    return replicator.testMember(member, ReplicationStream::isAvailable);
   }
 
   private boolean isKeepingUp(Member member) {

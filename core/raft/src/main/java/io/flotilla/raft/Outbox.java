@@ -10,8 +10,11 @@ final class Outbox {
 
   private record Envelope(Member recipient, RaftMessage message, long requiredSequence) {}
 
+  private record RelayedRequest(Member leader, Member learner, RaftMessage.AppendRequest request) {}
+
   private final Deque<Envelope> readyMessages = new ArrayDeque<>();
   private final Deque<Envelope> heldMessages = new ArrayDeque<>();
+  private final Deque<RelayedRequest> relayedRequests = new ArrayDeque<>();
   private final LogWriter writer;
 
   Outbox(LogWriter writer) {
@@ -20,6 +23,10 @@ final class Outbox {
 
   void addMessage(Member recipient, RaftMessage message) {
     readyMessages.addLast(new Envelope(recipient, message, 0));
+  }
+
+  void addRelayedRequest(Member leader, Member learner, RaftMessage.AppendRequest request) {
+    relayedRequests.addLast(new RelayedRequest(leader, learner, request));
   }
 
   /** Sends {@code message} once the current term and vote are durable. */
@@ -38,6 +45,10 @@ final class Outbox {
     while (!readyMessages.isEmpty()) {
       Envelope envelope = readyMessages.removeFirst();
       output.sendMessage(envelope.recipient, envelope.message);
+    }
+    while (!relayedRequests.isEmpty()) {
+      RelayedRequest relayed = relayedRequests.removeFirst();
+      output.relayRequest(relayed.leader, relayed.learner, relayed.request);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.flotilla.raft;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 
@@ -11,6 +12,7 @@ public sealed interface RaftMessage {
   /** Returns true for control traffic, and false for replication traffic. */
   default boolean isControl() {
     return !(this instanceof AppendRequest
+        || this instanceof RelayRequest
         || this instanceof AppendResponse
         || this instanceof AppendRejection);
   }
@@ -51,6 +53,26 @@ public sealed interface RaftMessage {
       long rewindCount,
       long readRound)
       implements RaftMessage {}
+
+  /**
+   * Asks a follower to send an {@link AppendRequest} to {@code learner} in the sender's name, with
+   * the entries after {@code previousEntry} up to {@code lastEntry}.
+   */
+  @Tag(5600)
+  @Since(4)
+  record RelayRequest(
+      long term,
+      Member learner,
+      EntryId previousEntry,
+      EntryId lastEntry,
+      long commitIndex,
+      long rewindCount)
+      implements RaftMessage {}
+
+  /** The sender lacks the entries of a {@link RelayRequest} for {@code learner}. */
+  @Tag(5601)
+  @Since(4)
+  record RelayRefusal(long term, Member learner) implements RaftMessage {}
 
   /** The sender's log is durable up to {@code durableEntry}. */
   @Tag(0xa071599b)

@@ -19,6 +19,12 @@ public interface RaftOutput {
   /** Sends {@code message} now. The replica has already waited for the writes that it needs. */
   void sendMessage(Member recipient, RaftMessage message);
 
+  /** Sends {@code request} now, so that {@code learner} receives it as one from {@code leader}. */
+  void relayRequest(Member leader, Member learner, RaftMessage.AppendRequest request);
+
+  /** Returns whether all members understand a {@link RaftMessage.RelayRequest}. */
+  boolean supportsRelays();
+
   /** Applies the next committed entry, of any payload type. It may not be durable locally yet. */
   void applyEntry(Entry entry);
 

@@ -163,16 +163,6 @@ public final class RaftReplica {
   }
 
   /**
-   * Lets {@code learner} have the bandwidth of {@code voter} if the leader's link cannot carry
-   * both. It expires within seconds unless it is repeated.
-   */
-  public void expectReplacement(Member voter, Member learner) {
-    if (roles.getState() instanceof LeaderState leader) {
-      leader.getReplicator().getSuspender().expectReplacement(voter, learner);
-    }
-  }
-
-  /**
    * Starts one attempt to make {@code target} the leader, or the most advanced voter if it is null.
    * Returns false if this replica is not the leader, an attempt is running, or the target is not a
    * voter that keeps up. A failed attempt ends silently.

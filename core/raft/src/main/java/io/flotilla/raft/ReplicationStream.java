@@ -3,7 +3,9 @@ package io.flotilla.raft;
 import io.flotilla.raft.RaftMessage.AppendRejection;
 import io.flotilla.raft.RaftMessage.AppendRequest;
 import io.flotilla.raft.RaftMessage.Heartbeat;
+import io.flotilla.raft.RaftMessage.RelayRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's replication to one member in one term. Entries are sent optimistically within a
@@ -13,6 +15,10 @@ final class ReplicationStream {
   private final ReplicaContext context;
   private final Member member;
   private final LagTracker lag;
+  private final RelaySelector relaySelector;
+
+  /** The stream to the follower that passes the entries on to this member, which is a learner. */
+  private @Nullable ReplicationStream relay;
 
   /** The last entry that the member has reported as durable. */
   private EntryId matchEntry = EntryId.NONE;
@@ -30,6 +36,10 @@ final class ReplicationStream {
   private long confirmedReadRound;
   private long responseNanos;
   private long progressNanos;
+
+  /** The last time at which no sent entry was unacknowledged. */
+  private long idleNanos;
+
   private long extraLagNanos;
   private boolean reachable;
   private boolean regressed;
@@ -38,6 +48,7 @@ final class ReplicationStream {
   ReplicationStream(ReplicaContext context, Member member) {
     this.context = context;
     this.member = member;
+    this.relaySelector = new RelaySelector(context);
     this.lag = new LagTracker(context.log().getLastIndex(), context.getNowNanos());
     // The last entry is the one that created this stream: a no-op or a configuration.
     this.sentIndex = context.log().getLastIndex() - 1;
@@ -84,6 +95,42 @@ final class ReplicationStream {
   boolean isKeepingUp() {
     return isReplicating()
         && lag.getLagNanos() <= context.options().maxPromotionLagNanos() + extraLagNanos;
+  }
+
+  /** Returns whether the member keeps up, or follows the log at the pace of a slow disk. */
+  boolean isAvailable() {
+    return isKeepingUp()
+        || (isReplicating() && lag.getLagNanos() <= context.options().promotionIntervalNanos());
+  }
+
+  boolean isRelayed() {
+    return relay != null;
+  }
+
+  /**
+   * Chooses the relay among {@code streams}, if the member is a learner that follows the log. A
+   * voter whose demotion is not committed can still be needed in an election.
+   */
+  void updateRelay(List<ReplicationStream> streams, boolean isVoter) {
+    RaftLog log = context.log();
+    if (isVoter
+        || !isReplicating()
+        || log.getConfigurationAt(log.getCommitIndex()).isVoter(member)
+        || !context.output().supportsRelays()) {
+      relay = null;
+      idleNanos = context.getNowNanos();
+      return;
+    }
+    if (getMatchIndex() >= sentIndex) {
+      idleNanos = context.getNowNanos();
+    }
+    relay =
+        relaySelector.selectRelay(
+            streams, context.getNowNanos() - Math.max(idleNanos, progressNanos));
+  }
+
+  void handleRelayRefusal(Member follower) {
+    relaySelector.handleRefusal(follower);
   }
 
   MemberStatus getStatus() {
@@ -159,12 +206,10 @@ final class ReplicationStream {
       return;
     }
     RaftLog log = context.log();
-    while (!suspended
-        && !isSnapshotNeeded()
-        && sentIndex < log.getLastIndex()
-        && getWindowBytes() > 0) {
+    long lastIndex = relay == null ? log.getLastIndex() : relay.sentIndex;
+    while (!suspended && !isSnapshotNeeded() && sentIndex < lastIndex && getWindowBytes() > 0) {
       long previousIndex = sentIndex;
-      sentIndex = findMessageEnd();
+      sentIndex = Math.min(findMessageEnd(), lastIndex);
       sendAppend(previousIndex, log.listEntries(previousIndex, sentIndex));
     }
     if (probeDue || (isVoter && sentReadRound < context.reads().getRound())) {
@@ -197,6 +242,20 @@ final class ReplicationStream {
 
   private void sendAppend(long previousIndex, List<Entry> entries) {
     RaftLog log = context.log();
+    if (relay != null) {
+      context
+          .outbox()
+          .addMessage(
+              relay.member,
+              new RelayRequest(
+                  context.getTerm(),
+                  member,
+                  log.getEntryId(previousIndex),
+                  log.getEntryId(previousIndex + entries.size()),
+                  log.getCommitIndex(),
+                  rewindCount));
+      return;
+    }
     sentReadRound = context.reads().getRound();
     context
         .outbox()

@@ -20,10 +20,6 @@ final class Replicator {
     this.suspender = new StreamSuspender(context, this);
   }
 
-  StreamSuspender getSuspender() {
-    return suspender;
-  }
-
   /** Opens and closes streams after the leader has appended its first entry or a configuration. */
   void updateStreams() {
     Configuration configuration = context.getConfiguration();
@@ -76,9 +72,9 @@ final class Replicator {
     Configuration configuration = context.getConfiguration();
     suspender.updateSuspensions(extraLagNanos);
     for (ReplicationStream stream : streams) {
-      Member member = stream.getMember();
-      stream.sendEntries(
-          configuration.isVoter(member), suspender.isSuspended(member), extraLagNanos);
+      boolean isVoter = configuration.isVoter(stream.getMember());
+      stream.updateRelay(streams, isVoter);
+      stream.sendEntries(isVoter, suspender.isSuspended(stream), extraLagNanos);
     }
   }
 

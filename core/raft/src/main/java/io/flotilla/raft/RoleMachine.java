@@ -6,6 +6,8 @@ import io.flotilla.raft.RaftMessage.AppendResponse;
 import io.flotilla.raft.RaftMessage.Heartbeat;
 import io.flotilla.raft.RaftMessage.HeartbeatResponse;
 import io.flotilla.raft.RaftMessage.RegressionNotice;
+import io.flotilla.raft.RaftMessage.RelayRefusal;
+import io.flotilla.raft.RaftMessage.RelayRequest;
 import io.flotilla.raft.RaftMessage.RemovalNotice;
 import io.flotilla.raft.RaftMessage.StaleTermNotice;
 import io.flotilla.raft.RaftMessage.StateRequest;
@@ -114,6 +116,9 @@ final class RoleMachine {
           handleAppendRequest(sender, request);
         }
       }
+      case RelayRequest request -> relayEntries(sender, request);
+      case RelayRefusal(long term, Member learner) ->
+          updateStream(learner, term, stream -> stream.handleRelayRefusal(sender));
       case Heartbeat heartbeat -> handleHeartbeat(sender, heartbeat);
       case AppendResponse(long term, EntryId entry, long round) ->
           updateStream(sender, term, stream -> stream.handleAcknowledgment(entry, round));
@@ -203,6 +208,33 @@ final class RoleMachine {
     } else if (conflict.index() <= request.commitIndex()) {
       stopReplica(Lifecycle.DIVERGED);
     }
+  }
+
+  /**
+   * A log that has the last entry has the same earlier ones as the leader's, so the result is a
+   * request that the leader could have sent itself.
+   */
+  private void relayEntries(Member leader, RelayRequest request) {
+    RaftLog log = context.log();
+    long previousIndex = request.previousEntry().index();
+    if (!guard.isActive()
+        || previousIndex < log.getBaseIndex()
+        || !log.containsEntry(request.lastEntry())) {
+      context.outbox().addMessage(leader, new RelayRefusal(request.term(), request.learner()));
+      return;
+    }
+    context
+        .outbox()
+        .addRelayedRequest(
+            leader,
+            request.learner(),
+            new AppendRequest(
+                request.term(),
+                request.previousEntry(),
+                log.listEntries(previousIndex, request.lastEntry().index()),
+                request.commitIndex(),
+                request.rewindCount(),
+                /* readRound= */ 0));
   }
 
   private void handleStateRequest(Member sender, StateRequest request) {

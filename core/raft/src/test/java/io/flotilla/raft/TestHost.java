@@ -159,6 +159,17 @@ final class TestHost implements RaftOutput {
   }
 
   @Override
+  public void relayRequest(Member leader, Member learner, RaftMessage.AppendRequest request) {
+    group.network.sendPacket(
+        new TestNetwork.Packet(this, group.getHost(learner), request, group.getHost(leader)));
+  }
+
+  @Override
+  public boolean supportsRelays() {
+    return group.network.relaysSupported;
+  }
+
+  @Override
   public void applyEntry(Entry entry) {
     group.invariants.forEach(invariant -> invariant.checkAppliedEntry(this, entry));
     group.history.addEntry(entry, replica.getTerm());

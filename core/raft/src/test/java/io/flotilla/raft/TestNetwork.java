@@ -10,11 +10,17 @@ import java.util.function.Predicate;
 
 /** Delivers messages after a delay. Each rule drops the messages that it matches when sent. */
 final class TestNetwork {
-  record Packet(TestHost sender, TestHost recipient, RaftMessage message) {}
+  /** The author of a relayed message is the leader. */
+  record Packet(TestHost sender, TestHost recipient, RaftMessage message, TestHost author) {
+    Packet(TestHost sender, TestHost recipient, RaftMessage message) {
+      this(sender, recipient, message, sender);
+    }
+  }
 
   private record Delivery(long dueMillis, long sequence, Packet packet) {}
 
   final List<Predicate<Packet>> dropRules = new ArrayList<>();
+  boolean relaysSupported = true;
   int baseDelayMillis;
   int maxDelayMillis = 1;
   double lossProbability;
@@ -56,7 +62,10 @@ final class TestNetwork {
   }
 
   void sendMessage(TestHost sender, TestHost recipient, RaftMessage message) {
-    var packet = new Packet(sender, recipient, message);
+    sendPacket(new Packet(sender, recipient, message));
+  }
+
+  void sendPacket(Packet packet) {
     if (dropRules.stream().anyMatch(rule -> rule.test(packet))
         || group.random.nextDouble() < lossProbability) {
       return;
@@ -78,7 +87,7 @@ final class TestNetwork {
         enqueuePacket(packet, 20);
       } else if (packet.recipient.replica != null) {
         packet.recipient.replica.handleMessage(
-            packet.sender.member, packet.message, group.getNowNanos());
+            packet.author.member, packet.message, group.getNowNanos());
       }
     }
   }

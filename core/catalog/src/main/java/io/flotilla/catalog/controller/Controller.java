@@ -72,7 +72,8 @@ public final class Controller {
             new PartitionMonitor(state, environment, steps),
             steps);
     var replacements = new ReplacementScheduler(context);
-    var membership = new MembershipReconciler(context, replacements);
+    var slowDisks = new SlowDiskDetector(context);
+    var membership = new MembershipReconciler(context, replacements, slowDisks);
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
@@ -87,7 +88,7 @@ public final class Controller {
             suspendDuringRecovery(starter::reconcile),
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),
-            new SlowDiskDetector(context)::reconcile,
+            slowDisks::reconcile,
             new LeaderEvacuator(context)::reconcile,
             new LeaderBalancer(context)::reconcile);
     statusReporter = new StatusReporter(context);

@@ -34,11 +34,14 @@ final class MembershipReconciler {
   private final NodeMonitor nodes;
   private final StepExecutor steps;
   private final ReplacementScheduler scheduler;
+  private final SlowDiskDetector slowDisks;
 
   /** Why the group's leader last refused each promotion. */
   private final Map<Replacement, String> refusals = new HashMap<>();
 
-  MembershipReconciler(ControllerContext context, ReplacementScheduler scheduler) {
+  MembershipReconciler(
+      ControllerContext context, ReplacementScheduler scheduler, SlowDiskDetector slowDisks) {
+    this.slowDisks = slowDisks;
     this.scheduler = scheduler;
     this.context = context;
     this.nodes = context.nodes();
@@ -158,6 +161,11 @@ final class MembershipReconciler {
           replacement,
           "node %d can have the only copy of history from a group that has no leader or is being recovered"
               .formatted(outgoing.nodeId()));
+    } else if (wouldSlowGroup(leader, replacement)) {
+      refusals.put(
+          replacement,
+          "the WAL writes of the learner on node %d exceed slow_disk_threshold, and are far slower than those of node %d; check its disk"
+              .formatted(incoming.nodeId(), outgoing.nodeId()));
     } else if (mayPromote(leader, replacement)) {
       var request =
           new GroupRequest.ReplaceVoter(groupId, index, incoming.replicaId(), outgoing.replicaId());
@@ -239,6 +247,13 @@ final class MembershipReconciler {
         && !leader.isRegressed(voter)
         && !context.getNodeGroupTable().hasLostDirectory(voter)
         && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.state());
+  }
+
+  /** A slow successor is still better than a voter that is down or behind. */
+  private boolean wouldSlowGroup(NodeMonitor.Leader leader, Replacement replacement) {
+    return leader.isResponsive(replacement.outgoing())
+        && leader.isCurrent(replacement.outgoing())
+        && slowDisks.isSlowerThan(replacement.incoming().nodeId(), replacement.outgoing().nodeId());
   }
 
   /**

@@ -28,11 +28,16 @@ final class SlowDiskDetector {
 
   private static final long RECOVERY_NANOS = SECONDS.toNanos(30);
 
+  /** An idle node reports no latency, and one slow write must not block its promotion for long. */
+  private static final long SAMPLE_VALIDITY_NANOS = SECONDS.toNanos(5);
+
   private final ControllerContext context;
   private final long startNanos;
   private final Map<Integer, Long> slowSinceNanos = new HashMap<>();
   private final Map<Integer, Long> lastRelapseNanos = new HashMap<>();
   private final Map<Integer, Long> lastLatencyNanos = new HashMap<>();
+
+  private final Map<Integer, Long> lastSampleNanos = new HashMap<>();
 
   SlowDiskDetector(ControllerContext context) {
     this.context = context;
@@ -54,6 +59,21 @@ final class SlowDiskDetector {
     }
   }
 
+  /** Returns whether the last WAL writes of a node were slow, and far slower than another's. */
+  boolean isSlowerThan(int nodeId, int otherNodeId) {
+    long latencyNanos = getRecentLatencyNanos(nodeId);
+    long otherNanos = getRecentLatencyNanos(otherNodeId);
+    return latencyNanos >= getThresholdNanos()
+        && otherNanos > 0
+        && latencyNanos >= MIN_LATENCY_RATIO * otherNanos;
+  }
+
+  private long getRecentLatencyNanos(int nodeId) {
+    long ageNanos =
+        context.scheduler().getNanoTime() - lastSampleNanos.getOrDefault(nodeId, startNanos);
+    return ageNanos < SAMPLE_VALIDITY_NANOS ? lastLatencyNanos.getOrDefault(nodeId, 0L) : 0;
+  }
+
   /**
    * A voter whose disk cannot keep up drops entries and writes no WAL, so its last sample counts.
    */
@@ -61,6 +81,7 @@ final class SlowDiskDetector {
     long latencyNanos = context.nodes().getSyncLatencyNanos(nodeId);
     if (latencyNanos > 0) {
       lastLatencyNanos.put(nodeId, latencyNanos);
+      lastSampleNanos.put(nodeId, context.scheduler().getNanoTime());
       return latencyNanos;
     }
     long lastNanos = lastLatencyNanos.getOrDefault(nodeId, 0L);

@@ -122,10 +122,6 @@ public final class MembershipHandler {
       responder.accept(convertResult(replica, MembershipResult.NOT_A_LEARNER));
       return;
     }
-    Member voter = replica.getAppliedConfiguration().findMember(request.outgoingReplicaId());
-    if (voter != null && !voter.equals(learner)) {
-      replica.getRaft().expectReplacement(voter, learner);
-    }
     context
         .getMessenger()
         .call(

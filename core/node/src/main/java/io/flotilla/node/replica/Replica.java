@@ -443,6 +443,19 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     }
 
     @Override
+    public void relayRequest(Member leader, Member learner, RaftMessage.AppendRequest request) {
+      host.getNetwork()
+          .queueEnvelope(
+              learner.nodeId(),
+              new RaftNetwork.Envelope(groupId, leader, learner.replicaId(), request));
+    }
+
+    @Override
+    public boolean supportsRelays() {
+      return context.getMessenger().getFormatVersion() >= 4;
+    }
+
+    @Override
     public void applyEntry(Entry entry) {
       if (entry.term() != appliedEntry.term()) {
         commits.addTermEnd(appliedEntry);

@@ -18,12 +18,34 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow disks, maintenance, settings, scrubs and the list of problems. */
 class MaintenanceScenarioTest extends ScenarioBase {
   private static final Latency FAST_DISK = new Latency(20_000, 500_000);
   private static final Latency SLOW_DISK = new Latency(60_000_000, 120_000_000);
   private static final String EVENT_OF_COMMAND = "Catalog command applied";
+
+  @ParameterizedTest(name = "outgoingLost={0}")
+  @ValueSource(booleans = {false, true})
+  void learnerWithSlowDiskReplacesOnlyALostVoter(boolean outgoingLost) {
+    SimulatedNode outgoing = cluster.listVoters(SOURCE).getLast();
+    SimulatedNode learner = cluster.addNodes(1).getFirst();
+    client.startLoad();
+    setDiskLatency(learner, new Latency(30_000_000, 40_000_000));
+    cluster.submitReplacement(outgoing, learner);
+    cluster.runFor(ofSeconds(20));
+    assertThat(cluster.listVoters(SOURCE)).contains(outgoing).doesNotContain(learner);
+
+    if (outgoingLost) {
+      outgoing.getMachine().losePower();
+    } else {
+      setDiskLatency(learner, FAST_DISK);
+    }
+
+    cluster.waitUntil(() -> cluster.listVoters(SOURCE).contains(learner));
+  }
 
   @Test
   void movesLeadershipOffSlowDiskAndRecoversOnce() {
