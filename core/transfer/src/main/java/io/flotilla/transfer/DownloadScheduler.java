@@ -17,6 +17,9 @@ final class DownloadScheduler {
   /** Bounds the node thread's work per event when thousands of downloads wait for one source. */
   private static final int MAX_REFUSALS_PER_SCAN = 16;
 
+  /** A request can have 64 small segments, and a window thousands. */
+  private static final int MAX_REQUESTS_PER_TASK = 2;
+
   /** The memory budget has one window in flight, and one that is being verified and written. */
   private static final int WINDOWS_PER_MEMORY_BUDGET = 2;
 
@@ -34,6 +37,7 @@ final class DownloadScheduler {
   private long receivedBytes;
   private boolean ticking;
   private boolean waitingForStore;
+  private boolean sendScheduled;
 
   /** The time of the earliest pending wake-up. */
   private @Nullable Long wakeUpNanos;
@@ -60,7 +64,7 @@ final class DownloadScheduler {
   void addDownload(PacedDownload download, Priority priority) {
     queues.get(priority.ordinal()).add(download);
     if (ticking) {
-      scheduler.execute(this::sendRequests);
+      scheduleSend();
     } else {
       ticking = true;
       scheduler.execute(this::handleTick);
@@ -156,7 +160,11 @@ final class DownloadScheduler {
 
   /** Sends as many requests as rate and windows allow. */
   void sendRequests() {
-    while (inFlightBytes < options.maxWindowBytes()) {
+    for (int requestCount = 0; inFlightBytes < options.maxWindowBytes(); requestCount++) {
+      if (requestCount == MAX_REQUESTS_PER_TASK) {
+        scheduleSend();
+        return;
+      }
       long waitNanos = rateLimiter.getWaitNanos();
       if (waitNanos > 0) {
         waitForRate(waitNanos);
@@ -167,6 +175,17 @@ final class DownloadScheduler {
         waitForRate(sourceWaitNanos);
         return;
       }
+    }
+  }
+
+  private void scheduleSend() {
+    if (!sendScheduled) {
+      sendScheduled = true;
+      scheduler.execute(
+          () -> {
+            sendScheduled = false;
+            sendRequests();
+          });
     }
   }
 

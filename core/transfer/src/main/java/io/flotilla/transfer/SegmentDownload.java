@@ -26,6 +26,9 @@ final class SegmentDownload implements PacedDownload {
   private static final int MAX_CHUNKS_PER_REQUEST = 64;
   private static final int NO_SOURCE = -1;
 
+  /** The extents that one scan on the node thread examines. */
+  private static final int EXTENTS_PER_TASK = 512;
+
   /** The sources that share the work: the followers of a group of three, if both answer. */
   private static final int PARALLEL_SOURCE_COUNT = 2;
 
@@ -63,6 +66,9 @@ final class SegmentDownload implements PacedDownload {
 
   private record PendingChunk(Attempt attempt, Chunk chunk) {}
 
+  /** An extent without an attempt so far, and what the sink lacked of it when it was queued. */
+  private record WaitingExtent(SegmentExtent extent, long missingBytes) {}
+
   /** An extent that no source could deliver. */
   private record Retry(ExtentCopy copy, long dueNanos) {}
 
@@ -71,6 +77,11 @@ final class SegmentDownload implements PacedDownload {
   private final Supplier<List<Integer>> sourceNodeIds;
   private final SegmentSink sink;
   private final Runnable onDurable;
+  private final ArrayDeque<WaitingExtent> waitingExtents = new ArrayDeque<>();
+
+  /** The incomplete extents that have had an attempt. */
+  private final Set<SegmentExtent> startedExtents = new LinkedHashSet<>();
+
   private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
   private final ArrayDeque<Retry> retries = new ArrayDeque<>();
 
@@ -84,7 +95,8 @@ final class SegmentDownload implements PacedDownload {
   private final Set<SegmentId> unavailableIds = new LinkedHashSet<>();
 
   private final Set<SegmentId> unsyncedIds = new LinkedHashSet<>();
-  private int incompleteExtentCount;
+  private long waitingBytes;
+  private boolean enqueuing;
   private long unsyncedBytes;
   private boolean syncing;
   private boolean finished;
@@ -104,7 +116,7 @@ final class SegmentDownload implements PacedDownload {
 
   void start(Priority priority) {
     context.downloads().addDownload(this, priority);
-    enqueueExtents(extents);
+    enqueueExtents(0);
   }
 
   @Override
@@ -116,7 +128,8 @@ final class SegmentDownload implements PacedDownload {
 
   @Override
   public long getRemainingBytes() {
-    long missingBytes = extents.stream().mapToLong(this::getMissingBytes).sum();
+    long missingBytes =
+        waitingBytes + startedExtents.stream().mapToLong(this::getMissingBytes).sum();
     // One block can take longer than a caller waits for progress.
     long splitBytes = splitReads.stream().mapToLong(SplitRead::getReceivedBytes).sum();
     return missingBytes == 0 ? 0 : Math.max(1, missingBytes - splitBytes);
@@ -124,14 +137,18 @@ final class SegmentDownload implements PacedDownload {
 
   @Override
   public boolean hasOnlyUnavailableSegments() {
-    return extents.stream()
-        .allMatch(extent -> getMissingBytes(extent) == 0 || unavailableIds.contains(extent.id()));
+    return !enqueuing
+        && waitingExtents.isEmpty()
+        && startedExtents.stream()
+            .allMatch(
+                extent -> getMissingBytes(extent) == 0 || unavailableIds.contains(extent.id()));
   }
 
   @Override
   public boolean hasUnrequestedBytes() {
     return !splitReads.isEmpty()
-        || (context.downloads().hasFreeMemory() && (!attempts.isEmpty() || isRetryDue()));
+        || (context.downloads().hasFreeMemory()
+            && (!attempts.isEmpty() || !waitingExtents.isEmpty() || isRetryDue()));
   }
 
   @Override
@@ -195,21 +212,38 @@ final class SegmentDownload implements PacedDownload {
         || !context.downloads().hasFreeMemory();
   }
 
-  private void enqueueExtents(List<SegmentExtent> candidates) {
-    for (SegmentExtent extent : candidates) {
-      if (getMissingBytes(extent) > 0) {
-        attempts.add(new Attempt(new ExtentCopy(extent, sink), List.of(), false));
-        incompleteExtentCount++;
+  private void enqueueExtents(int startIndex) {
+    int endIndex = Math.min(extents.size(), startIndex + EXTENTS_PER_TASK);
+    for (SegmentExtent extent : extents.subList(startIndex, endIndex)) {
+      long missingBytes = getMissingBytes(extent);
+      if (missingBytes > 0) {
+        waitingExtents.add(new WaitingExtent(extent, missingBytes));
+        waitingBytes += missingBytes;
       }
     }
+    enqueuing = endIndex < extents.size();
+    if (enqueuing) {
+      context.scheduler().execute(() -> enqueueExtents(endIndex));
+    }
     syncIfDue();
+  }
+
+  private Attempt startNextExtent() {
+    WaitingExtent waiting = waitingExtents.remove();
+    waitingBytes -= waiting.missingBytes;
+    startedExtents.add(waiting.extent);
+    return new Attempt(new ExtentCopy(waiting.extent, sink), List.of(), false);
   }
 
   /** Returns the first attempts that have a chunk to request and a source to ask. */
   private List<Attempt> listReadyAttempts(List<Integer> sources) {
     List<Attempt> readyAttempts = new ArrayList<>();
-    while (readyAttempts.size() < LOOKAHEAD_ATTEMPT_COUNT && !attempts.isEmpty()) {
-      Attempt attempt = attempts.remove();
+    for (int count = 0;
+        count < EXTENTS_PER_TASK
+            && readyAttempts.size() < LOOKAHEAD_ATTEMPT_COUNT
+            && !(attempts.isEmpty() && waitingExtents.isEmpty());
+        count++) {
+      Attempt attempt = attempts.isEmpty() ? startNextExtent() : attempts.remove();
       if (attempt.ended || !attempt.copy.hasNextChunk()) {
         attempt.queued = false;
         advanceAttempt(attempt);
@@ -411,7 +445,7 @@ final class SegmentDownload implements PacedDownload {
       attempts.addFirst(attempt);
     } else if (attempt.copy.isComplete()) {
       attempt.ended = true;
-      incompleteExtentCount--;
+      startedExtents.remove(attempt.copy.getExtent());
       sink.finishWrites(attempt.copy.getExtent().id());
       syncIfDue();
     } else if (attempt.pendingChunkCount == 0) {
@@ -423,14 +457,19 @@ final class SegmentDownload implements PacedDownload {
   }
 
   private void syncIfDue() {
-    boolean complete = incompleteExtentCount == 0;
+    boolean complete = !enqueuing && waitingExtents.isEmpty() && startedExtents.isEmpty();
     if (syncing || finished || (!complete && unsyncedBytes < context.options().syncBytes())) {
       return;
     }
     syncing = true;
     long syncedBytes = unsyncedBytes;
     List<SegmentId> ids =
-        complete ? extents.stream().map(SegmentExtent::id).toList() : List.copyOf(unsyncedIds);
+        complete
+            ? extents.stream()
+                .filter(extent -> !sink.isDurable(extent))
+                .map(SegmentExtent::id)
+                .toList()
+            : List.copyOf(unsyncedIds);
     unsyncedIds.clear();
     sink.sync(
         ids,
@@ -455,7 +494,7 @@ final class SegmentDownload implements PacedDownload {
       cancel();
       onDurable.run();
     } else {
-      enqueueExtents(extents);
+      enqueueExtents(0);
     }
   }
 }

@@ -73,6 +73,37 @@ class SegmentDownloadTest {
   }
 
   @Test
+  void oneTaskRequestsFewOfManySmallSegments() {
+    var options = TransferOptions.createDefault();
+    var storeOptions = SegmentStoreOptions.createDefault(0);
+    var sender = new TestNode(simulation, 8, options, storeOptions);
+    var learner = new TestNode(simulation, 9, options, storeOptions);
+    List<SegmentInfo> segments =
+        IntStream.range(0, 3000).mapToObj(id -> sender.createClosedSegment(id, 1)).toList();
+    // Each task of the node thread is followed by one that ends its count.
+    int[] frameCount = {0};
+    int[] maxFrameCount = {0};
+    learner.process.setSendListener(
+        _ -> {
+          if (frameCount[0]++ == 0) {
+            learner.process.execute(() -> frameCount[0] = 0);
+          }
+          maxFrameCount[0] = Math.max(maxFrameCount[0], frameCount[0]);
+        });
+    learner.liveBytesPerSecond = 1_000_000_000;
+
+    Download download =
+        learner.transfer.fetch(segments, () -> List.of(8), Priority.LEARNER, () -> {});
+    simulation.runUntil(() -> learner.transfer.getReceivedBytes() > 0, TestNode.TIMEOUT_NANOS);
+    assertThat(download.getRemainingBytes())
+        .isEqualTo(segments.stream().mapToLong(SegmentInfo::sizeBytes).sum());
+    learner.fetchAndWait(segments, 8);
+
+    assertThat(maxFrameCount[0]).isBetween(1, 6);
+    assertThat(download.getRemainingBytes()).isZero();
+  }
+
+  @Test
   void downloadResumesAfterPowerLossAtEveryFileOperation() {
     for (int operation = 1; ; operation++) {
       Simulation replay = new Simulation(2);

@@ -69,6 +69,7 @@ final class CatchUp {
   private final QuorumWaitMonitor quorumWait;
   private final LiveRateMonitor liveRate;
   private @Nullable Download download;
+  private @Nullable Download segmentDownload;
   private List<SegmentExtent> segments = List.of();
   private long previousMissingBytes = Long.MAX_VALUE;
   private boolean finalRound;
@@ -90,10 +91,9 @@ final class CatchUp {
   static void serveCaptures(NodeContext context, ReplicaHost host) {
     QuorumWaitMonitor.serveQueries(context, host);
     LiveRateMonitor.serveQueries(context, host);
-    IoExecutor encoder = context.getRuntime().createIoExecutor("snapshot");
     SnapshotOffers offers =
         new SnapshotOffers(
-            encoder, context.getTransfer(), context.getTuning().catalog().maxHeapBytes() / 8);
+            host.getSnapshotExecutor(), context.getTransfer(), context.getTuning().catalog().maxHeapBytes() / 8);
     context
         .getMessenger()
         .serve(
@@ -152,8 +152,12 @@ final class CatchUp {
    * least 1 while only the snapshot remains.
    */
   long getRemainingBytes() {
-    long unverifiedBytes = segments.stream().mapToLong(replica::getUnverifiedBytes).sum();
-    return segments.isEmpty() ? 0 : Math.max(1, getMissingBytes() + unverifiedBytes);
+    long unverifiedBytes =
+        host.getVerifier().hasUnverifiedSegments()
+            ? segments.stream().mapToLong(replica::getUnverifiedBytes).sum()
+            : 0;
+    long missingBytes = segmentDownload == null ? 0 : segmentDownload.getRemainingBytes();
+    return segments.isEmpty() ? 0 : Math.max(1, missingBytes + unverifiedBytes);
   }
 
   /** Returns the mean copy rate of the running round, or 0 while it is unknown. */
@@ -195,7 +199,7 @@ final class CatchUp {
                           leaderNodeId,
                           offer.blobId,
                           offer.sizeBytes,
-                          blob -> copySegments(leaderNodeId, blob)));
+                          blob -> decodeCapture(leaderNodeId, blob)));
             });
   }
 
@@ -287,12 +291,22 @@ final class CatchUp {
     lastProgressNanos = context.getNanoTime();
   }
 
-  private void copySegments(int leaderNodeId, byte @Nullable [] blob) {
+  private void decodeCapture(int leaderNodeId, byte @Nullable [] blob) {
     if (blob == null) {
       end();
       return;
     }
-    Capture capture = CAPTURE_CODEC.decode(blob);
+    host.getSnapshotExecutor()
+        .submit(
+            () -> CAPTURE_CODEC.decode(blob),
+            capture -> {
+              if (!ended) {
+                copySegments(leaderNodeId, capture);
+              }
+            });
+  }
+
+  private void copySegments(int leaderNodeId, Capture capture) {
     // Before any download, which would extend the local segments with bytes of another history.
     if (replica.stopIfContradicted(new TermHistory(capture.termEnds, capture.lastEntry))) {
       end();
@@ -316,14 +330,15 @@ final class CatchUp {
         missingBytes < context.getTuning().logTailBytes() / 4
             || missingBytes >= previousMissingBytes;
     previousMissingBytes = missingBytes;
-    setDownload(
+    segmentDownload =
         context
             .getTransfer()
             .fetch(
                 capture.segments,
                 replica::listPeerNodes,
                 getPriority(replica),
-                () -> finishRound(leaderNodeId, capture)));
+                () -> finishRound(leaderNodeId, capture));
+    setDownload(segmentDownload);
   }
 
   private void finishRound(int leaderNodeId, Capture capture) {

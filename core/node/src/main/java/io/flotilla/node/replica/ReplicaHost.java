@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.common.runtime.IoExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
@@ -44,6 +45,7 @@ public final class ReplicaHost {
   private final SharedLog log;
   private final RaftNetwork network;
   private final Checkpointer checkpointer;
+  private final IoExecutor snapshotExecutor;
   private final ReuseVerifier verifier;
   private final CopyVerifier copyVerifier;
   private final DivergedReplicas divergedReplicas;
@@ -65,6 +67,7 @@ public final class ReplicaHost {
     log.setDurableListener(diskVerifier::handleDurableWrite);
     network = new RaftNetwork(context, diskVerifier.getRegistration(), this::deliverEnvelope);
     checkpointer = new Checkpointer(context, log, storage.manifestFiles, storage.registry);
+    snapshotExecutor = context.getRuntime().createIoExecutor("snapshot");
     verifier = new ReuseVerifier(context, this);
     copyVerifier = new CopyVerifier(context, verifier);
     divergedReplicas = new DivergedReplicas(context, this);
@@ -207,6 +210,11 @@ public final class ReplicaHost {
 
   SharedLog getLog() {
     return log;
+  }
+
+  /** Returns the thread that encodes and decodes the captures of catch-ups. */
+  IoExecutor getSnapshotExecutor() {
+    return snapshotExecutor;
   }
 
   Checkpointer getCheckpointer() {
