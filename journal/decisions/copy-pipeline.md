@@ -28,6 +28,13 @@ of the frame keep all invariants of the store.
 **Not built: one buffer from socket to file.** TLS decrypts into its own buffer, a frame is verified as a whole, and a direct write must begin with the
 file's partial block. Two copies remain on threads that are not the limit.
 
+## Many segments
+
+With 12,000 partitions on an idle machine, the node thread had tasks of 14 ms in `HistoryCopier` and of 10 ms in `DownloadScheduler`. Both worked through all segments,
+or a whole window of small ones, at once. Now a task sends two requests, a download queues its extents 512 at a time and tracks what remains without a scan, and the copier's
+periodic scan visits 256 partitions per task. A capture is decoded on an I/O thread. The final check that all extents are durable stays one task, since a deletion
+between two slices would go unnoticed.
+
 ## The pacer took noise for its own effect
 
 Copies had fallen to 2.6 MB/s under steal. Reading the code gave two causes:

@@ -11,6 +11,11 @@ public interface Download {
    */
   long getRemainingBytes();
 
+  /** Like {@link #getRemainingBytes}, but also counts the received parts of incomplete blocks. */
+  default long getUnstoredBytes() {
+    return getRemainingBytes();
+  }
+
   /**
    * Returns whether each incomplete segment is absent from a source, and no other source has
    * delivered it. The download continues to retry.

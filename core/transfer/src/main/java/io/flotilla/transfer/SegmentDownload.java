@@ -127,9 +127,13 @@ final class SegmentDownload implements PacedDownload {
   }
 
   @Override
+  public long getUnstoredBytes() {
+    return waitingBytes + startedExtents.stream().mapToLong(this::getMissingBytes).sum();
+  }
+
+  @Override
   public long getRemainingBytes() {
-    long missingBytes =
-        waitingBytes + startedExtents.stream().mapToLong(this::getMissingBytes).sum();
+    long missingBytes = getUnstoredBytes();
     // One block can take longer than a caller waits for progress.
     long splitBytes = splitReads.stream().mapToLong(SplitRead::getReceivedBytes).sum();
     return missingBytes == 0 ? 0 : Math.max(1, missingBytes - splitBytes);

@@ -13,14 +13,12 @@ import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +50,7 @@ public final class HistoryCopier {
   /** The store's verification sequence before the first download of each remote history. */
   private final Map<PartitionEpoch, Long> startSequences = new HashMap<>();
 
+  private final SlicedWork reconciliation;
   private long nextCopyId;
 
   private boolean stateChanged;
@@ -60,6 +59,7 @@ public final class HistoryCopier {
   public HistoryCopier(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
+    reconciliation = new SlicedWork(context.getScheduler());
   }
 
   /**
@@ -84,32 +84,58 @@ public final class HistoryCopier {
 
   /** Starts and cancels downloads to match {@code state}. */
   public void reconcileDownloads(GroupState state) {
+    planReconciliation(state);
+    reconciliation.runAtOnce();
+  }
+
+  /** A change of the state between two slices causes another reconciliation. */
+  private void planReconciliation(GroupState state) {
     stateChanged = false;
-    startSequences
-        .keySet()
-        .removeIf(ownership -> !hasRemoteHistory(state.findPartition(ownership)));
-    state.getPartitions().stream()
-        .filter(HistoryCopier::hasRemoteHistory)
-        .forEach(this::getStartSequence);
+    reconciliation.cancel();
     suspended = context.isDiskFull();
     if (suspended) {
       cancelDownloads();
-      return;
     }
-    Set<SegmentInfo> referencedSegments = new HashSet<>();
-    Set<Need> needs = findNeeds(state, copiesById.isEmpty() ? _ -> {} : referencedSegments::add);
-    for (Iterator<Copy> copies = copiesById.values().iterator(); copies.hasNext(); ) {
-      Copy copy = copies.next();
-      if (copy.needs.stream().map(Need::segment).allMatch(referencedSegments::contains)) {
-        copy.needs.forEach(needs::remove);
-      } else {
-        copy.download.cancel();
-        copies.remove();
-      }
+    reconciliation.addLoop(
+        startSequences.keySet(),
+        ownership -> {
+          if (!hasRemoteHistory(state.findPartition(ownership))) {
+            startSequences.remove(ownership);
+          }
+        });
+    var scan = new Scan();
+    reconciliation.addLoop(state.getPartitions(), scan::visitPartition);
+    reconciliation.addLoop(
+        state.getMoveTable().getHeldCopies().values(),
+        segments -> segments.forEach(scan::visitLocalSegment));
+    if (!suspended) {
+      copiesById.forEach((copyId, copy) -> planCopyCheck(copyId, copy, scan));
+      reconciliation.addStep(
+          () ->
+              scan.needs.stream()
+                  .collect(
+                      Collectors.groupingBy(Need::holderGroupId, TreeMap::new, Collectors.toList()))
+                  .forEach(this::startCopy));
     }
-    needs.stream()
-        .collect(Collectors.groupingBy(Need::holderGroupId, TreeMap::new, Collectors.toList()))
-        .forEach(this::startCopy);
+  }
+
+  /** Cancels a copy with a segment that the state has dropped. Otherwise it covers its needs. */
+  private void planCopyCheck(long copyId, Copy copy, Scan scan) {
+    reconciliation.addLoop(
+        copy.needs,
+        need -> {
+          if (!scan.referencedSegments.contains(need.segment)
+              && copiesById.remove(copyId) != null) {
+            copy.download.cancel();
+          }
+        });
+    reconciliation.addLoop(
+        copy.needs,
+        need -> {
+          if (copiesById.containsKey(copyId)) {
+            scan.needs.remove(need);
+          }
+        });
   }
 
   /**
@@ -123,19 +149,22 @@ public final class HistoryCopier {
   /** Follows changes of the state and the sources, and suspends downloads on a full disk. */
   public void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
-    if (stateChanged || suspended != context.isDiskFull()) {
-      reconcileDownloads(state);
+    if (reconciliation.isFinished() && (stateChanged || suspended != context.isDiskFull())) {
+      planReconciliation(state);
+      reconciliation.runInSlices();
     }
   }
 
   /** See {@link HostedGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */
   public boolean mayLackStoredSegments() {
     return suspended
+        || !reconciliation.isFinished()
         || copiesById.values().stream()
             .anyMatch(copy -> copy.needs.getFirst().holderGroupId == NO_HOLDER);
   }
 
   public void cancelDownloads() {
+    reconciliation.cancel();
     copiesById.values().forEach(copy -> copy.download.cancel());
     copiesById.clear();
   }
@@ -149,34 +178,38 @@ public final class HistoryCopier {
         partition.getOwnership(), _ -> context.getStore().advanceVerificationSequence());
   }
 
-  /** {@code segmentVisitor} gets every closed segment that {@code state} refers to. */
-  private Set<Need> findNeeds(GroupState state, Consumer<SegmentInfo> segmentVisitor) {
-    SegmentStore store = context.getStore();
-    Set<Need> needs = new LinkedHashSet<>();
-    Consumer<SegmentInfo> localSegmentVisitor =
-        segment -> {
-          segmentVisitor.accept(segment);
-          if (store.getLength(segment.id()) < segment.sizeBytes()) {
-            needs.add(new Need(segment, NO_HOLDER));
-          }
-        };
-    for (OwnedPartition partition : state.getPartitions()) {
+  /** The closed segments that the state refers to, and those of them that the node lacks. */
+  private final class Scan {
+    final Set<Need> needs = new LinkedHashSet<>();
+
+    /** Collected only if there is a copy to check. */
+    final Set<SegmentInfo> referencedSegments = new HashSet<>();
+
+    void visitPartition(OwnedPartition partition) {
+      if (hasRemoteHistory(partition)) {
+        var _ = getStartSequence(partition);
+      }
       for (HistoryRange range : partition.getRemoteHistory()) {
         for (SegmentInfo segment : range.segments()) {
-          segmentVisitor.accept(segment);
-          if (store.getDurableLength(segment.id()) < segment.sizeBytes()) {
-            needs.add(new Need(segment, range.holderGroupId()));
-          }
+          visitSegment(
+              segment, context.getStore().getDurableLength(segment.id()), range.holderGroupId());
         }
       }
-      partition.getClosedSegments().forEach(localSegmentVisitor);
+      partition.getClosedSegments().forEach(this::visitLocalSegment);
     }
-    state
-        .getMoveTable()
-        .getHeldCopies()
-        .values()
-        .forEach(copy -> copy.forEach(localSegmentVisitor));
-    return needs;
+
+    void visitLocalSegment(SegmentInfo segment) {
+      visitSegment(segment, context.getStore().getLength(segment.id()), NO_HOLDER);
+    }
+
+    private void visitSegment(SegmentInfo segment, long storedBytes, int holderGroupId) {
+      if (!copiesById.isEmpty()) {
+        referencedSegments.add(segment);
+      }
+      if (storedBytes < segment.sizeBytes()) {
+        needs.add(new Need(segment, holderGroupId));
+      }
+    }
   }
 
   private List<Integer> listSources(int holderGroupId) {

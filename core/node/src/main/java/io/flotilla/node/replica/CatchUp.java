@@ -93,7 +93,9 @@ final class CatchUp {
     LiveRateMonitor.serveQueries(context, host);
     SnapshotOffers offers =
         new SnapshotOffers(
-            host.getSnapshotExecutor(), context.getTransfer(), context.getTuning().catalog().maxHeapBytes() / 8);
+            host.getSnapshotExecutor(),
+            context.getTransfer(),
+            context.getTuning().catalog().maxHeapBytes() / 8);
     context
         .getMessenger()
         .serve(
@@ -156,7 +158,7 @@ final class CatchUp {
         host.getVerifier().hasUnverifiedSegments()
             ? segments.stream().mapToLong(replica::getUnverifiedBytes).sum()
             : 0;
-    long missingBytes = segmentDownload == null ? 0 : segmentDownload.getRemainingBytes();
+    long missingBytes = segmentDownload == null ? 0 : segmentDownload.getUnstoredBytes();
     return segments.isEmpty() ? 0 : Math.max(1, missingBytes + unverifiedBytes);
   }
 

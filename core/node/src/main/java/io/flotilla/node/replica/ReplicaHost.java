@@ -1,12 +1,12 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.common.runtime.IoExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.rollback.DiskVerifier;
