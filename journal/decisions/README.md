@@ -15,6 +15,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [In-sync replicas and lost leaders in Metadata](metadata-health.md)
 - [Metrics, the status page and the archive](monitoring-and-packaging.md)
 - [Peer transport](peer-transport.md)
+- [A follower relays the log to a learner](relayed-learners.md)
 - [A repeated or delayed request undoes nothing](repeated-admin-requests.md)
 - [Distributing routes and the topology](route-distribution.md)
 - [A new group gets its partitions in waves](slow-start.md)

@@ -11,6 +11,7 @@ import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.simulated.Latency;
 import io.flotilla.simulated.SimulatedDisk;
+import io.flotilla.simulated.SimulatedIoExecutor;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,15 +34,21 @@ class MaintenanceScenarioTest extends ScenarioBase {
     SimulatedNode outgoing = cluster.listVoters(SOURCE).getLast();
     SimulatedNode learner = cluster.addNodes(1).getFirst();
     client.startLoad();
-    setDiskLatency(learner, new Latency(30_000_000, 40_000_000));
-    cluster.submitReplacement(outgoing, learner);
-    cluster.runFor(ofSeconds(20));
+    SimulatedIoExecutor wal =
+        learner.getMachine().findProcess().getIoExecutors().stream()
+            .filter(executor -> executor.getName().equals("wal"))
+            .findFirst()
+            .orElseThrow();
+    wal.setLatency(new Latency(30_000_000, 40_000_000));
+    long operationId = cluster.submitReplacement(outgoing, learner);
+    cluster.runFor(ofSeconds(12));
+    assertThat(cluster.getOperation(operationId).blockedReason()).contains("slow_disk_threshold");
     assertThat(cluster.listVoters(SOURCE)).contains(outgoing).doesNotContain(learner);
 
     if (outgoingLost) {
       outgoing.getMachine().losePower();
     } else {
-      setDiskLatency(learner, FAST_DISK);
+      wal.setLatency(FAST_DISK);
     }
 
     cluster.waitUntil(() -> cluster.listVoters(SOURCE).contains(learner));
