@@ -192,6 +192,19 @@ class ControlApiTest {
         .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void refusalDisconnectsSarama(boolean listing) throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+    var body = listing ? new MetadataRequestData().setTopics(null) : createMetadata("auth");
+
+    var response = client.call(body, 5, MetadataResponseData.class);
+
+    assertThat(response.brokers()).isNotEmpty();
+    assertThat(client.readUntilClosed()).isZero();
+  }
+
   /** The view stays recent, as it does while the node reaches another one that is cut off. */
   @ParameterizedTest
   @CsvSource({"false, false, LEADER_NOT_AVAILABLE", "false, true, NONE", "true, false, NONE"})

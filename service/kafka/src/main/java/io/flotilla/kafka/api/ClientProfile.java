@@ -19,6 +19,7 @@ public final class ClientProfile {
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final int KAFKAJS_METADATA_VERSION = 6;
   private static final int KAFKAJS_FETCH_VERSION = 11;
+  private static final int SARAMA_METADATA_VERSION = 5;
 
   private enum Software {
     /** No ApiVersions request, or that of kafkajs, which sends it on its first connection only. */
@@ -142,6 +143,14 @@ public final class ClientProfile {
     // Admin tools disallow topic creation. So do kafkajs, which has no flexible version, and our
     // own client, which sends no ApiVersions.
     return !Api.METADATA.isFlexible(version) || topicCreationAllowed || !isSoftwareNamed();
+  }
+
+  /**
+   * The Java client and Sarama keep asking a node for as long as the connection is open. Sarama
+   * fails its records after four refusals, whatever its producer's retry settings are.
+   */
+  public static boolean repeatsRefusedMetadata(short metadataVersion) {
+    return Api.METADATA.isFlexible(metadataVersion) || metadataVersion == SARAMA_METADATA_VERSION;
   }
 
   /**

@@ -206,7 +206,14 @@ public final class MetadataHandler implements ApiHandler {
                         : encodeTopic(request, body, encoding, topic))
             .toList(),
         body.includeClusterAuthorizedOperations());
-    checkIsolation(request, lookup.view());
+    if (refusing
+        && ClientProfile.repeatsRefusedMetadata(request.version())
+        && lookup.view().getTopics().values().stream()
+            .anyMatch(topic -> !isServedWithoutPeers(lookup.view(), topic))) {
+      request.getConnection().closeAfterResponses();
+    } else {
+      checkIsolation(request, lookup.view());
+    }
   }
 
   private static void checkIsolation(Request request, ClusterView view) {
@@ -223,7 +230,6 @@ public final class MetadataHandler implements ApiHandler {
       MetadataEncoding encoding,
       boolean recent,
       Set<String> pendingNames) {
-    boolean flexible = Api.METADATA.isFlexible(request.version());
     boolean refusing = !recent && !lookup.confirmed() && canRefuseTopics(request, body);
     boolean refused = false;
     List<MetadataRequestTopic> requestedTopics = body.topics();
@@ -263,8 +269,7 @@ public final class MetadataHandler implements ApiHandler {
     } else {
       encoding.sendResponse(request, encodedTopics, body.includeClusterAuthorizedOperations());
     }
-    if (refused && flexible) {
-      // The Java client keeps asking a node that it is connected to.
+    if (refused && ClientProfile.repeatsRefusedMetadata(request.version())) {
       request.getConnection().closeAfterResponses();
     } else if (!requestedTopics.isEmpty()) {
       checkIsolation(request, lookup.view());
