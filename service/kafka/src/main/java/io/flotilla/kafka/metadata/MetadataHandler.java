@@ -11,7 +11,6 @@ import io.flotilla.kafka.api.ClientProfile;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
-import io.flotilla.kafka.protocol.Api;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
