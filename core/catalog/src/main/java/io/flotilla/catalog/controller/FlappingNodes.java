@@ -19,8 +19,12 @@ final class FlappingNodes {
 
   private final Map<Integer, History> histories = new HashMap<>();
 
-  void recordReturn(int nodeId, long nowNanos) {
-    histories.put(nodeId, new History(countFailures(nodeId, nowNanos) + 1, nowNanos));
+  /** The count begins with a failure of a leader, because that of a follower stalls nothing. */
+  void recordReturn(int nodeId, boolean wasLeading, long nowNanos) {
+    int previousCount = countFailures(nodeId, nowNanos);
+    if (wasLeading || previousCount > 0) {
+      histories.put(nodeId, new History(previousCount + 1, nowNanos));
+    }
   }
 
   int countFailures(int nodeId, long nowNanos) {

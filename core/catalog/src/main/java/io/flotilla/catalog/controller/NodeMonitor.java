@@ -88,7 +88,10 @@ final class NodeMonitor {
     if (last != null
         && !last.report().stopping()
         && (isDown(nodeId) || last.report().processId() != report.processId())) {
-      flappingNodes.recordReturn(nodeId, now);
+      flappingNodes.recordReturn(
+          nodeId,
+          last.report().replicas().stream().anyMatch(replica -> replica.leadership() != null),
+          now);
     }
     boolean changed;
     if (last != null && last.report().processId() == report.processId()) {

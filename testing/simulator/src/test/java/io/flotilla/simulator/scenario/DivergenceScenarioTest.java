@@ -267,7 +267,7 @@ class DivergenceScenarioTest {
 
   private void assertProblemLastsUntilRemoval() throws IOException {
     assertThat(readKeptChecksums()).containsSequence(lostChecksums);
-    assertThat(listProblems())
+    assertThat(listProblemsExceptFlapping())
         .singleElement()
         .satisfies(
             problem -> {
@@ -280,7 +280,14 @@ class DivergenceScenarioTest {
       intactNode.getMachine().getDataDisk().delete(path);
     }
     cluster.runFor(ofSeconds(3));
-    assertThat(listProblems()).isEmpty();
+    assertThat(listProblemsExceptFlapping()).isEmpty();
+  }
+
+  /** The repeated restarts of some tests are reported too. */
+  private List<AdminResponse.Problem> listProblemsExceptFlapping() {
+    return listProblems().stream()
+        .filter(problem -> problem.kind() != AdminResponse.ProblemKind.NODE_FLAPPING)
+        .toList();
   }
 
   private List<Integer> readKeptChecksums() throws IOException {
