@@ -92,7 +92,7 @@ final class FollowerState implements RoleState {
     } else if (active && appendEntries(request)) {
       long endIndex = request.previousEntry().index() + request.entries().size();
       advanceCommitIndex(endIndex, request.commitIndex());
-      responseDue |= request.entries().isEmpty() || (request.readRound() > readRound && !(io.flotilla.schema.Experiment.isEnabled("f") && verifiedIndex > reportedIndex));
+      responseDue |= request.entries().isEmpty() || request.readRound() > readRound;
       readRound = Math.max(readRound, request.readRound());
     }
   }

@@ -212,7 +212,7 @@ final class ReplicationStream {
       sentIndex = Math.min(findMessageEnd(), lastIndex);
       sendAppend(previousIndex, log.listEntries(previousIndex, sentIndex));
     }
-    if (probeDue || (isVoter && !suspended && !(io.flotilla.schema.Experiment.isEnabled("l") && getMatchIndex() < sentIndex) && sentReadRound < context.reads().getRound())) {
+    if (probeDue || (isVoter && sentReadRound < context.reads().getRound())) {
       probeDue = false;
       sendAppend(Math.max(sentIndex, log.getBaseIndex()), List.of());
     }

@@ -14,9 +14,6 @@ final class Replicator {
   private final List<ReplicationStream> streams = new ArrayList<>();
   private final StreamSuspender suspender;
   private long nextHeartbeatNanos;
-  private long lazySendNanos;
-  private long watchedIndex;
-  private long watchedNanos;
 
   Replicator(ReplicaContext context) {
     this.context = context;
@@ -74,17 +71,10 @@ final class Replicator {
     }
     Configuration configuration = context.getConfiguration();
     suspender.updateSuspensions(extraLagNanos);
-    long now = context.getNowNanos();
-    if (context.log().getCommitIndex() >= watchedIndex) {
-      watchedIndex = context.log().getLastIndex();
-      watchedNanos = now;
-    }
-    boolean lazy = now - lazySendNanos < 1000 * io.flotilla.schema.Experiment.getValue("t", 0) && now - watchedNanos < 2_000_000 && streams.size() == 2;
-    if (!lazy) lazySendNanos = now;
     for (ReplicationStream stream : streams) {
       boolean isVoter = configuration.isVoter(stream.getMember());
       stream.updateRelay(streams, isVoter);
-      stream.sendEntries(isVoter, suspender.isSuspended(stream) || (lazy && stream == streams.getLast()), extraLagNanos);
+      stream.sendEntries(isVoter, suspender.isSuspended(stream), extraLagNanos);
     }
   }
 

@@ -71,23 +71,13 @@ final class PacedIoHandler implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
     boolean wasPaced = paced;
-    paced = !io.flotilla.schema.Experiment.isEnabled("off") && pacer.policy.isPaced(System.nanoTime());
+    paced = pacer.policy.isPaced(System.nanoTime());
     if (!paced) {
       if (wasPaced) {
         runTailPolls();
         releaseBurst();
       }
       return delegate.run(context);
-    }
-    long remaining = io.flotilla.schema.Experiment.isEnabled("awake") ? pacer.ticks.getRemainingNanos(loopIndex, System.nanoTime()) : 0;
-    if (remaining > 0) {
-      long next = System.nanoTime() + remaining;
-      lastEventCount = 1;
-      return delegate.run(new IoHandlerContext() {
-        public boolean canBlock() { return context.canBlock(); }
-        public long delayNanos(long t) { return Math.max(0, Math.min(next - t, context.delayNanos(t))); }
-        public long deadlineNanos() { return next; }
-      });
     }
     if (lastEventCount == 0) {
       waitForTick(context);

@@ -48,7 +48,7 @@ final class TickSchedule {
   }
 
   void setSyncLatency(long latencyNanos) {
-    intervalNanos = io.flotilla.schema.Experiment.getValue("i", 0) > 0 ? 1000 * io.flotilla.schema.Experiment.getValue("i", 1000) : Math.min(MIN_INTERVAL_NANOS + latencyNanos, MAX_INTERVAL_NANOS);
+    intervalNanos = Math.min(MIN_INTERVAL_NANOS + latencyNanos, MAX_INTERVAL_NANOS);
   }
 
   /** Returns the time until the loop has a tick to finish, or 0 if it has one now. */
@@ -57,7 +57,7 @@ final class TickSchedule {
     if (lateNanos >= 0) {
       currentTick++;
       nextTickNanos = (lateNanos < intervalNanos ? nextTickNanos : nowNanos) + intervalNanos;
-      if (nowNanos - tailTickNanos >= 1000 * io.flotilla.schema.Experiment.getValue("r", 3000)) {
+      if (nowNanos - tailTickNanos >= TAIL_INTERVAL_NANOS) {
         tailTick = currentTick;
         tailTickNanos = nowNanos;
       }
@@ -77,7 +77,7 @@ final class TickSchedule {
    */
   synchronized boolean finishTick(int loopIndex) {
     finishedTicks.set(loopIndex, currentTick);
-    if (!io.flotilla.schema.Experiment.isEnabled("nobar") && releasedTick == currentTick - 1 && finishedTicks.contains(releasedTick)) {
+    if (releasedTick == currentTick - 1 && finishedTicks.contains(releasedTick)) {
       return false;
     }
     releasedTick = currentTick;

@@ -94,8 +94,6 @@ final class DirectFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
-    long delay = Long.getLong("syncMicros", 0) * 500;
-    if (delay > 0) { java.util.concurrent.locks.LockSupport.parkNanos(delay); java.util.concurrent.locks.LockSupport.parkNanos(delay); }
     callFunction("sync", () -> (int) FDATASYNC.invokeExact(state, descriptor));
   }
 
