@@ -12,7 +12,7 @@ so heartbeats waited for it, and so did the followers' answers. The refusal in `
 | Option | Result |
 | --- | --- |
 | A smaller fixed budget | Not built. A size that is 50 ms on a starved CPU limits a node with slow disks to a few MB/s |
-| Refuse the excess with a retriable error | Not built. A refusal costs the parsing, clients repeat it after 10 ms, and each refused batch makes the next ones of its partition sequence gaps, which are replicated in vain |
+| Refuse all excess at once, with a retriable error | Not built. A refusal costs the parsing, clients repeat it after 10 ms, and each refused batch makes the next ones of its partition sequence gaps, which are replicated in vain |
 | A window per group, in `AppendQueue` | Not built. The backlog would then sit in a FIFO behind the parser, without the client's identity, and forwarded appends would not pass it |
 | A window per event loop: the completion rate times a target delay | Chosen. Waiting costs nothing, and one rule covers CPU, links and disks |
 
@@ -23,9 +23,12 @@ so heartbeats waited for it, and so did the followers' answers. The refusal in `
   the latency of a separate client rose from 0.3 to 1.7 s within one surge. Now only a success settles the queue for this purpose, and the base at most doubles per interval.
 - **A request stops counting when a later one succeeds.** Otherwise a group in an election fills the window for the healthy ones. If nothing succeeds for an interval, the window reopens.
 - **A large request is admitted before it is read,** so that the link carries no request that will be dropped. It counts for half the target delay, because 100 senders that each need a second would otherwise fill the window.
-- **FIFO fails when the queue is longer than the clients' timeout,** since every request that is served is already given up. A request that has waited for 3/4 of its timeout is dropped with its connection.
-  That is cheaper than parsing it for a refusal, and creates no sequence gap.
+- **FIFO fails when the queue is longer than the clients' timeout,** since every request that is served is already given up. So a request that has waited for half of its timeout is refused, with those pipelined behind it.
+  The first version closed the connection instead, which saves the parsing. With 200 librdkafka producers at twice a link's capacity, the leader then accepted about 115 connections per second, against 20 to 90 with refusals.
+- **A minimum size of 256 KiB wasted a congested link.** The followers' answers share the link with the clients' requests and get lost, so the mean latency is far above the lowest one. The leader sent 1 to 4 MB/s during
+  that surge, and 3 to 9 without any window. The minimum is now 1 MiB, and a batch counts as 1.5 KiB more than its size, which keeps the minimum at about 560 small appends for a starved CPU.
+- **The queue shrinks when another client passes it.** That client waits for no turn, but still for the admitted work.
 
 ## Cost
-A request costs one more clock read and one small object. After a rise of the unloaded latency, the window needs a few intervals to grow, and a probe every 5 s of lasting overload shrinks it for about two round trips.
+A request costs one small object. After a rise of the unloaded latency, the window needs a few intervals to grow, and a probe every 5 s of lasting overload shrinks it for about two round trips.
 A group that stalls while only large requests arrive limits the others on that node to one window per 100 ms, until its requests fail.

@@ -7,7 +7,7 @@ import time
 from harness import network
 from harness.drivers import DRIVER_DIRECTORY, Driver, start_java
 from harness.librdkafka import FAILOVER_SETTINGS
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise, mark_slow
 from harness.support import start_thread, wait_until
 
 CLIENT_NODE_ID = 9
@@ -49,7 +49,6 @@ def test_librdkafka_after_surge(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_producers_behind_slow_link(cluster):
     """40 producers at their defaults use half of a link of 20 Mbit/s, which is cut for 20 s.
 

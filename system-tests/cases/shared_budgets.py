@@ -37,12 +37,11 @@ def test_commits_of_unreachable_consumers(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_large_fetch_beside_stalled_readers(cluster):
     """20 readers stop reading their sockets, while another fetches 100 KB at a time."""
 
     def stall_readers():
-        connections = [wire.KafkaConnection(leader) for _ in range(20)]
+        connections = [wire.KafkaConnection(leader, client_id="stalled") for _ in range(20)]
         for connection in connections:
             for _ in range(100):
                 connection.send_request(wire.FETCH, 4, wire.encode_fetch("backlog", [0], 0, 0))

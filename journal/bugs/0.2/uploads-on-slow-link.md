@@ -10,4 +10,4 @@ and the client sends it again.
 
 **Not built.** Counting the 2 s from the last byte would let a few clients that trickle hold all of that memory, and stop the large appends of all others.
 
-**Test.** `congested_clients.producers_behind_slow_link`, an expected failure.
+**Test.** `congested_clients.producers_behind_slow_link`. It passes since [a sender counts as stalled only without progress](../../decisions/client-shares-and-quotas.md).

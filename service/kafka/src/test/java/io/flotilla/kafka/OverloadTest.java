@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.flotilla.common.log.Topic;
+import io.flotilla.kafka.network.ConnectionLimits;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +25,20 @@ import org.junit.jupiter.api.Timeout;
 class OverloadTest {
   private static final int FLOOD_COUNT = 60;
 
-  @AutoClose private final TestServers servers = new TestServers();
+  @AutoClose
+  private final TestServers servers =
+      new TestServers(
+          new ConnectionLimits(
+              /* maxConnectionCount= */ 100,
+              /* maxConnectionCountPerAddress= */ 100,
+              /* maxRequestBytes= */ 4 << 20,
+              /* maxPendingRequestCount= */ 1024,
+              /* maxPendingBytes= */ 8 << 20,
+              /* budgetBytes= */ 64 << 20,
+              /* minAppendWindowBytes= */ 256 << 10,
+              /* stallTimeout= */ Duration.ofMinutes(10)),
+          TestServers.DEFAULT_OPTIONS.apiLimits());
+
   private final InMemoryCluster cluster = servers.cluster;
   private final Topic topic = cluster.createTopic("auth", 3);
 
@@ -29,8 +47,7 @@ class OverloadTest {
     RawClient other = servers.connectClient("other");
     List<RawClient> flood = startFlood(30_000);
     other.call(TestRequests.createMetadata("auth"), 12, MetadataResponseData.class);
-    // Less than the client's share of the memory, which is 27 requests.
-    assertThat(cluster.getHeldAppendCount()).isLessThan(20);
+    await().during(Duration.ofMillis(300)).until(() -> cluster.getHeldAppendCount() < FLOOD_COUNT);
 
     cluster.releaseAppends();
     for (RawClient client : flood) {
@@ -59,16 +76,44 @@ class OverloadTest {
   @Test
   void requestNearItsTimeoutYieldsToLaterOnes() throws IOException {
     List<RawClient> flood = startFlood(400);
-    int closedCount = 0;
+    int refusedCount = 0;
     for (RawClient client : flood) {
-      try {
-        client.receiveAppendResult();
-      } catch (IOException _) {
-        closedCount++;
-      }
+      short errorCode = client.receiveAppendResult().errorCode();
+      refusedCount += errorCode == Errors.NOT_ENOUGH_REPLICAS.code() ? 1 : 0;
     }
-    assertThat(closedCount).isPositive();
-    assertThat(cluster.getHeldAppendCount()).isEqualTo(FLOOD_COUNT - closedCount);
+    assertThat(refusedCount).isPositive();
+    assertThat(cluster.getHeldAppendCount()).isEqualTo(FLOOD_COUNT - refusedCount);
+    cluster.releaseAppends();
+    assertThat(flood.getLast().appendBatch("auth", 1, createBatch(10)).errorCode()).isZero();
+  }
+
+  @Test
+  void wideFetchWithoutRecordsIsPacedAndDelaysNoOtherClient() throws IOException {
+    Topic wide = cluster.createTopic("wide", 20_000);
+    var fetch = TestRequests.createFetch(wide, 0, IntStream.range(0, 20_000).toArray());
+    RawClient other = servers.connectClient("other");
+    other.call(TestRequests.createMetadata("auth"), 12, MetadataResponseData.class);
+    RawClient flood = servers.connectClient();
+    long startNanos = System.nanoTime();
+    flood.call(fetch, 4, FetchResponseData.class);
+    flood.sendInBackground(flood.prepareRequest(fetch, 4));
+    other.call(fetch, 4, FetchResponseData.class);
+    flood.receiveResponse(FetchResponseData.class);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void connectionThatClosesInItsTurnEndsIt() throws IOException {
+    Topic wide = cluster.createTopic("wide", 4000);
+    var fetch = TestRequests.createFetch(wide, 0, IntStream.range(0, 4000).toArray());
+    for (int i = 0; i < 30; i++) {
+      RawClient client = servers.connectClient();
+      client.sendRequest(fetch, 4);
+      client.close();
+    }
+    var topics = servers.connectClient().call(fetch, 4, FetchResponseData.class).responses();
+    assertThat(topics.getFirst().partitions()).hasSize(4000);
   }
 
   private void waitForHeldAppends(int additionalCount) {

@@ -28,10 +28,8 @@ public final class RequestMemory {
   /** The same for the requests whose elements have 4 bytes. */
   private static final int DENSE_EXPANSION_FACTOR = 128;
 
-  /** A larger read request names about 1,000 partitions, and is paced. */
-  private static final int MAX_UNPACED_REQUEST_BYTES = 32 * 1024;
-
   private final Connection connection;
+  private final RequestPacing pacing;
   private final List<Reservation> reservations = new ArrayList<>();
   private @Nullable Reservation responseReservation;
   private int pendingCallCount;
@@ -39,28 +37,47 @@ public final class RequestMemory {
 
   RequestMemory(Connection connection) {
     this.connection = connection;
+    pacing = new RequestPacing(connection);
   }
 
-  /** Returns whether the request needs a reservation. The connection is suspended until then. */
+  /**
+   * Returns whether the request needs a turn or a reservation, and suspends the connection for it.
+   */
   public boolean reserveParsedRequest(Api api, int requestBytes) {
-    long heapBytes = (long) requestBytes * getExpansionFactor(api);
-    if (heapBytes <= UNBUDGETED_HEAP_BYTES) {
+    if (api == Api.PRODUCE) {
       return false;
     }
-    connection.suspendProcessing();
-    Runnable start = connection::resumeAtOnce;
-    reserveBytes(
-        selectRequestBudget(api),
-        heapBytes,
-        requestBytes <= MAX_UNPACED_REQUEST_BYTES || api == Api.BACKUP
-            ? _ -> start.run()
-            : _ -> connection.getSharedBudgets().pacer().runInTurn(connection, start));
+    long heapBytes = (long) requestBytes * getExpansionFactor(api);
+    if (pacing.needsTurn(api, requestBytes)) {
+      connection.suspendProcessing();
+      pacing.waitForTurn(api, () -> reserveAndStart(api, heapBytes));
+    } else if (heapBytes > UNBUDGETED_HEAP_BYTES) {
+      connection.suspendProcessing();
+      reserveAndStart(api, heapBytes);
+    } else {
+      return false;
+    }
     return true;
+  }
+
+  private void reserveAndStart(Api api, long heapBytes) {
+    if (heapBytes <= UNBUDGETED_HEAP_BYTES) {
+      pacing.startRequest();
+    } else {
+      reserveBytes(selectRequestBudget(api), heapBytes, _ -> pacing.startRequest());
+    }
+  }
+
+  /**
+   * Called when a Fetch or a lookup of offsets has read {@code recordBytes}, before its response.
+   */
+  public void recordRead(Api api, long recordBytes) {
+    pacing.recordRead(api, recordBytes);
   }
 
   private static int getExpansionFactor(Api api) {
     return switch (api) {
-      case PRODUCE -> 0;
+
       // The decoded batches, and their log entry.
       case BACKUP -> 2;
       case OFFSET_FETCH,
@@ -154,6 +171,7 @@ public final class RequestMemory {
 
   public void close() {
     closed = true;
+    pacing.close();
     releaseIfAbandoned();
   }
 

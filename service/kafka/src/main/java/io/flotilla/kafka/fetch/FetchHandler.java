@@ -303,6 +303,7 @@ public final class FetchHandler implements ApiHandler {
       state.deferredPartitionId = session.findDeferredPartitionId(results);
       state.closeSession();
     }
+    request.client().memory.recordRead(request.api(), response.getBatchBytes());
     request.sendResponse(response.build(session.getSessionId()));
   }
 }

@@ -87,6 +87,7 @@ public final class OffsetLookup {
                       ErrorMapping.mapReadError(offsets.error(), offsetNotAvailableKnown);
                   resolved.get(i).query().consumer().acceptResult(error, offsets);
                 }
+                request.client().memory.recordRead(request.api(), /* recordBytes= */ 0);
                 onComplete.run();
               });
         });

@@ -11,7 +11,6 @@ final class AppendAdmission {
   /** Idempotent producers pipeline this many requests, so each has shared the waits of so many. */
   private static final int PIPELINE_DEPTH = 5;
 
-  private final Connection connection;
   private final ConnectionGroup group;
   private final FrameBuffer input;
   private final Runnable serviceTask;
@@ -21,6 +20,10 @@ final class AppendAdmission {
   private @Nullable ClientAccount waitingAccount;
 
   private boolean admitted;
+
+  /** The requests, from the one at the front, that are admitted only to be refused. */
+  private int sheddingCount;
+
   private long waitStartNanos;
 
   /** An estimate of the time since the client sent the request at the front. */
@@ -29,9 +32,8 @@ final class AppendAdmission {
   private int receivingBytes;
   private @Nullable Future<?> receiveTimer;
 
-  AppendAdmission(
-      Connection connection, ConnectionGroup group, FrameBuffer input, Runnable serviceTask) {
-    this.connection = connection;
+  AppendAdmission(ConnectionGroup group, FrameBuffer input, Runnable serviceTask) {
+
     this.group = group;
     this.input = input;
     this.serviceTask = serviceTask;
@@ -46,8 +48,13 @@ final class AppendAdmission {
       return admitted;
     }
     AppendWindow window = group.appendWindow;
-    if ((group.appendWaiters.isEmpty() && window.isOpen())
-        || window.isWithinFairShare(account.appendBudget.getUsedBytes() + input.getFrameLength())) {
+    if (isShedding()) {
+      admitted = true;
+    } else if ((group.appendWaiters.isEmpty() && window.isOpen())
+        || window.isWithinFairShare(account.windowBytes + input.getFrameLength())) {
+      if (group.appendWaiters.hasOnlyOtherOwners(account)) {
+        window.recordOvertaking(System.nanoTime());
+      }
       ageNanos = 0;
       admitRequest();
     } else {
@@ -63,9 +70,14 @@ final class AppendAdmission {
     return waitingAccount != null;
   }
 
+  boolean isShedding() {
+    return sheddingCount > 0;
+  }
+
   /** Called when the request at the front has started, and when the connection closes. */
   void endRequest() {
     admitted = false;
+    sheddingCount = input.isEmpty() ? 0 : Math.max(0, sheddingCount - 1);
     if (input.isEmpty()) {
       ageNanos = 0;
     }
@@ -81,20 +93,19 @@ final class AppendAdmission {
 
   /**
    * A request that its client is about to repeat would be stored in vain, and the next one in the
-   * queue would be as old. So it yields to the others.
+   * queue would be as old. So it is refused, with those that were pipelined behind it.
    */
   private void grantTurn() {
     waitingAccount = null;
     ageNanos += System.nanoTime() - waitStartNanos - ageNanos / PIPELINE_DEPTH;
     int timeoutMillis = input.findProduceTimeoutMillis();
     if (timeoutMillis > 0
-        && ageNanos > MILLISECONDS.toNanos(timeoutMillis) / 4 * 3
+        && ageNanos > MILLISECONDS.toNanos(timeoutMillis) / 2
         && !group.appendWaiters.isEmpty()) {
-      group.logClosure(
-          connection.getChannel().remoteAddress(),
-          "The node is overloaded, and a request has waited for most of timeoutMs="
-              + timeoutMillis);
-      connection.closeAfterResponses();
+      sheddingCount = PIPELINE_DEPTH;
+      ageNanos = 0;
+      admitted = true;
+      serviceTask.run();
     } else {
       admitRequest();
       serviceTask.run();

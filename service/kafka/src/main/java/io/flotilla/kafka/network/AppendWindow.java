@@ -16,7 +16,15 @@ final class AppendWindow {
   record Ticket(
       long position, int sizeBytes, long startNanos, long succeededBytes, boolean unqueued) {}
 
+  /** A batch counts as this much more than its bytes, because it costs CPU time at any size. */
+  static final int BATCH_COST_BYTES = 1536;
+
   private static final long MIN_TARGET_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Replaces that while a client within its fair share would wait behind the others' requests. */
+  private static final long MIN_SHARED_DELAY_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long SHARING_NANOS = SECONDS.toNanos(1);
 
   /** A write can wait for the one before it, and the window must still be able to grow. */
   private static final int BASE_LATENCY_FACTOR = 3;
@@ -26,7 +34,7 @@ final class AppendWindow {
   private static final long NO_LATENCY = Long.MAX_VALUE;
 
   /** A client with at most this much in progress never waits. */
-  private static final int MIN_CLIENT_BYTES = 16 * 1024;
+  private static final int MIN_CLIENT_BYTES = 32 * 1024;
 
   private final long minSizeBytes;
 
@@ -49,6 +57,9 @@ final class AppendWindow {
 
   private int pendingClientCount;
   private long lastProgressNanos;
+
+  private long sharingEndNanos;
+  private boolean shared;
 
   private double bytesPerNano;
   private long intervalStartNanos;
@@ -98,7 +109,14 @@ final class AppendWindow {
   }
 
   long getTargetDelayNanos() {
-    return MIN_TARGET_DELAY_NANOS + BASE_LATENCY_FACTOR * baseLatencyNanos;
+    return (shared ? MIN_SHARED_DELAY_NANOS : MIN_TARGET_DELAY_NANOS)
+        + BASE_LATENCY_FACTOR * baseLatencyNanos;
+  }
+
+  /** Called when a request has passed those of another client, which are waiting. */
+  void recordOvertaking(long nowNanos) {
+    shared = true;
+    sharingEndNanos = nowNanos + SHARING_NANOS;
   }
 
   void changeReceivingBytes(long bytes) {
@@ -139,6 +157,7 @@ final class AppendWindow {
 
   /** Reopens a window that is full of stalled requests, because others can succeed. */
   void checkProgress(long nowNanos) {
+    shared &= nowNanos - sharingEndNanos < 0;
     if (nowNanos - lastProgressNanos >= getIntervalNanos()) {
       lastProgressNanos = nowNanos;
       settledPosition = startedBytes;

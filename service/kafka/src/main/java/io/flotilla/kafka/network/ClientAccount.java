@@ -29,6 +29,10 @@ public final class ClientAccount {
 
   final MemoryBudget appendBudget;
   final MemoryBudget responseBudget;
+
+  /** The size of the client's requests in the {@link AppendWindow}. */
+  long windowBytes;
+
   int connectionCount;
   long lastCloseNanos;
 

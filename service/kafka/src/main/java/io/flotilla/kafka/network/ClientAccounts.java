@@ -53,6 +53,10 @@ final class ClientAccounts {
     }
   }
 
+  int countConnectedClients() {
+    return accounts.size() - idleAccounts.size();
+  }
+
   void runTick() {
     tickNanos = System.nanoTime();
     quotaVersion = quotaTable.refreshQuotas();

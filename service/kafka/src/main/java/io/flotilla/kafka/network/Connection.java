@@ -82,18 +82,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         new FrameBuffer(
             channel.alloc(), account.incompleteRequestBudget, group.limits.maxRequestBytes());
     responses = new ResponseQueue(channel, account.responseBudget, this::scheduleService);
-    appendAdmission = new AppendAdmission(this, group, input, serviceTask);
+    appendAdmission = new AppendAdmission(group, input, serviceTask);
     processor = processorFactory.createProcessor(this, predecessor);
   }
 
   /** Reserves the next position in the response order, and charges {@code requestBytes}. */
-  public void addPipelinedResponse(PipelinedResponse response, int requestBytes) {
+  public void addPipelinedResponse(PipelinedResponse response, int requestBytes, int batchCount) {
     response.requestBytes = requestBytes;
 
-    response.budget = account.appendBudget;
+    response.account = account;
+    int windowBytes = requestBytes + batchCount * AppendWindow.BATCH_COST_BYTES;
     response.ticket =
         group.appendWindow.startRequest(
-            requestBytes, account.appendBudget.getUsedBytes() == 0, response.arrivalNanos);
+            windowBytes, account.windowBytes == 0, response.arrivalNanos);
+    account.windowBytes += windowBytes;
     account.appendBudget.charge(requestBytes);
     responses.addPipelined(response);
     long nowNanos = response.arrivalNanos;
@@ -110,11 +112,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void completePipelinedResponse(PipelinedResponse response) {
     response.complete = true;
 
-    MemoryBudget budget = Objects.requireNonNull(response.budget);
-    budget.release(response.requestBytes);
+    ClientAccount owner = Objects.requireNonNull(response.account);
+    owner.appendBudget.release(response.requestBytes);
     AppendWindow.Ticket ticket = Objects.requireNonNull(response.ticket);
-    group.appendWindow.finishRequest(ticket, budget.getUsedBytes() == 0);
     lastProduceNanos = System.nanoTime();
+    owner.windowBytes -= ticket.sizeBytes();
+    group.appendWindow.finishRequest(ticket, owner.windowBytes == 0);
     if (response.hasSucceeded()) {
       group.appendWindow.recordSuccess(ticket, lastProduceNanos);
     }
@@ -158,6 +161,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public ClientAccount getAccount() {
     return account;
+  }
+
+  /** Returns whether the current Produce request has waited too long, and must be refused. */
+  public boolean isShedding() {
+    return appendAdmission.isShedding();
+  }
+
+  /** Returns whether another client is connected to this event loop. */
+  public boolean hasOtherClients() {
+    return group.accounts.countConnectedClients() > 1;
   }
 
   /** Charges later requests to the authenticated {@code userName}. */

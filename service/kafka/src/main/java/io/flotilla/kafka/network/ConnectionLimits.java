@@ -46,7 +46,7 @@ public record ConnectionLimits(
         /* maxPendingRequestCount= */ 1024,
         /* maxPendingBytes= */ 8 * MIB,
         /* budgetBytes= */ Math.clamp(maxHeapBytes / 16, 8 * MIB, 512 * MIB),
-        /* minAppendWindowBytes= */ 256 << 10,
+        /* minAppendWindowBytes= */ MIB,
         /* stallTimeout= */ Duration.ofSeconds(2));
   }
 

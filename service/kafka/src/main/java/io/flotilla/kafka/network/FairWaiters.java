@@ -19,6 +19,10 @@ final class FairWaiters<K> {
     return waitersByOwner.isEmpty();
   }
 
+  boolean hasOnlyOtherOwners(K owner) {
+    return !isEmpty() && !waitersByOwner.containsKey(owner);
+  }
+
   void addWaiter(K owner, Runnable waiter) {
     waitersByOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(waiter);
   }

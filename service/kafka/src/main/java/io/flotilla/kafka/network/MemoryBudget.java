@@ -26,10 +26,6 @@ public final class MemoryBudget {
     return Math.max(0, (total.getFreeBytes() - usedBytes) / 2);
   }
 
-  long getUsedBytes() {
-    return usedBytes;
-  }
-
   public void charge(long bytes) {
     usedBytes += bytes;
     total.charge(bytes);

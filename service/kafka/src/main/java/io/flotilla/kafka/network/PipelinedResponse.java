@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A response that keeps its position in the response order while later requests are processed. */
 public abstract non-sealed class PipelinedResponse implements ResponseQueue.Entry {
   int requestBytes;
-  @Nullable MemoryBudget budget;
+  @Nullable ClientAccount account;
   AppendWindow.@Nullable Ticket ticket;
   boolean complete;
 

@@ -11,6 +11,7 @@ package io.flotilla.kafka.network;
  * @param timestampBatches the batches that lookups by timestamp read
  * @param copiedState what requests copy from consumer groups and partitions
  * @param largeResponses unwritten responses, other than those of Produce and Fetch
+ * @param turns of the expensive requests, which get theirs before any reservation
  */
 public record SharedBudgets(
     SharedBudget fetchRequests,
@@ -19,7 +20,7 @@ public record SharedBudgets(
     SharedBudget timestampBatches,
     SharedBudget copiedState,
     SharedBudget largeResponses,
-    LargeRequestPacer pacer) {
+    TurnQueues turns) {
   public static SharedBudgets createBudgets(ConnectionLimits limits) {
     long capacityBytes = limits.budgetBytes() / 2;
     return new SharedBudgets(
@@ -29,6 +30,6 @@ public record SharedBudgets(
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
-        new LargeRequestPacer());
+        new TurnQueues());
   }
 }

@@ -69,6 +69,15 @@ final class PartitionAppend implements LogService.AppendCallback {
     releaseBatch();
   }
 
+  /** Gives a batch without an error the outcome of a refusal by the log service. */
+  void refuseForOverload() {
+    if (!hasError()) {
+      refuse(ErrorMapping.mapAppendError(LogError.UNAVAILABLE, null), null);
+      outcome = LogError.UNAVAILABLE;
+      submitted = true;
+    }
+  }
+
   /** Keeps the producer fields of the batch, which can be malformed. */
   private void releaseBatch() {
     if (batch.length >= RecordBatches.HEADER_BYTES) {

@@ -63,7 +63,9 @@ public final class ProduceHandler implements ApiHandler {
     operation.selectMode(request);
     Connection connection = request.getConnection();
     connection.addPipelinedResponse(
-        operation, frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES);
+        operation,
+        frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES,
+        operation.appends.size());
     if (operation.acks != 0 && operation.timeoutMillis > 0) {
       connection.setResponseTimeout(operation, operation.timeoutMillis);
     }
@@ -73,6 +75,9 @@ public final class ProduceHandler implements ApiHandler {
       if (backend.getView().getConnectivity().accessPolicyExpired()) {
         refuseAll(operation, Errors.LEADER_NOT_AVAILABLE, "This node's users have expired");
       }
+    }
+    if (connection.isShedding()) {
+      operation.appends.forEach(PartitionAppend::refuseForOverload);
     }
     if (refuseIfUnsupported(operation) || resolvePartitions(operation, backend.getView())) {
       validator.validateAndSubmit(operation);

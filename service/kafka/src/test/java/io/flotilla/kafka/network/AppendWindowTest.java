@@ -67,6 +67,17 @@ class AppendWindowTest {
   }
 
   @Test
+  void queueIsShorterWhileAnotherClientNeedsIt() {
+    runLoad(200, 1, 20_000, 3);
+    assertThat(runLoad(200, 1, 20_000, 1).maxLatencyMillis).isGreaterThan(20);
+    window.recordOvertaking(nowNanos + 5000 * MILLISECOND_NANOS);
+    runLoad(200, 1, 20_000, 1);
+    Result result = runLoad(200, 1, 20_000, 3);
+    assertThat(result.maxLatencyMillis).isLessThan(12);
+    assertThat(result.megabytesPerSecond).isGreaterThan(180);
+  }
+
+  @Test
   void windowOfStalledRequestsReopens() {
     window.startRequest(1 << 20, true, 0);
     window.checkProgress(50 * MILLISECOND_NANOS);

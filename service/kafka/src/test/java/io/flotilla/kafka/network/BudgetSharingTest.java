@@ -50,7 +50,7 @@ class BudgetSharingTest {
         share.charge(10);
       }
     }
-    assertThat(shares).extracting(MemoryBudget::getUsedBytes).containsExactly(600L, 300L);
+    assertThat(total.getFreeBytes()).isEqualTo(1200 - 600 - 300);
     assertThat(new MemoryBudget(total).isExhausted()).isFalse();
 
     shares.get(0).addWaiter(() -> grants.add("first"));

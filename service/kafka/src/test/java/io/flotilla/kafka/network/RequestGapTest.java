@@ -32,12 +32,12 @@ class RequestGapTest implements BurstPacer.Policy {
     Connection connection = createConnection();
     Thread.sleep(10);
     var response = new Response();
-    connection.addPipelinedResponse(response, 100);
+    connection.addPipelinedResponse(response, 100, /* batchCount= */ 1);
     Thread.sleep(10);
     long completionNanos = System.nanoTime();
     connection.completePipelinedResponse(response);
     var nextResponse = new Response();
-    connection.addPipelinedResponse(nextResponse, 100);
+    connection.addPipelinedResponse(nextResponse, 100, /* batchCount= */ 1);
 
     assertThat(gaps.get(0)).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(10));
     assertThat(gaps.get(1)).isBetween(0L, nextResponse.arrivalNanos - completionNanos);
