@@ -5,6 +5,7 @@
 A member was copied at 165 MB/s, because `max_transfer_rate` was 200 MB/s. Without the cap the rate was 380 to 480 MB/s on a disk that writes
 1,000 MB/s. A profile showed the receiver's node thread 70% busy, at 1.2 to 1.6 s per GB, in TLS, framing, decoding and the copy into tail buffers.
 That thread also serves the appends of all other groups of the node. Larger windows, no delay feedback and fewer syncs had each gained nothing.
+The [measurements](../experiments/copy-rate.md) show about 580 MB/s now.
 
 ## The path of a byte
 

@@ -5,6 +5,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The append path](append-path.md)
 - [The baseline](baseline.md)
 - [Client event loops: io_uring, poll intervals and the loop count](client-event-loops.md)
+- [What limits a copy on one shared disk](copy-rate.md)
 - [The CPU time of an append, and the alternatives of pacing](cost-of-an-append.md)
 - [The cost of the extra hop](cost-of-forwarding.md)
 - [Delays of the load generator](delays-of-the-load-generator.md)

@@ -25,3 +25,5 @@ can delay appends during it.
 that follower then never keeps up, so the learner gets no bandwidth. `outgoing_voters` has both as expected failures, and a variant with 100 ms that fails in some runs.
 
 **Tests.** `FullLinkTest`, and the case `overload.replacement_on_busy_link`.
+
+In release 0.4, [relays](../../decisions/relayed-learners.md) have replaced the suspension of the outgoing voter.

@@ -14,3 +14,5 @@
 A voter whose lag keeps returning below 300 ms still sets the latency during a suspension.
 
 **Test.** The case `suspended_learners.slow_disk_beside_outgoing_voter`.
+
+In release 0.4, [relays](../../decisions/relayed-learners.md) have replaced the suspension of the outgoing voter.
