@@ -160,7 +160,9 @@ final class AddressStore {
     addressFile.write(NO_CLUSTER, ADDRESS_CODEC.encode(new LocalAddress(localAddress)));
   }
 
-  /** The topology counts too, because releases of format version 1 do not maintain the file. */
+  /**
+   * Format version 1 has no file. Otherwise the topology does not count, because it lags a move.
+   */
   private void loadAddress(boolean member, @Nullable NodeInfo listed) throws IOException {
     String storedAddress =
         addressFile.read() instanceof AtomicFile.Present present
@@ -169,9 +171,10 @@ final class AddressStore {
     if (localAddress.equals(storedAddress)) {
       return;
     }
-    String listedAddress = listed == null ? null : listed.peerAddress();
-    if (member && !localAddress.equals(listedAddress)) {
-      previousAddress = storedAddress == null ? listedAddress : storedAddress;
+    String lastAddress =
+        storedAddress == null && listed != null ? listed.peerAddress() : storedAddress;
+    if (member && !localAddress.equals(lastAddress)) {
+      previousAddress = lastAddress;
     }
     if (previousAddress == null) {
       writeAddress();

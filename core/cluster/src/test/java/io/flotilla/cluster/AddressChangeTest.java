@@ -129,6 +129,19 @@ class AddressChangeTest {
   }
 
   @Test
+  void returnBeforeTopologyShowsMoveCountsAsMove() throws IOException {
+    TestNode original = test.foundCluster(3).getNode(1);
+    original.machine.losePower();
+    TestNode moved = copyNode(1, 4, 2).start();
+    test.waitUntil(moved.cluster::isJoined);
+    test.runForSeconds(1);
+    moved.machine.losePower();
+    original.machine.getDataDisk().restoreFrom(moved.machine.getDataDisk());
+
+    assertThat(original.start().cluster.findPreviousAddress()).isEqualTo("host4:9440");
+  }
+
+  @Test
   void nodeIsolatedByMistakeRejoinsWithoutItsIsolationFile() throws IOException {
     test.foundCluster(3).getNode(1).machine.losePower();
     TestNode moved = copyNode(1, 4).start();
