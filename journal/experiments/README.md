@@ -22,6 +22,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The figures of 0.1 against their goals](performance-goals.md)
 - [Replacing a member, and slow disks, under load](replacement-under-load.md)
 - [Retries kept an overloaded leader overloaded](retry-storm.md)
+- [Changed tests, and three failures on an overloaded machine](review-of-changed-tests.md)
 - [Review of the features](review-of-features.md)
 - [Review of the second release](review-of-the-second-release.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)

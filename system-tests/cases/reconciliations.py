@@ -7,11 +7,12 @@ from cases import rollbacks
 from cases.restores import restore_nodes
 from harness import wire
 from harness.file_systems import copy_directory
-from harness.librdkafka import RecordingProducer
+from harness.librdkafka import RecordingProducer, read_partitions
 from harness.promise import check_equal, mark_expected_failure, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 CATALOG_IDS = [1, 2, 3]
+GAP_ALIGNMENT = 10**12
 
 
 @mark_slow
@@ -105,6 +106,17 @@ def test_recovery_with_manifest_before_snapshot(cluster):
         producer.positions[number] = producer.positions[number][0], None
     violations = producer.find_violations(15, allows_gaps=True)
     check_equal((violations, cluster.list_exited_ids()), ([], []))
+    offsets = {
+        (message.partition(), message.offset())
+        for message in read_partitions(cluster, "auth", range(4), 15)
+        if not message.error()
+    }
+    unaligned_gap_ends = [
+        (partition, offset)
+        for partition, offset in offsets
+        if offset % GAP_ALIGNMENT and (partition, offset - 1) not in offsets
+    ]
+    check_equal((len(offsets), unaligned_gap_ends), (len(producer.positions), []))
 
 
 def move_in_restored_groups(cluster, destination_ids, loses_resize=False):

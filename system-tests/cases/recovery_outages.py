@@ -1,12 +1,13 @@
 """A group serves after a restore or a recovery, or `status` names the command that it needs."""
 
 import time
+from collections import Counter
 
 from cases.restores import restore_one_group
 from harness import network, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
-from harness.support import check_condition, poll_until, wait_until
+from harness.support import check_condition, log_event, poll_until, wait_until
 
 CATALOG_IDS, MEMBER_IDS = [1, 2, 3], [4, 5, 6]
 
@@ -113,12 +114,14 @@ def test_single_copy_of_salvaged_history(cluster):
     partition = cluster.create_separate_partition()
     cluster.run_command("config set max_transfer_rate 1M")
     cluster.stop_nodes([6, 1])
-    acknowledged = {}
-    for _ in range(400):
-        values = wire.create_values("history", 10, 10_000)
-        acknowledged |= wire.append_values(cluster, partition, values)
+    acknowledged, uncertain = {}, []
+    for index in range(400):
+        values = wire.create_values(f"history-{index}", 10, 10_000)
+        acknowledged |= wire.append_values(cluster, partition, values, uncertain=uncertain)
     cluster.run_command(f"move auth:{partition} --to-group 1")
-    acknowledged |= wire.append_values(cluster, partition, [b"moved"], 30, [2, 3])
+    acknowledged |= wire.append_values(
+        cluster, partition, [b"moved"], 30, [2, 3], uncertain=uncertain
+    )
     check_condition(len(acknowledged) == 4001, "An append or the activation has failed")
     cluster.kill_nodes([2])
     wait_for_history(cluster.nodes[3])
@@ -132,6 +135,7 @@ def test_single_copy_of_salvaged_history(cluster):
         wait_for_history(cluster.nodes[2])
     cluster.kill_nodes([3])
     stored = wire.read_values(cluster, partition, 30)
-    # An append that timed out is repeated without idempotence, so the log can have more than 4001.
     lost_count = wire.count_lost_values(acknowledged, stored)
-    check_equal((lost_count, len(stored)), (0, max(acknowledged) + 1))
+    surplus = Counter(stored.values()) - Counter([*acknowledged.values(), *uncertain])
+    log_event(f"stored_count={len(stored)} uncertain_count={len(uncertain)}")
+    check_equal((lost_count, surplus.total(), len(stored)), (0, 0, max(acknowledged) + 1))

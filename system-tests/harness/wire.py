@@ -12,6 +12,7 @@ from harness.support import poll_until, wait_until
 
 PRODUCE, FETCH, LIST_OFFSETS, METADATA = range(4)
 OFFSET_COMMIT, FIND_COORDINATOR, API_VERSIONS, INIT_PRODUCER_ID = 8, 10, 18, 22
+REQUEST_TIMED_OUT = 7
 OFFSETS_PARTITIONS = [f"__consumer_offsets:{index}" for index in range(16)]
 
 
@@ -160,12 +161,24 @@ def create_values(prefix, count, size_bytes=0):
     return [f"{prefix}-{index}".encode().ljust(size_bytes, b".") for index in range(count)]
 
 
-def append_values(cluster, partition, values, timeout_seconds=20, node_ids=None, topic="auth"):
-    """Appends one batch. Returns the acknowledged values by offset, or {} after the timeout."""
+def append_values(
+    cluster, partition, values, timeout_seconds=20, node_ids=None, topic="auth", uncertain=None
+):
+    """Appends one batch. Returns the acknowledged values by offset, or {} after the timeout.
+
+    Attempts are not idempotent. Each one with an unknown outcome adds values to the list uncertain.
+    """
+    uncertain = [] if uncertain is None else uncertain
 
     def append_batch(connection):
-        connection.send_batch(topic, partition, values)
-        error_code, offset = connection.read_produce_response(topic)
+        try:
+            connection.send_batch(topic, partition, values)
+            error_code, offset = connection.read_produce_response(topic)
+        except OSError:
+            uncertain.extend(values)
+            raise
+        if error_code == REQUEST_TIMED_OUT:
+            uncertain.extend(values)
         return not error_code and dict(enumerate(values, offset))
 
     return try_nodes(cluster, node_ids, timeout_seconds, append_batch) or {}

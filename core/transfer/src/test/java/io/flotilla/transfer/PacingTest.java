@@ -80,7 +80,10 @@ class PacingTest {
     long blobId = congestedSource.transfer.offerBlob(BLOB);
     fetchRepeatedly(receiver, congestedSource, blobId, BLOB.length);
     simulation.runFor(SECONDS.toNanos(1));
-    congestedSource.fsyncLatencyNanos = () -> 5_000_000;
+    // The pacer would learn a constant delay as external, so it doubles every 200 ms.
+    long startNanos = simulation.getNanoTime();
+    congestedSource.fsyncLatencyNanos =
+        () -> 5_000_000L << ((simulation.getNanoTime() - startNanos) / MILLISECONDS.toNanos(200));
     simulation.runFor(SECONDS.toNanos(1));
     assertThat(measureRate(List.of(receiver), 2)).isGreaterThan(80 * MEGABYTE);
   }

@@ -52,21 +52,29 @@ class BackpressureTest {
   private final InMemoryCluster cluster = servers.cluster;
   private final Topic topic = cluster.createTopic("auth", 2);
 
-  @ParameterizedTest(name = "clientCount={0} valueBytes={2}")
+  @ParameterizedTest(name = "clientCount={0} valueBytes={2} clientIdCount={5}")
   @CsvSource({
-    // The limit is the request count, the bytes of the connection, and the client's half of the
-    // budget.
-    "1, 50, 10, 8, 8",
-    "1, 50, 300000, 4, 4",
-    "8, 6, 300000, 4, 4"
+    // The limit is the request count, the bytes of the connection, the client's half of the
+    // budget, and the budget of the server.
+    "1, 50, 10, 8, 8, 1",
+    "1, 50, 300000, 4, 4, 1",
+    "8, 6, 300000, 4, 4, 1",
+    "8, 6, 300000, 7, 15, 8"
   })
   void appendsWaitInTheSocketAtEachLimit(
-      int clientCount, int requestCount, int valueBytes, int minHeldCount, int maxHeldCount)
+      int clientCount,
+      int requestCount,
+      int valueBytes,
+      int minHeldCount,
+      int maxHeldCount,
+      int clientIdCount)
       throws IOException {
     cluster.holdAppends = true;
     List<RawClient> clients = new ArrayList<>();
     for (int i = 0; i < clientCount; i++) {
-      clients.add(startClient(createProduce("auth", 0, createBatch(valueBytes)), 11, requestCount));
+      ApiMessage request = createProduce("auth", 0, createBatch(valueBytes));
+      RawClient client = servers.connectClient("client-" + i % clientIdCount);
+      clients.add(startRequests(client, request, 11, requestCount));
     }
     await()
         .during(Duration.ofMillis(300))
@@ -215,7 +223,11 @@ class BackpressureTest {
   /** Sends from another thread, because the server stops reading. */
   private RawClient startClient(ApiMessage request, int version, int requestCount)
       throws IOException {
-    RawClient client = servers.connectClient();
+    return startRequests(servers.connectClient(), request, version, requestCount);
+  }
+
+  private static RawClient startRequests(
+      RawClient client, ApiMessage request, int version, int requestCount) {
     var requests = new ByteArrayOutputStream();
     for (int i = 0; i < requestCount; i++) {
       requests.writeBytes(client.prepareRequest(request, version));
