@@ -26,6 +26,7 @@ PARTITIONS = range(4)
 ORDERED_NAMES = {"java", "librdkafka_idempotent", "kafkajs_idempotent", "python"}
 # These clients retry for longer than any fault of this file lasts.
 RETRYING_NAMES = {"java", "librdkafka_idempotent", "librdkafka", "python_retrying"}
+ALL_METHODS = ("move", "move", "chain", "maintenance", "stop")
 UNKNOWN_OFFSETS = {"None", "-1001", "undefined"}
 
 
@@ -174,11 +175,11 @@ def inject_fault(cluster, fault, node, other_node):
         network.set_rules([])
 
 
-def run_round(cluster, generator, has_fault):
+def run_round(cluster, generator, methods, has_fault):
     """Hands over the partitions, and injects a fault when their clients begin to migrate."""
     source_id = cluster.list_partitions("auth")[0]["group"]
     source = cluster.get_leader(source_id)
-    method = generator.choice(["move", "move", "chain", "maintenance", "stop"])
+    method = generator.choice(methods)
     group_ids = generator.sample(sorted({1, 2, 3} - {source_id}), 2)
     log_event(f"method={method} source_node_id={source.node_id}")
     if method == "stop":
@@ -206,14 +207,14 @@ def run_round(cluster, generator, has_fault):
         check_equal(cluster.wait_for_operation(operation_id, 120)["state"], "succeeded")
 
 
-def check_rounds(cluster, arguments, has_fault):
-    cluster.initialize(3, 3)
+def check_rounds(cluster, arguments, has_fault, methods=ALL_METHODS, node_count=3):
+    cluster.initialize(node_count, 3)
     cluster.create_topic("auth", len(PARTITIONS))
     cluster.wait_for_operation(submit_move(cluster, 1), 60)
     clients = StockClients(cluster)
     generator, deadline = random.Random(arguments.seed), time.monotonic() + arguments.seconds
     while time.monotonic() < deadline:
-        run_round(cluster, generator, has_fault and not cluster.is_control)
+        run_round(cluster, generator, methods, has_fault and not cluster.is_control)
         cluster.wait_until_healthy()
         check_no_exit(cluster)
     check_equal(clients.find_violations(), [])
@@ -228,6 +229,13 @@ def test_faults_in_migration(cluster, create_arguments):
 def test_faults_in_migration_with_tls(cluster, create_arguments):
     cluster.enable_tls()
     check_rounds(cluster, create_arguments(seed=2, seconds=120), has_fault=True)
+
+
+@mark_slow
+def test_fault_in_each_move(cluster, create_arguments):
+    """With five nodes, the forwarding node is not always a voter of the destination."""
+    arguments = create_arguments(seed=4, seconds=150)
+    check_rounds(cluster, arguments, has_fault=True, methods=("move", "chain"), node_count=5)
 
 
 @mark_slow
@@ -282,3 +290,19 @@ def test_sarama_beside_cut_off_node(cluster):
         cluster.wait_until_healthy()
     driver.communicate("\n", 60)
     check_equal([line for line in path.read_text().splitlines() if " ok " not in line][:5], [])
+
+
+@mark_slow
+def test_replacement_of_all_nodes(cluster):
+    """Each node is killed when its replacement ends, so no bootstrap address stays valid."""
+    cluster.initialize(3, 3)
+    cluster.create_topic("auth", len(PARTITIONS))
+    clients = StockClients(cluster)
+    for node_id in [] if cluster.is_control else (1, 2, 3):
+        cluster.seed_ids = cluster.list_running_ids()
+        cluster.add_nodes([node_id + 3])
+        cluster.run_command(f"node replace {node_id} --with {node_id + 3} --yes --wait")
+        cluster.kill_nodes([node_id])
+        time.sleep(3)
+    check_no_exit(cluster)
+    check_equal(clients.find_violations(), [])
