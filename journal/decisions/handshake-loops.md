@@ -5,8 +5,8 @@ leader were 1.7 s of work in front of its appends, and one address that reconnec
 
 **Options.**
 
-1. *Delegated tasks of the TLS engine.* One argument of `SslHandler`. With BoringSSL, only the signature and the certificate check are tasks.
-   The key exchange, which is the largest part, stays on the loop, and so do the accept, SCRAM and five round trips of system calls.
+1. *Delegated tasks of the TLS engine.* One argument of `SslHandler`. The tasks, which include the key exchange, are 39% of a connection's profile.
+   The accept, the engine's creation, SCRAM and five round trips of system calls would stay on the loop.
 2. *Move the socket after TLS.* A prototype left 173 to 224 µs per connection on the serving loop: ApiVersions, three SASL requests and their system calls.
 3. *Move the socket after authentication.* The handshake loops run the ordinary `Connection` and handlers, so no second parser exists. The serving
    loop creates a new `Connection`, which takes the unread bytes, the client's profile and its credentials, and checks those against the current policy.
