@@ -53,3 +53,12 @@ compiled and interpreted Java 36%. SCRAM is 13% in all. No other part exceeds 4%
 - Netty deflated the certificate in each handshake, which is now off.
 - X25519 without ML-KEM would save about a sixth, and give up the post-quantum key exchange with the clients that offer it. Not done.
 - Session tickets that all nodes accept would not help a new leader: clients keep their sessions by host and port.
+
+## After a leader's failure
+
+Measured only on a busy machine, where a cold connection took 0.75 to 1.3 ms of a handshake loop. With 50 TLS clients, the first handshakes began 160 to 180 ms after `kill -9`,
+and the longest stall was 350 and 440 ms. With a silent leader they began after 410 to 460 ms. So detection and election are within the goals of 500 ms and 1.5 s, and their timeouts are unchanged.
+
+With 3,000 clients the rest is cryptography: the three loops of a node with three processors were busy until 2.2 s after the failure. At the 0.46 ms of a warm server on a quiet machine,
+3,000 connections are 1.4 s of CPU. A stall of 500 ms therefore needs about five idle cores on the new leader, and more on a load generator that stands for all clients.
+Not built: sending the clients to all surviving nodes, which would forward their appends and share the handshakes.

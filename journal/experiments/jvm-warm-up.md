@@ -91,6 +91,17 @@ The columns have the compiler threads' CPU seconds in all nodes, and their traps
 Trap limits of 0 had failed before, because C2 then inlines the rare paths too. With less inlining it needs less time than with the defaults.
 The training uses the same flags. With that cache, on 16 CPUs, the defaults needed 68, 36, 5.7 and 8.7 s and had 51 and 87 traps; the chosen flags needed 53, 16, 1.1 and 4.5 s and had 3 and 7.
 
+**Cost.** None was measurable, but the machine was busy. Server CPU per append without the compilers, in µs, before and after the kill, one run each:
+
+| Load | Defaults | Chosen flags |
+| --- | --- | --- |
+| 10,000/s, 3,000 clients | 111, 89 | 107, 88 |
+| 60,000/s, 500 clients, with a backlog (verified) | 23, 16 | 23, 19 |
+| 2,000/s of 16 KB, 50 clients (verified) | 788, 607 | 738, 593 |
+
+The effect on the highest rate of a group was not measured. `-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4 -XX:MaxInlineLevel=15 -XX:FreqInlineSize=325 -XX:InlineSmallCode=2500`
+in `FLOTILLA_JAVA_OPTIONS` restores the defaults.
+
 ## The descriptor table
 
 Linux doubles a process's descriptor table at 256, 512, 1,024 and so on. In a process with several threads, the call that needs the new table waits for an RCU grace
