@@ -6,6 +6,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [A window for appends that follows the node's rate](append-window.md)
 - [Founding a cluster](cluster-init.md)
+- [The cleaner sends its output through the group's log](compaction.md)
 - [The controller and the planner](controller-and-planner.md)
 - [Copies leave the node thread, and lose their default cap](copy-pipeline.md)
 - [A directed test for each known failure mode](failure-mode-scenarios.md)

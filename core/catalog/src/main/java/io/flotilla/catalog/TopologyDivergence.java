@@ -8,7 +8,6 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.cluster.protocol.VersionVectors;
-import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Revocations;
@@ -114,17 +113,16 @@ final class TopologyDivergence {
 
   /**
    * Clients have last used {@code servedTopics}, so those keep a reissued name or partition ID. Of
-   * two retention limits, the longer one stays.
+   * two retention limits or cleanup policies, the one that removes less stays.
    */
   private static List<Topic> combineTopics(List<Topic> servedTopics, List<Topic> lostTopics) {
-    Map<UUID, Retention> lostLimits =
-        lostTopics.stream().collect(toMap(Topic::topicId, Topic::retention));
+    Map<UUID, Topic> lostTopicsById =
+        lostTopics.stream().collect(toMap(Topic::topicId, topic -> topic));
     Map<String, Topic> topicsByName = new TreeMap<>();
     BitSet servedIds = new BitSet();
     for (Topic topic : servedTopics) {
-      Retention lostLimit = lostLimits.getOrDefault(topic.topicId(), topic.retention());
       topicsByName.put(
-          topic.name(), topic.withRetention(topic.retention().selectLongerLimits(lostLimit)));
+          topic.name(), topic.keepRecordsOf(lostTopicsById.getOrDefault(topic.topicId(), topic)));
       Arrays.stream(topic.partitionIds()).forEach(servedIds::set);
     }
     lostTopics.stream()

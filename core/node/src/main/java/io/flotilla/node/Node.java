@@ -21,6 +21,7 @@ import io.flotilla.coordinator.CoordinatorContext;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
+import io.flotilla.node.cleaner.LogCleaner;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
@@ -108,6 +109,9 @@ public final class Node {
             appends,
             reads);
     forwarder = new Forwarder(forwarding, cluster.getProcessId());
+    catalog =
+        CatalogHost.create(
+            cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
     logService =
         new NodeLogService(
             context,
@@ -115,12 +119,10 @@ public final class Node {
             appends,
             new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
             RecordDeleter.start(context.getMessenger(), router),
+            new LogCleaner(context, router, catalog.getAdminClient()),
             reads,
             new ProducerIdAllocator(context),
             forwarder);
-    catalog =
-        CatalogHost.create(
-            cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
     consumerGroups =
         Coordinator.start(
             new CoordinatorContext(

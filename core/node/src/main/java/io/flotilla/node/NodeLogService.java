@@ -11,6 +11,7 @@ import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
+import io.flotilla.node.cleaner.LogCleaner;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.group.DataGroup;
@@ -31,6 +32,7 @@ record NodeLogService(
     AppendService appends,
     BatchImporter importer,
     RecordDeleter deleter,
+    LogCleaner cleaner,
     ReadService reads,
     ProducerIdAllocator producerIds,
     Forwarder forwarder)
@@ -58,6 +60,7 @@ record NodeLogService(
   @Override
   public void serveForwardedRequests(RecordParser parser) {
     forwarder.serveRequests(parser);
+    cleaner.startCleaning(parser);
   }
 
   @Override

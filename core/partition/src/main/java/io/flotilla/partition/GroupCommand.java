@@ -15,17 +15,22 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GroupCommand {
   Codec<GroupCommand> CODEC = Codec.create(GroupCommand.class);
 
-  /** The first byte of an {@link ImportBatches}. That of the other commands is 0. */
+  /** The first byte of a command with batches. That of the other commands is 0. */
   byte IMPORT_TYPE = 2;
 
   /** Returns the log entry payload: a type byte, then the command. */
   default byte[] encode() {
     byte[] payload = CODEC.encode(this, 1);
-    payload[0] = this instanceof ImportBatches ? IMPORT_TYPE : 0;
+    payload[0] =
+        this instanceof ImportBatches
+                || (this instanceof CleanSegments clean
+                    && clean.step() instanceof CleaningStep.Write)
+            ? IMPORT_TYPE
+            : 0;
     return payload;
   }
 
-  /** Returns whether {@code payload} is an append or an import. */
+  /** Returns whether {@code payload} is an append, an import or output of the cleaner. */
   static boolean hasRecords(byte[] payload) {
     return payload[0] != 0;
   }
@@ -154,6 +159,12 @@ public sealed interface GroupCommand {
   /** In the owner: advances start offsets as retention allows. */
   @Tag(0xa835e5ff)
   record ExpireSegments(List<Expiry> expiries) implements GroupCommand {}
+
+  /** In the owner: a step of the cleaner's pass {@code passId}, which is random. */
+  @Tag(5800)
+  @Since(4)
+  record CleanSegments(PartitionEpoch ownership, long passId, CleaningStep step)
+      implements GroupCommand {}
 
   /**
    * A step of the {@link AppendAges} of all partitions. It is not idempotent, so only the leader

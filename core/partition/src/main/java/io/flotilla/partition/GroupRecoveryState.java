@@ -376,7 +376,8 @@ public final class GroupRecoveryState {
             fenceEpoch,
             /* ages= */ null,
             /* unvalidatedEndOffset= */ null,
-            /* importing= */ false),
+            /* importing= */ false,
+            /* cleaningProgress= */ null),
         target);
     if (skipsOffsets) {
       skipLostOffsets(target.partitions.get(restored.partitionId()), target.store);

@@ -191,7 +191,7 @@ public final class GroupState {
           end.partitionIds().stream()
               .map(this::findPartition)
               .filter(Objects::nonNull)
-              .forEach(OwnedPartition::endImports);
+              .forEach(partition -> partition.endImports(store));
       case GroupCommand.AllocateProducerIds allocate ->
           nextProducerNumber =
               PRODUCER_ID_BLOCK_SIZE
@@ -233,8 +233,16 @@ public final class GroupState {
       case GroupCommand.RestoreProducers restore ->
           recovery.restoreProducers(findPartition(restore.ownership()), restore.producers());
       case GroupCommand.ExpireSegments expire -> expire.expiries().forEach(this::expireSegments);
+      case GroupCommand.CleanSegments clean -> {
+        OwnedPartition partition = findPartition(clean.ownership());
+        if (partition != null && acceptsCleaning(partition)) {
+          partition.applyCleaningStep(clean.passId(), clean.step(), term, store);
+        } else if (partition != null) {
+          partition.applyCleaningStep(clean.passId(), new CleaningStep.Abort(), term, store);
+        }
+      }
       case GroupCommand.AdvanceAges step -> {
-        partitions.values().forEach(partition -> partition.advanceAges(step.elapsedMillis()));
+        partitions.values().forEach(partition -> partition.advanceAges(step.elapsedMillis(), term));
         listener.handleAgeStep();
       }
       case GroupCommand.ReleaseRange release -> {
@@ -297,6 +305,14 @@ public final class GroupState {
   /** Returns false after a recovery too, which can have given up imported batches. */
   public boolean acceptsImports(OwnedPartition partition) {
     return partition.isImporting()
+        && !recovery.isSuspended()
+        && !recovery.isReadOnly(partition.getPartitionId());
+  }
+
+  /** A move, an import and a recovery each rely on a list of segments. */
+  public boolean acceptsCleaning(OwnedPartition partition) {
+    return partition.getRemoteHistory().isEmpty()
+        && !partition.isImporting()
         && !recovery.isSuspended()
         && !recovery.isReadOnly(partition.getPartitionId());
   }

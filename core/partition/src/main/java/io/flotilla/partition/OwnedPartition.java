@@ -45,7 +45,9 @@ public final class OwnedPartition {
       @Since(2) long branchId,
       @Since(2) @Nullable AppendAges ages,
       @Since(2) @Nullable Long unvalidatedEndOffset,
-      @Since(4) boolean importing) {}
+      @Since(4) boolean importing,
+      @Since(4) @Nullable CleaningProgress cleaningProgress,
+      @Since(4) CleaningPass.@Nullable State cleaningPass) {}
 
   private final PartitionEpoch ownership;
   private final long clockBaseMillis;
@@ -62,6 +64,8 @@ public final class OwnedPartition {
   private @Nullable AppendAges ages;
   private @Nullable Long unvalidatedEndOffset;
   private boolean importing;
+  private @Nullable CleaningProgress cleaningProgress;
+  private @Nullable CleaningPass cleaningPass;
 
   /** The {@link SegmentId#branchId} of the next segment. */
   private long branchId;
@@ -86,6 +90,8 @@ public final class OwnedPartition {
     ages = state.ages;
     unvalidatedEndOffset = state.unvalidatedEndOffset;
     importing = state.importing;
+    cleaningProgress = state.cleaningProgress;
+    cleaningPass = state.cleaningPass == null ? null : new CleaningPass(state.cleaningPass);
     producers = new ProducerTable(state.producers);
   }
 
@@ -109,7 +115,9 @@ public final class OwnedPartition {
             /* branchId= */ 0,
             /* ages= */ null,
             /* unvalidatedEndOffset= */ timestampsValidated ? 0L : null,
-            importing));
+            importing,
+            /* cleaningProgress= */ null,
+            /* cleaningPass= */ null));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -134,7 +142,9 @@ public final class OwnedPartition {
                 handoff.branchId(),
                 handoff.ages(),
                 handoff.unvalidatedEndOffset(),
-                handoff.importing()));
+                handoff.importing(),
+                handoff.cleaningProgress(),
+                /* cleaningPass= */ null));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
   }
@@ -165,13 +175,15 @@ public final class OwnedPartition {
    * records stay until their whole segment is dropped, so it can be below the start offset.
    */
   public long getOriginalStartOffset() {
+    List<SegmentInfo> segments = streamClosedSegments().toList();
+    for (SegmentInfo segment : segments.reversed()) {
+      if (segment.id().isSparse()) {
+        return segment.getOffsetRange().endOffset();
+      }
+    }
     return Math.min(
         startOffset,
-        streamClosedSegments()
-            .map(SegmentInfo::id)
-            .findFirst()
-            .orElseGet(this::getNextSegmentId)
-            .baseOffset());
+        (segments.isEmpty() ? getNextSegmentId() : segments.getFirst().id()).baseOffset());
   }
 
   public long getEndOffset() {
@@ -183,8 +195,58 @@ public final class OwnedPartition {
     return importing;
   }
 
-  void endImports() {
+  void endImports(SegmentStore store) {
     importing = false;
+    if (activeSegment != null && activeSegment.getId().isSparse()) {
+      closeActiveSegment(store);
+    }
+  }
+
+  public CleaningProgress getCleaningProgress() {
+    return cleaningProgress == null ? CleaningProgress.NONE : cleaningProgress;
+  }
+
+  public boolean isCleanedBy(long passId) {
+    return cleaningPass != null && cleaningPass.passId == passId;
+  }
+
+  /** Returns the segment that the cleaner is writing, which serves no read yet. */
+  public ActiveSegment.@Nullable State findCleanerOutput() {
+    return cleaningPass == null ? null : cleaningPass.captureState().output();
+  }
+
+  void applyCleaningStep(long passId, CleaningStep step, long term, SegmentStore store) {
+    if (step instanceof CleaningStep.Begin) {
+      cleaningPass = new CleaningPass(new CleaningPass.State(passId, term, null));
+    } else if (cleaningPass != null
+        && cleaningPass.passId == passId
+        && !continuePass(cleaningPass, step, store)) {
+      cleaningPass = null;
+    }
+  }
+
+  /** Returns whether {@code pass} takes further steps. */
+  private boolean continuePass(CleaningPass pass, CleaningStep step, SegmentStore store) {
+    switch (step) {
+      case CleaningStep.Write write -> {
+        return pass.tryWrite(write, store);
+      }
+      case CleaningStep.Replace replace -> {
+        List<SegmentInfo> segments = pass.replaceInputs(closedSegments, replace.endOffset(), store);
+        closedSegments = segments == null ? closedSegments : dropExpired(segments);
+        return segments != null;
+      }
+      case CleaningStep.Finish finish ->
+          cleaningProgress = getCleaningProgress().finishPass(finish);
+      case CleaningStep.Begin _, CleaningStep.Abort _ -> {}
+    }
+    return false;
+  }
+
+  /** For a recovery, which can bring back records from before a pass. */
+  void resetCleaning() {
+    cleaningProgress = null;
+    cleaningPass = null;
   }
 
   public List<HistoryRange> getRemoteHistory() {
@@ -206,8 +268,7 @@ public final class OwnedPartition {
   public boolean hasExpiredSegment(SegmentId id) {
     SegmentId firstId =
         streamClosedSegments().map(SegmentInfo::id).findFirst().orElseGet(this::getNextSegmentId);
-    return id.branchId() == branchId
-        && id.baseOffset() < Math.min(startOffset, firstId.baseOffset());
+    return id.isOnBranch(branchId) && id.baseOffset() < Math.min(startOffset, firstId.baseOffset());
   }
 
   /** Returns the offsets between the start and the end whose records a recovery has given up. */
@@ -290,10 +351,17 @@ public final class OwnedPartition {
     return unvalidatedEndOffset == null ? endOffset : unvalidatedEndOffset;
   }
 
-  void advanceAges(long elapsedMillis) {
+  void advanceAges(long elapsedMillis, long term) {
     // A step needs format version 2, so no later entry is from the earlier release.
     unvalidatedEndOffset = getUnvalidatedEndOffset();
     ages = getAges().advanceAges(elapsedMillis, this);
+    if (cleaningProgress != null) {
+      cleaningProgress = cleaningProgress.advanceAge(elapsedMillis);
+    }
+    // No leader continues the pass of an earlier term.
+    if (cleaningPass != null && cleaningPass.term < term) {
+      cleaningPass = null;
+    }
   }
 
   public long getLocalBytes() {
@@ -459,13 +527,30 @@ public final class OwnedPartition {
     byte[] batches = batchImport.batches();
     for (int position = 0; position < batches.length; ) {
       int sizeBytes = RecordBatches.getSizeBytes(batches, position);
-      leaveGapBelow(RecordBatches.getBaseOffset(batches, position), context.store());
+      skipToImportedBatch(RecordBatches.getBaseOffset(batches, position), context.store());
       byte[] batchCopy = context.store().getScratchArray(sizeBytes);
       System.arraycopy(batches, position, batchCopy, 0, sizeBytes);
       storeBatch(batchCopy, context);
       position += sizeBytes;
     }
     leaveGapBelow(batchImport.endOffset(), context.store());
+  }
+
+  /**
+   * A compacted source lacks offsets before most batches, so those gaps stay inside one segment.
+   */
+  private void skipToImportedBatch(long offset, SegmentStore store) {
+    if (offset <= endOffset
+        || (endOffset == 0 && offset <= startOffset)
+        || offset - endOffset > Integer.MAX_VALUE) {
+      leaveGapBelow(offset, store);
+      return;
+    }
+    if (activeSegment == null || !activeSegment.getId().isSparse()) {
+      closeActiveSegment(store);
+      activeSegment = new ActiveSegment(getNextSegmentId().toSparse());
+    }
+    endOffset = offset;
   }
 
   /** Leaves a gap up to {@code offset}, if that is above the end offset. */
@@ -484,7 +569,7 @@ public final class OwnedPartition {
       activeFirstTimestamp = RecordBatches.getMaxTimestamp(batch, 0);
     }
     activeSegment.append(batch, 0, context.store());
-    endOffset += RecordBatches.getRecordCount(batch, 0);
+    endOffset = activeSegment.getEndOffset();
     if (branchPrefixBytes + activeSegment.getSizeBytes() >= context.segmentBytes()) {
       closeActiveSegment(context.store());
     }
@@ -531,7 +616,8 @@ public final class OwnedPartition {
         fenceEpoch,
         ages == null ? null : ages.skipNextStep(),
         unvalidatedEndOffset,
-        importing);
+        importing,
+        cleaningProgress == null ? null : cleaningProgress.skipNextStep());
   }
 
   /**
@@ -588,6 +674,7 @@ public final class OwnedPartition {
   boolean replaceRemoteHistory(List<HistoryRange> history) {
     List<SegmentInfo> previousSegments = listSegments(remoteHistory);
     remoteHistory = dropExpiredRanges(history);
+    resetCleaning();
     return !listSegments(remoteHistory).equals(previousSegments);
   }
 
@@ -637,6 +724,8 @@ public final class OwnedPartition {
     AppendAges capturedAges = ages;
     Long unvalidatedEnd = unvalidatedEndOffset;
     boolean capturedImporting = importing;
+    CleaningProgress progress = cleaningProgress;
+    CleaningPass.State pass = cleaningPass == null ? null : cleaningPass.captureState();
     long start = startOffset;
     long end = endOffset;
     long branch = branchId;
@@ -659,7 +748,9 @@ public final class OwnedPartition {
             branch,
             capturedAges,
             unvalidatedEnd,
-            capturedImporting);
+            capturedImporting,
+            progress,
+            pass);
   }
 
   private static List<SegmentInfo> listSegments(List<HistoryRange> history) {

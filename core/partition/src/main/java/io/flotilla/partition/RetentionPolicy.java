@@ -31,7 +31,7 @@ public final class RetentionPolicy {
       if (!overSize && segment.endOffset() > Math.max(expiredEndOffset, startOffset)) {
         break;
       }
-      startOffset = Math.max(startOffset, segment.endOffset());
+      startOffset = Math.max(startOffset, segment.getOffsetRange().endOffset());
       droppingSegment = true;
     }
     // An open segment is closed once it holds expired records, so that a slow partition expires

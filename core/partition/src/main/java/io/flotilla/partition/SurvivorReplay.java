@@ -56,7 +56,7 @@ public final class SurvivorReplay {
     this.groupId = groupId;
     this.damagedIds = new HashSet<>(store.listPendingRepairs());
     intactPrefixes.forEach(prefix -> damagedIds.add(prefix.id()));
-    salvagedRuns = intactPrefixes.stream().filter(run -> run.id().branchId() == branchId).toList();
+    salvagedRuns = intactPrefixes.stream().filter(run -> run.id().isOnBranch(branchId)).toList();
     this.state = state;
     this.store = store;
 
@@ -85,7 +85,7 @@ public final class SurvivorReplay {
     // An interrupted attempt can have replayed another log.
     store.delete(
         store.listSegments().stream()
-            .filter(id -> id.branchId() == branchId && !replay.intactPrefixesById.containsKey(id))
+            .filter(id -> id.isOnBranch(branchId) && !replay.intactPrefixesById.containsKey(id))
             .toList());
     replay.beginBranches();
     return replay;
@@ -152,6 +152,7 @@ public final class SurvivorReplay {
 
   /** The lost members can have adopted the history and had its holders release it. */
   private void holdStoredHistory(OwnedPartition partition) {
+    partition.resetCleaning();
     partition.closeActiveSegment(store);
     adoptContinuation(partition);
     if (skippedOwnerships.contains(partition.getOwnership())) {

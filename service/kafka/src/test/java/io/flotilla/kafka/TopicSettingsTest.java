@@ -3,9 +3,12 @@ package io.flotilla.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -66,6 +69,20 @@ class TopicSettingsTest {
                 "lz4",
                 "retention.ms",
                 "5"));
+  }
+
+  @Test
+  void combinedTopicRemovesNoRecordThatEitherKeeps() {
+    var limited = new Topic("auth", new UUID(1, 1), new int[] {0}, new Retention(1000, 1000));
+    Topic compacted =
+        limited.withConfiguration(limited.retention(), Map.of("cleanup.policy", "compact"));
+
+    for (Topic combined :
+        List.of(limited.keepRecordsOf(compacted), compacted.keepRecordsOf(limited))) {
+      assertThat(combined.isCompacted()).isFalse();
+      assertThat(combined.getEffectiveRetention()).isEqualTo(Retention.FOREVER);
+    }
+    assertThat(compacted.keepRecordsOf(compacted).isCompacted()).isTrue();
   }
 
   @Test

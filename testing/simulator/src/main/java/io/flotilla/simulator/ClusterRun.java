@@ -19,6 +19,7 @@ import io.flotilla.simulator.fault.ClockFaults;
 import io.flotilla.simulator.fault.FaultInjector;
 import io.flotilla.simulator.invariant.InvariantMonitor;
 import io.flotilla.simulator.workload.AdminCaller;
+import io.flotilla.simulator.workload.CompactionWorkload;
 import io.flotilla.simulator.workload.ImportWorkload;
 import io.flotilla.simulator.workload.LateRequestWorkload;
 import io.flotilla.simulator.workload.OperatorWorkload;
@@ -115,6 +116,9 @@ public final class ClusterRun {
     // An import needs the latest format version, and ends before any recovery.
     if (!upgraded && random.nextBoolean()) {
       workloads.startWorkload(new ImportWorkload(cluster, operator));
+    }
+    if (!upgraded && random.nextBoolean()) {
+      workloads.startWorkload(new CompactionWorkload(cluster, operator));
     }
     // A recovery can undo these changes, and an unfinished upgrade fences no request.
     if (!upgraded && random.nextBoolean()) {

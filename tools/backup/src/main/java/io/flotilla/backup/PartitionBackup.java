@@ -7,7 +7,9 @@ import io.flotilla.backup.store.LogTail;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +26,11 @@ final class PartitionBackup {
   private final String name;
   private final int partitionId;
   private final PartitionKey key;
+  private final boolean compacted;
+
+  /** Whether {@link #tail} has records that an earlier run has saved. */
+  private boolean continuing;
+
   private LogTail tail;
   private volatile long readOffset;
   private volatile long endOffset;
@@ -33,6 +40,8 @@ final class PartitionBackup {
     partitionId = topic.partitionIds()[index];
     key = new PartitionKey(topic.topicId(), index);
     tail = tails.apply(key);
+    compacted = topic.isCompacted();
+    continuing = tail.endOffset() > 0;
   }
 
   String getName() {
@@ -82,6 +91,17 @@ final class PartitionBackup {
       throws IOException {
     long previousRemainder = endOffset - readOffset;
     tail = tail.raiseStartOffset(data.startOffset());
+    if (compacted && isCleaned(data.batches())) {
+      if (continuing) {
+        continuing = false;
+        tail = tail.beginGeneration();
+        readOffset = data.startOffset();
+        return true;
+      }
+      // The records that supersede the removed ones can be above the former end.
+      endOffset = Math.max(endOffset, data.endOffset());
+      previousRemainder = endOffset - readOffset;
+    }
     long previousEndOffset = tail.endOffset();
     // Retention can have raised the start, and a recovery can have lowered the end.
     long nextOffset = Math.max(readOffset, data.startOffset());
@@ -95,7 +115,11 @@ final class PartitionBackup {
       nextOffset = RecordBatches.getEndOffset(batches, position);
       var batchTail =
           new LogTail(
-              tail.startOffset(), nextOffset, RecordBatches.getCrc(batches, position), sizeBytes);
+              tail.startOffset(),
+              nextOffset,
+              RecordBatches.getCrc(batches, position),
+              sizeBytes,
+              tail.generation());
       // A batch without records stands for a gap.
       int batchRecordCount = RecordBatches.getRecordCount(batches, position);
       if (batchRecordCount > 0 && baseOffset < limitOffset && !batchTail.equals(tail)) {
@@ -116,6 +140,33 @@ final class PartitionBackup {
     readOffset = nextOffset;
     endOffset = limitOffset;
     return limitOffset - nextOffset < previousRemainder;
+  }
+
+  /**
+   * Returns whether {@code batches} lack an offset after the tail, or differ from its last batch.
+   */
+  private boolean isCleaned(byte[] batches) {
+    long expectedOffset = Math.max(tail.startOffset(), tail.endOffset());
+    for (int position = 0;
+        position < batches.length;
+        position += RecordBatches.getSizeBytes(batches, position)) {
+      long baseOffset = RecordBatches.getBaseOffset(batches, position);
+      long batchEndOffset = RecordBatches.getEndOffset(batches, position);
+      int recordCount = RecordBatches.getRecordCount(batches, position);
+      if (recordCount == 0
+          || (batchEndOffset == tail.endOffset()
+              && RecordBatches.getCrc(batches, position) == tail.lastBatchCrc())) {
+        continue;
+      }
+      boolean gap =
+          baseOffset > expectedOffset
+              && !ResumeOffsets.endsAtResumeOffset(new OffsetRange(expectedOffset, baseOffset));
+      if (gap || baseOffset < tail.endOffset() || recordCount < batchEndOffset - baseOffset) {
+        return true;
+      }
+      expectedOffset = batchEndOffset;
+    }
+    return false;
   }
 
   BackupManifest.SavedPartition createManifestEntry() {

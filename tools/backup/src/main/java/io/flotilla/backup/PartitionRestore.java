@@ -58,7 +58,7 @@ final class PartitionRestore {
   }
 
   boolean isExpired(Chunk chunk) {
-    return chunk.tail().endOffset() <= saved.tail().startOffset();
+    return !saved.tail().includesChunk(chunk);
   }
 
   boolean hasImported(Chunk chunk) {

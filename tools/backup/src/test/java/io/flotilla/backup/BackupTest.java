@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.DirectoryStore;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -51,6 +53,41 @@ class BackupTest {
         };
     runBackup();
     assertRestoreEqualsSource();
+  }
+
+  @Test
+  void copiesCompactedLogAgainIfCleanerHasRemovedUnsavedRecord() throws Exception {
+    compactTopic();
+    source.appendValues("tombstone of a", "g");
+    source.batches.keySet().removeAll(List.of(0L, 5L));
+
+    runBackup();
+
+    assertRestoreEqualsSource();
+    source.appendValues("h");
+    assertThat(runBackup().copiedBytes()).isEqualTo(source.batches.get(7L).length);
+    assertRestoreEqualsSource();
+  }
+
+  @Test
+  void includesRecordThatSupersedesOneDuringTheCopy() throws Exception {
+    compactTopic();
+    source.appendValues("f", "g");
+    source.beforeRead =
+        () -> {
+          if (source.batches.remove(5L) != null) {
+            source.appendValues("successor of f");
+          }
+        };
+
+    runBackup();
+
+    assertRestoreEqualsSource();
+  }
+
+  private void compactTopic() {
+    source.topic =
+        source.topic.withConfiguration(Retention.FOREVER, Map.of("cleanup.policy", "compact"));
   }
 
   @Test

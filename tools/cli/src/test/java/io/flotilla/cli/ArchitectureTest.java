@@ -21,8 +21,12 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.InputStream;
 import java.io.Serializable;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -153,6 +157,10 @@ final class ArchitectureTest {
                 .and(
                     not(
                         belongToAnyOf(
+                            ByteArrayInputStream.class,
+                            ByteArrayOutputStream.class,
+                            InputStream.class,
+                            MessageDigest.class,
                             Closeable.class,
                             Serializable.class,
                             Duration.class,

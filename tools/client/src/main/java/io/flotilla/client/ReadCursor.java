@@ -11,9 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one partition. Owned by the reader's event loop. */
 final class ReadCursor {
-  private record BatchId(long lastOffset, int leaderEpoch, long checksum) {
+  private record BatchId(long lastOffset, int leaderEpoch, long checksum, int recordCount) {
     BatchId(RecordBatch batch) {
-      this(batch.lastOffset(), batch.partitionLeaderEpoch(), batch.checksum());
+      this(
+          batch.lastOffset(),
+          batch.partitionLeaderEpoch(),
+          batch.checksum(),
+          Objects.requireNonNullElse(batch.countOrNull(), 1));
+    }
+
+    /**
+     * The cleaner keeps the leader epoch, and shortens a batch. One leader assigns an offset once.
+     */
+    boolean canBeCleanedTo(RecordBatch batch) {
+      return !batch.hasProducerId()
+          && batch.partitionLeaderEpoch() == leaderEpoch
+          && batch.lastOffset() == lastOffset
+          && new BatchId(batch).recordCount < recordCount;
     }
   }
 
@@ -94,7 +108,8 @@ final class ReadCursor {
     if (firstBatch.baseOffset() < nextOffset
         && !Objects.equals(firstBatch.countOrNull(), 0)
         && startOffset <= expected.lastOffset()
-        && !expected.equals(new BatchId(firstBatch))) {
+        && !expected.equals(new BatchId(firstBatch))
+        && !expected.canBeCleanedTo(firstBatch)) {
       throw new ClientException(
           "Cannot read %s at offset %d: a recovery has lost the record at offset %d, which was already read"
               .formatted(partition, nextOffset, expected.lastOffset()));

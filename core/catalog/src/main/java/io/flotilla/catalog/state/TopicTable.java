@@ -175,9 +175,7 @@ public final class TopicTable {
       Arrays.stream(later.partitionIds()).forEach(laterIds::set);
       merged.put(
           later.name(),
-          own == null || !own.topicId().equals(later.topicId())
-              ? later
-              : later.withRetention(own.retention().selectLongerLimits(later.retention())));
+          own == null || !own.topicId().equals(later.topicId()) ? later : later.keepRecordsOf(own));
     }
     for (Topic own : topics.values()) {
       if (Arrays.stream(own.partitionIds()).noneMatch(laterIds::get)) {

@@ -35,6 +35,9 @@ public final class EpochEndSearch {
   /** The offset of the first record from {@link #highOffset} on, or the end offset. */
   private long epochEndOffset;
 
+  /** The batch that is being read can begin above this offset, in a cleaned segment. */
+  private long probeOffset;
+
   private long stride = 1;
 
   private EpochEndSearch(
@@ -74,7 +77,12 @@ public final class EpochEndSearch {
     }
     long distance = Math.min(stride, Math.ceilDiv(highOffset - lowOffset, 2));
     stride = distance * STRIDE_FACTOR;
-    source.readBatch(highOffset - distance, this::handleBatch);
+    readBatch(highOffset - distance);
+  }
+
+  private void readBatch(long offset) {
+    probeOffset = offset;
+    source.readBatch(offset, this::handleBatch);
   }
 
   private void handleBatch(byte[] batch, long nextOffset) {
@@ -84,13 +92,13 @@ public final class EpochEndSearch {
     }
     if (RecordBatches.getRecordCount(batch, 0) == 0) {
       if (nextOffset < highOffset) {
-        source.readBatch(nextOffset, this::handleBatch);
+        readBatch(nextOffset);
         return;
       }
       highOffset = RecordBatches.getBaseOffset(batch, 0);
     } else if (RecordBatches.getLeaderEpoch(batch, 0) > leaderEpoch) {
-      highOffset = RecordBatches.getBaseOffset(batch, 0);
-      epochEndOffset = highOffset;
+      epochEndOffset = RecordBatches.getBaseOffset(batch, 0);
+      highOffset = Math.min(probeOffset, epochEndOffset);
     } else {
       lowOffset = nextOffset;
     }

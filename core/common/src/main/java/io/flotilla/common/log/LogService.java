@@ -98,7 +98,10 @@ public interface LogService extends PartitionService {
    */
   default void setDrainListener(Consumer<Boolean> listener) {}
 
-  /** The requests that other nodes forward are refused until this has been called. */
+  /**
+   * The requests that other nodes forward are refused, and no log is cleaned, until this has been
+   * called.
+   */
   default void serveForwardedRequests(RecordParser parser) {}
 
   /**

@@ -18,6 +18,8 @@ public final class RecordBatches {
 
   public static final long NO_PRODUCER_ID = -1;
 
+  private static final int CODEC_MASK = 0x07;
+
   private static final int LENGTH_POSITION = 8;
   private static final int LEADER_EPOCH_POSITION = 12;
   private static final int MAGIC_POSITION = 16;
@@ -66,6 +68,31 @@ public final class RecordBatches {
     Arrays.fill(bytes, BASE_TIMESTAMP_POSITION, RECORD_COUNT_POSITION, (byte) -1);
     INT.set(bytes, CRC_POSITION, computeCrc(bytes, 0, HEADER_BYTES));
     return bytes;
+  }
+
+  /**
+   * Returns a batch without a producer that has the leader epoch, the codec and the base timestamp
+   * of {@code original}, and the encoded {@code records}.
+   */
+  public static byte[] replaceRecords(
+      byte[] original, OffsetRange offsets, int recordCount, long maxTimestamp, byte[] records) {
+    byte[] batch = new byte[HEADER_BYTES + records.length];
+    System.arraycopy(original, 0, batch, 0, HEADER_BYTES);
+    System.arraycopy(records, 0, batch, HEADER_BYTES, records.length);
+    LONG.set(batch, 0, offsets.startOffset());
+    INT.set(batch, LENGTH_POSITION, batch.length - LEADER_EPOCH_POSITION);
+    INT.set(
+        batch,
+        LAST_OFFSET_DELTA_POSITION,
+        Math.toIntExact(offsets.endOffset() - 1 - offsets.startOffset()));
+    LONG.set(batch, MAX_TIMESTAMP_POSITION, maxTimestamp);
+    INT.set(batch, RECORD_COUNT_POSITION, recordCount);
+    clearProducer(batch);
+    return batch;
+  }
+
+  public static boolean isCompressed(byte[] bytes, int position) {
+    return ((short) SHORT.get(bytes, position + ATTRIBUTES_POSITION) & CODEC_MASK) != 0;
   }
 
   /** Returns the size of the whole batch, header included. */

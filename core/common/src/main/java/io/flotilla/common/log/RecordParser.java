@@ -2,10 +2,8 @@ package io.flotilla.common.log;
 
 import java.util.function.Consumer;
 
-/**
- * Parses the records of forwarded requests at the leader, which has no client connection for them.
- */
-public interface RecordParser extends LogService.TimestampParser {
+/** Parses records where no client connection does: for forwarded requests, and for the cleaner. */
+public interface RecordParser extends LogService.TimestampParser, RecordCompressor {
   /** See {@link LogService.AppendCallback#compareRecords}. */
   void compareRecords(byte[] batch, byte[] storedBatch, Consumer<Boolean> callback);
 

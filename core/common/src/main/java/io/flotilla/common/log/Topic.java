@@ -3,6 +3,7 @@ package io.flotilla.common.log;
 import io.flotilla.schema.Since;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,17 @@ public record Topic(
     return importState == null || importState.published();
   }
 
-  public Topic withRetention(Retention newRetention) {
-    return withConfiguration(newRetention, settings);
+  /**
+   * Returns this topic with limits and a cleanup policy that remove no record which {@code other}
+   * keeps.
+   */
+  public Topic keepRecordsOf(Topic other) {
+    Map<String, String> newSettings = new TreeMap<>(settings);
+    if (isCompacted() && !other.isCompacted()) {
+      newSettings.remove(TopicSetting.CLEANUP_POLICY.getKey());
+    }
+    return withConfiguration(
+        getEffectiveRetention().selectLongerLimits(other.getEffectiveRetention()), newSettings);
   }
 
   public Topic withImportState(@Nullable TopicImport newImportState) {
@@ -80,6 +90,14 @@ public record Topic(
   /** Returns the limits that apply under the cleanup policy. */
   public Retention getEffectiveRetention() {
     return allowsDeletion() ? retention : Retention.FOREVER;
+  }
+
+  /** Returns the age below which no record is cleaned. The default yields to a lower maximum. */
+  public long getMinCompactionLagMillis() {
+    long lagMillis = getLongSetting(TopicSetting.MIN_COMPACTION_LAG_MS);
+    return settings.containsKey(TopicSetting.MIN_COMPACTION_LAG_MS.getKey())
+        ? lagMillis
+        : Math.min(lagMillis, getLongSetting(TopicSetting.MAX_COMPACTION_LAG_MS));
   }
 
   private boolean hasCleanupPolicy(String policy) {

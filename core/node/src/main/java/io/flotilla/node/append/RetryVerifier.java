@@ -92,7 +92,8 @@ final class RetryVerifier {
           || retry.baseOffset() - (retry.late() ? 1 : 0) >= partition.getEndOffset()) {
         failRetry(retry, LogError.OUTCOME_UNKNOWN);
       } else if (retry.baseOffset() < partition.getOriginalStartOffset()) {
-        // Retention has deleted the batch, so the records cannot be compared. A refusal would make
+        // Retention or the cleaner has removed the batch, so the records cannot be compared. A
+        // refusal would make
         // correct clients store it again.
         failRetry(retry, LogError.OUTCOME_UNKNOWN, partition.getStartOffset());
       } else if (retry.late()) {

@@ -128,6 +128,11 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     return createRoute(partition, replica.getAppliedTerm(), context.getNodeId());
   }
 
+  @Override
+  public long getExpiredEndOffset(OwnedPartition partition, long ageMillis) {
+    return ages.getExpiredEndOffset(partition, ageMillis);
+  }
+
   /** Returns the nodes of the groups that hold remote history of {@code partitionId}. */
   public List<Integer> listHolderNodes(int partitionId) {
     OwnedPartition partition = state.findPartition(partitionId);
@@ -145,7 +150,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     appends.beginEntry(index, term);
     state.applyCommand(command, term, replica.getAppliedConfiguration().index(), this);
     appends.endEntry();
-    if (!AppendCommand.isAppendCommand(command)) {
+    if (!GroupCommand.hasRecords(command)) {
       copier.handleStateChange();
       if (drivers != null) {
         announceOwnershipChanges();

@@ -55,7 +55,8 @@ final class ProducerRestorer {
         .getScheduler()
         .schedule(
             delayNanos,
-            () -> readBatches(partition, scan, Math.max(offset, partition.getStartOffset())));
+            () ->
+                readBatches(partition, scan, Math.max(offset, partition.getOriginalStartOffset())));
   }
 
   private void readBatches(OwnedPartition partition, ProducerScan scan, long offset) {

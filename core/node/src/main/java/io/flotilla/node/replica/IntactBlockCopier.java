@@ -87,6 +87,9 @@ final class IntactBlockCopier {
     long baseOffset = RecordBatches.getBaseOffset(bytes, 0);
     if (runs.isEmpty() || runs.getLast().getEndOffset() != baseOffset) {
       var id = new SegmentId(segment.id().partitionId(), baseOffset, branchId);
+      if (segment.id().isSparse()) {
+        id = id.toSparse();
+      }
       creationListener.accept(id);
       runs.add(new ActiveSegment(id));
     }

@@ -111,7 +111,7 @@ final class RecoverySegmentCopier {
                 SegmentReferences.listControlCommands(survivor.getRaft().listUnappliedEntries()));
     SegmentStore store = context.getStore();
     return store.listSegments().stream()
-        .filter(id -> partitionIds.contains(id.partitionId()) && id.branchId() != replayBranchId)
+        .filter(id -> partitionIds.contains(id.partitionId()) && !id.isOnBranch(replayBranchId))
         .filter(id -> store.getLength(id) > namedLengths.getOrDefault(id, 0L))
         .map(id -> new SegmentInfo(id, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, 0))
         .map(

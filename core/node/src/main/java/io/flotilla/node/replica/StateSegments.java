@@ -32,6 +32,10 @@ public final class StateSegments {
       if (active != null) {
         segments.add(active.capture());
       }
+      ActiveSegment.State output = partition.findCleanerOutput();
+      if (output != null) {
+        segments.add(output);
+      }
     }
     state.getMoveTable().getHeldCopies().values().forEach(segments::addAll);
     return segments;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicSetting;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.AppendAges;
@@ -52,6 +53,11 @@ public final class AgeDriver {
             > partition.getAges().getExpiredEndOffset(maxAgeMillis)
         ? local
         : partition.getAges();
+  }
+
+  /** Returns the offset below which all records are older than {@code ageMillis}. */
+  public long getExpiredEndOffset(OwnedPartition partition, long ageMillis) {
+    return getAges(partition, ageMillis).getExpiredEndOffset(ageMillis);
   }
 
   /** Called when the replicated ages can include the time until now. */
@@ -108,18 +114,20 @@ public final class AgeDriver {
 
   private boolean isStepDue(long elapsedMillis) {
     for (Topic topic : context.listTopics()) {
-      if (elapsedMillis >= getStepIntervalMillis(topic.getEffectiveRetention())
-          && hasRecords(topic)) {
+      if (elapsedMillis >= getStepIntervalMillis(topic) && hasRecords(topic)) {
         return true;
       }
     }
     return false;
   }
 
-  private static long getStepIntervalMillis(Retention retention) {
-    return retention.maxAgeMillis() == Retention.UNLIMITED
-        ? MAX_STEP_INTERVAL_MILLIS
-        : Math.min(MAX_STEP_INTERVAL_MILLIS, retention.maxAgeMillis() / STEPS_PER_AGE_LIMIT);
+  private static long getStepIntervalMillis(Topic topic) {
+    long maxAgeMillis = topic.getEffectiveRetention().maxAgeMillis();
+    long limitMillis = maxAgeMillis == Retention.UNLIMITED ? Long.MAX_VALUE : maxAgeMillis;
+    if (topic.isCompacted()) {
+      limitMillis = Math.min(limitMillis, topic.getLongSetting(TopicSetting.DELETE_RETENTION_MS));
+    }
+    return Math.min(MAX_STEP_INTERVAL_MILLIS, limitMillis / STEPS_PER_AGE_LIMIT);
   }
 
   private boolean hasRecords(Topic topic) {

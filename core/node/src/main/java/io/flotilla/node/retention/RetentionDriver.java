@@ -98,6 +98,17 @@ public final class RetentionDriver {
     GroupCommand.Expiry expiry =
         RetentionPolicy.findExpiry(
             partition, retention, ages.getAges(partition, retention.maxAgeMillis()));
+    if (topic.isCompacted() && retention.maxAgeMillis() != Retention.UNLIMITED) {
+      // The cleaner merges old records with newer ones, so their segment may never expire whole.
+      long expiredEndOffset = ages.getExpiredEndOffset(partition, retention.maxAgeMillis());
+      if (expiredEndOffset > (expiry == null ? partition.getStartOffset() : expiry.startOffset())) {
+        expiry =
+            new GroupCommand.Expiry(
+                partition.getOwnership(),
+                expiredEndOffset,
+                expiry != null && expiry.closeActiveSegment());
+      }
+    }
     if ((purging && partition.hasActiveRecordsBelow(partition.getStartOffset()))
         || isRollDue(topic, partition)) {
       return new GroupCommand.Expiry(
@@ -114,8 +125,11 @@ public final class RetentionDriver {
       return false;
     }
     long maxAgeMillis = topic.getLongSetting(TopicSetting.SEGMENT_MS);
+    if (topic.isCompacted()) {
+      maxAgeMillis =
+          Math.min(maxAgeMillis, topic.getLongSetting(TopicSetting.MAX_COMPACTION_LAG_MS));
+    }
     return active.getSizeBytes() >= topic.getLongSetting(TopicSetting.SEGMENT_BYTES)
-        || partition.hasActiveRecordsBelow(
-            ages.getAges(partition, maxAgeMillis).getExpiredEndOffset(maxAgeMillis));
+        || partition.hasActiveRecordsBelow(ages.getExpiredEndOffset(partition, maxAgeMillis));
   }
 }

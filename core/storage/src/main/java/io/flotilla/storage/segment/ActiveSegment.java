@@ -131,11 +131,11 @@ public final class ActiveSegment {
 
   /**
    * Copies the batch at {@code position} to {@code store}. Its CRC is correct, its leader epoch is
-   * set, and its base offset is {@link #getEndOffset}. It takes one offset per record.
+   * set, and its base offset is {@link #getEndOffset}, or higher in a sparse segment.
    */
   public void append(byte[] bytes, int position, SegmentStore store) {
     long baseOffset = RecordBatches.getBaseOffset(bytes, position);
-    if (baseOffset != endOffset || closed) {
+    if (!id.canContinueAt(endOffset, baseOffset) || closed) {
       throw new InvariantViolationError(
           "Invalid append: segmentId=%s baseOffset=%d expectedOffset=%d closed=%b"
               .formatted(id, baseOffset, endOffset, closed));
@@ -154,7 +154,7 @@ public final class ActiveSegment {
     lastBatchOffset = endOffset;
     lastBatchPosition = sizeBytes;
     sizeBytes += batchBytes;
-    endOffset += RecordBatches.getRecordCount(bytes, position);
+    endOffset = RecordBatches.getEndOffset(bytes, position);
     maxTimestamp = Math.max(maxTimestamp, RecordBatches.getMaxTimestamp(bytes, position));
     blockChecksum = BlockIndex.foldBatch(blockChecksum, bytes, position);
     if (BlockIndex.isBlockFull(blockPosition, sizeBytes)) {

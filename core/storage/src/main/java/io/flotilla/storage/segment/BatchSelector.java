@@ -45,6 +45,6 @@ final class BatchSelector {
   }
 
   private static long getNextOffset(byte[] header) {
-    return RecordBatches.getBaseOffset(header, 0) + RecordBatches.getRecordCount(header, 0);
+    return RecordBatches.getEndOffset(header, 0);
   }
 }

@@ -78,7 +78,9 @@ public final class CopiedFiles {
     Map<Integer, Long> latestBranchIds = new HashMap<>();
     Map<SegmentId, SegmentId> missingIdsByName = new HashMap<>();
     for (SegmentId id : namedIds) {
-      latestBranchIds.merge(id.partitionId(), id.branchId(), Math::max);
+      if (!id.isSparse()) {
+        latestBranchIds.merge(id.partitionId(), id.branchId(), Math::max);
+      }
       if (store.getLength(id) == 0) {
         missingIdsByName.put(new SegmentId(id.partitionId(), id.baseOffset()), id);
       }

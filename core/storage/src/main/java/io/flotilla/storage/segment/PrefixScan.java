@@ -64,8 +64,10 @@ public final class PrefixScan {
     int position = 0;
     int lastPosition = -1;
     while (RecordBatches.isIntact(bytes, position, bytes.length)
-        && RecordBatches.getBaseOffset(bytes, position) == prefix.getEndOffset()
-        && prefix.getEndOffset() + RecordBatches.getRecordCount(bytes, position) <= maxEndOffset) {
+        && prefix
+            .getId()
+            .canContinueAt(prefix.getEndOffset(), RecordBatches.getBaseOffset(bytes, position))
+        && RecordBatches.getEndOffset(bytes, position) <= maxEndOffset) {
       int batchBytes = RecordBatches.getSizeBytes(bytes, position);
       prefix.indexBatch(bytes, position, batchBytes);
       lastPosition = position;

@@ -1,5 +1,6 @@
 package io.flotilla.storage.segment;
 
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A closed segment. Its last {@code footerBytes} have the CRC-32C {@code footerCrc}.
  *
  * @param blocks empty unless the segment has no footer: see {@link #createPrefix}
+ * @param replacedEndOffset the end of the segments that the cleaner has replaced with this one, or
+ *     0
  */
 @Tag(0x2a984e61)
 public record SegmentInfo(
@@ -19,8 +22,19 @@ public record SegmentInfo(
     long maxTimestamp,
     int footerBytes,
     int footerCrc,
-    @Since(2) List<Long> blocks)
+    @Since(2) List<Long> blocks,
+    @Since(4) long replacedEndOffset)
     implements SegmentExtent {
+  public SegmentInfo(
+      SegmentId id,
+      long endOffset,
+      long sizeBytes,
+      long maxTimestamp,
+      int footerBytes,
+      int footerCrc,
+      List<Long> blocks) {
+    this(id, endOffset, sizeBytes, maxTimestamp, footerBytes, footerCrc, blocks, 0);
+  }
 
   public SegmentInfo(
       SegmentId id,
@@ -56,5 +70,18 @@ public record SegmentInfo(
 
   public long getFooterPosition() {
     return sizeBytes - footerBytes;
+  }
+
+  /**
+   * Includes the offsets after the last record that the cleaner has removed, so they are no gap.
+   */
+  @Override
+  public OffsetRange getOffsetRange() {
+    return new OffsetRange(id.baseOffset(), Math.max(endOffset, replacedEndOffset));
+  }
+
+  public SegmentInfo withReplacedEndOffset(long offset) {
+    return new SegmentInfo(
+        id, endOffset, sizeBytes, maxTimestamp, footerBytes, footerCrc, blocks, offset);
   }
 }

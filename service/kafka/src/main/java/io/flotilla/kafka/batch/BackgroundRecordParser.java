@@ -2,10 +2,12 @@ package io.flotilla.kafka.batch;
 
 import io.flotilla.common.log.RecordParser;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.xerial.snappy.SnappyError;
 
 /** Compares valid batches on {@code executor}, and reports the results on {@code nodeThread}. */
 public record BackgroundRecordParser(
@@ -38,6 +40,24 @@ public record BackgroundRecordParser(
     try {
       return VALIDATORS.get().computeMaxTimestamp(batch, minOffset);
     } catch (InvalidBatchException e) {
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public InputStream openRecords(byte[] batch) throws IOException {
+    try {
+      return VALIDATORS.get().openRecords(batch);
+    } catch (InvalidBatchException | LinkageError | SnappyError e) {
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public byte[] compressRecords(byte[] batch, byte[] records) throws IOException {
+    try {
+      return Codecs.compressRecords(Codecs.getCodec(batch, 0), records);
+    } catch (RuntimeException | LinkageError | SnappyError e) {
       throw new IOException(e);
     }
   }

@@ -55,8 +55,14 @@ public final class BatchValidator {
   /** Also throws if {@code batch} violates {@code rules}. */
   public long validateBatch(byte[] batch, long maxDecompressedBytes, BatchRules rules)
       throws InvalidBatchException {
+    return checkBatch(batch, maxDecompressedBytes, rules, /* sparse= */ false);
+  }
+
+  /** A {@code sparse} batch can lack records between its offsets, as in a compacted log. */
+  private long checkBatch(byte[] batch, long maxDecompressedBytes, BatchRules rules, boolean sparse)
+      throws InvalidBatchException {
     checkEnvelope(batch, rules.maxBatchBytes());
-    checkHeader(batch);
+    checkHeader(batch, sparse);
     long decompressedBytes = parseRecords(batch, maxDecompressedBytes, null, rules::checkRecord);
     if (RecordBatches.getMaxTimestamp(batch, 0) != maxTimestamp) {
       RecordBatches.setMaxTimestamp(batch, maxTimestamp);
@@ -80,7 +86,12 @@ public final class BatchValidator {
           Arrays.copyOfRange(
               batches, position, position + RecordBatches.getSizeBytes(batches, position));
       // The source can have stored the batch under a higher limit than this node's.
-      var _ = validateBatch(batch, /* maxDecompressedBytes= */ Integer.MAX_VALUE);
+      var _ =
+          checkBatch(
+              batch,
+              /* maxDecompressedBytes= */ Integer.MAX_VALUE,
+              BatchRules.DEFAULT,
+              /* sparse= */ true);
       RecordBatches.clearProducer(batch);
       System.arraycopy(batch, 0, batches, position, batch.length);
       position += batch.length;
@@ -106,6 +117,10 @@ public final class BatchValidator {
               }
             });
     return result.get();
+  }
+
+  InputStream openRecords(byte[] batch) throws InvalidBatchException {
+    return Codecs.openRecordStream(batch, decompressionBuffers, this::getZstdDecoder);
   }
 
   /** Returns a digest of the keys, values and headers of a valid batch, without its timestamps. */
@@ -175,8 +190,7 @@ public final class BatchValidator {
         checkRecords(new RecordCursor(batch, RecordBatches.HEADER_BYTES), batch, digest, visitor);
         return 0;
       }
-      try (InputStream stream =
-          Codecs.openRecordStream(batch, decompressionBuffers, this::getZstdDecoder)) {
+      try (InputStream stream = openRecords(batch)) {
         var cursor = new RecordCursor(stream, window, maxDecompressedBytes);
         checkRecords(cursor, batch, digest, visitor);
         return cursor.getPosition();
@@ -226,7 +240,7 @@ public final class BatchValidator {
     }
   }
 
-  private static void checkHeader(byte[] batch) throws InvalidBatchException {
+  private static void checkHeader(byte[] batch, boolean sparse) throws InvalidBatchException {
     ByteBuffer header = ByteBuffer.wrap(batch);
     short attributes = header.getShort(ATTRIBUTES_POSITION);
     if ((attributes & ~Codecs.MASK) != 0) {
@@ -238,7 +252,9 @@ public final class BatchValidator {
     int lastOffsetDelta = header.getInt(LAST_OFFSET_DELTA_POSITION);
     if (recordCount < 1
         || recordCount > RecordBatches.MAX_RECORD_COUNT
-        || lastOffsetDelta != recordCount - 1) {
+        || (sparse
+            ? lastOffsetDelta < recordCount - 1 || lastOffsetDelta == Integer.MAX_VALUE
+            : lastOffsetDelta != recordCount - 1)) {
       throw new InvalidBatchException(
           "Expected recordCount=%d to be between 1 and %d and one more than lastOffsetDelta=%d"
               .formatted(recordCount, RecordBatches.MAX_RECORD_COUNT, lastOffsetDelta));
@@ -261,12 +277,22 @@ public final class BatchValidator {
     long baseTimestamp = RecordBatches.getBaseTimestamp(batch, 0);
     cursor.setDigest(digest);
     maxTimestamp = Long.MIN_VALUE;
+    long missingCount =
+        RecordBatches.getEndOffset(batch, 0) - RecordBatches.getBaseOffset(batch, 0) - recordCount;
+    int offsetDelta = -1;
     for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
       if (cursor.isAtEnd()) {
         throw new InvalidBatchException(
             "The batch has %d records but recordCount=%d".formatted(recordIndex, recordCount));
       }
-      checkRecord(cursor, recordIndex, baseTimestamp, visitor);
+      offsetDelta =
+          checkRecord(
+              cursor,
+              recordIndex,
+              offsetDelta + 1,
+              recordIndex + missingCount,
+              baseTimestamp,
+              visitor);
     }
     if (!cursor.isAtEnd()) {
       throw new InvalidBatchException(
@@ -274,15 +300,24 @@ public final class BatchValidator {
     }
   }
 
-  private void checkRecord(
-      RecordCursor cursor, int recordIndex, long baseTimestamp, RecordVisitor visitor)
+  /**
+   * Returns the offset delta. Both of its bounds are {@code recordIndex} unless the batch is
+   * sparse.
+   */
+  private int checkRecord(
+      RecordCursor cursor,
+      int recordIndex,
+      int minOffsetDelta,
+      long maxOffsetDelta,
+      long baseTimestamp,
+      RecordVisitor visitor)
       throws IOException, InvalidBatchException {
     int declaredBytes = cursor.readVarint();
     long startPosition = cursor.getPosition();
     cursor.skipBytes(1); // Attributes.
     long timestamp = baseTimestamp + cursor.readVarlong();
     int offsetDelta = cursor.readVarint();
-    if (offsetDelta != recordIndex) {
+    if (offsetDelta < minOffsetDelta || offsetDelta > maxOffsetDelta) {
       throw new InvalidBatchException(
           "offsetDelta=%d differs from recordIndex=%d".formatted(offsetDelta, recordIndex));
     }
@@ -302,5 +337,6 @@ public final class BatchValidator {
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);
     visitor.visitRecord(offsetDelta, keyLength >= 0, timestamp);
+    return offsetDelta;
   }
 }

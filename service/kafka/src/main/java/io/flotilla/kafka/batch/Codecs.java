@@ -1,11 +1,15 @@
 package io.flotilla.kafka.batch;
 
 import io.flotilla.common.log.RecordBatches;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** The compression codecs of a batch, which are the low three bits of its attributes. */
 public final class Codecs {
@@ -55,5 +59,19 @@ public final class Codecs {
         };
     ByteBuffer records = ByteBuffer.wrap(batch).position(RecordBatches.HEADER_BYTES).slice();
     return compression.wrapForInput(records, BatchValidator.MAGIC, buffers);
+  }
+
+  static byte[] compressRecords(int codec, byte[] records) throws IOException {
+    var output = new ByteBufferOutputStream(records.length / 2 + 64);
+    try (OutputStream stream =
+        Compression.of(CompressionType.forId(codec))
+            .build()
+            .wrapForOutput(output, BatchValidator.MAGIC)) {
+      stream.write(records);
+    }
+    ByteBuffer compressed = output.buffer().flip();
+    byte[] bytes = new byte[compressed.remaining()];
+    compressed.get(bytes);
+    return bytes;
   }
 }

@@ -3,6 +3,7 @@ package io.flotilla.simulator.checker;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
@@ -42,6 +43,24 @@ public record ProducedBatch(
         new byte
             [RecordBatches.HEADER_BYTES + random.nextInt(8, random.nextInt(50) == 0 ? 3_000 : 120)];
     random.nextBytes(bytes);
+    return create(
+        partitionId,
+        producerId,
+        baseSequence,
+        recordCount,
+        nowNanos,
+        Arrays.copyOfRange(bytes, RecordBatches.HEADER_BYTES, bytes.length));
+  }
+
+  static ProducedBatch create(
+      int partitionId,
+      long producerId,
+      int baseSequence,
+      int recordCount,
+      long nowNanos,
+      byte[] records) {
+    byte[] bytes = new byte[RecordBatches.HEADER_BYTES + records.length];
+    System.arraycopy(records, 0, bytes, RecordBatches.HEADER_BYTES, records.length);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     buffer.putLong(0).putInt(bytes.length - LENGTH_END_POSITION).putInt(-1).put((byte) 2).putInt(0);
     long timestamp =

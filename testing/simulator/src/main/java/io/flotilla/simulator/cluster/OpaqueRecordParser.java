@@ -2,6 +2,8 @@ package io.flotilla.simulator.cluster;
 
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RecordParser;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.function.Consumer;
 
 /** Simulated records are random bytes, so two different batches share none. */
@@ -19,5 +21,15 @@ final class OpaqueRecordParser implements RecordParser {
   @Override
   public long computeMaxTimestamp(byte[] batch, long minOffset) {
     return RecordBatches.getMaxTimestamp(batch, 0);
+  }
+
+  @Override
+  public InputStream openRecords(byte[] batch) throws IOException {
+    throw new IOException("Simulated batches are not compressed");
+  }
+
+  @Override
+  public byte[] compressRecords(byte[] batch, byte[] records) throws IOException {
+    throw new IOException("Simulated batches are not compressed");
   }
 }

@@ -1,5 +1,7 @@
 package io.flotilla.simulator.cluster;
 
+import io.flotilla.common.log.Route;
+import io.flotilla.node.Node;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
@@ -234,5 +236,13 @@ public final class SimulatedCluster {
         && member.matchIndex() > 0
         && !member.snapshotNeeded()
         && member.lagNanos() < tuning.raft().maxPromotionLagNanos();
+  }
+
+  /** Follows the route of a random node, which can be outdated. */
+  public SimulatedNode pickLeader(int partitionId) {
+    SimulatedNode source = pickNode();
+    Node node = source.findNode();
+    Route route = node == null ? null : node.getClusterView().findRoute(partitionId);
+    return route == null ? source : getNode(route.leaderNodeId());
   }
 }

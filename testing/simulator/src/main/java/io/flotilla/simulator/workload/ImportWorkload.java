@@ -9,10 +9,8 @@ import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Retention;
-import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
-import io.flotilla.node.Node;
 import io.flotilla.simulated.SyntheticBatches;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.ClientConnection;
@@ -242,12 +240,8 @@ public final class ImportWorkload implements Workload {
     readBatch(gap ? index : index + 1, RecordBatches.getEndOffset(batch, 0));
   }
 
-  /** Follows the route of a random node, which can be outdated. */
   private SimulatedNode pickLeader() {
-    SimulatedNode source = cluster.pickNode();
-    Node node = source.findNode();
-    Route route = node == null ? null : node.getClusterView().findRoute(partitionId);
-    return route == null ? source : cluster.getNode(route.leaderNodeId());
+    return cluster.pickLeader(partitionId);
   }
 
   private <R extends BackupResponse> void callNode(

@@ -307,7 +307,7 @@ final class ScenarioClient {
     }
   }
 
-  private CompletableFuture<AppendResult> sendWithRetries(ProducedBatch batch) {
+  CompletableFuture<AppendResult> sendWithRetries(ProducedBatch batch) {
     CompletableFuture<AppendResult> acknowledgment = new CompletableFuture<>();
     sendAttempt(batch, acknowledgment);
     return acknowledgment;

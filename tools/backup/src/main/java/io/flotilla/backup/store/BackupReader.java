@@ -81,20 +81,22 @@ public record BackupReader(ObjectStore store) {
   public Map<PartitionKey, Long> checkIndexes(BackupManifest manifest) throws IOException {
     checkPackSizes(manifest.packs());
     Map<PartitionKey, LogTail> tails = manifest.collectTails();
-    Map<PartitionKey, Long> endOffsets = new HashMap<>();
+    Map<PartitionKey, LogTail> chunkTails = new HashMap<>();
     Map<PartitionKey, Long> sizes = new HashMap<>();
     for (Pack pack : manifest.packs()) {
       for (Chunk chunk : readIndex(pack)) {
-        checkEndOffset(endOffsets, chunk.partition(), chunk.previousEndOffset());
-        endOffsets.put(chunk.partition(), chunk.tail().endOffset());
+        checkEndOffset(
+            chunkTails, chunk.partition(), chunk.tail().generation(), chunk.previousEndOffset());
+        chunkTails.put(chunk.partition(), chunk.tail());
         LogTail tail = tails.get(chunk.partition());
-        if (tail != null && chunk.tail().endOffset() > tail.startOffset()) {
+        if (tail != null && tail.includesChunk(chunk)) {
           sizes.merge(chunk.partition(), (long) chunk.sizeBytes(), Long::sum);
         }
       }
     }
     for (Map.Entry<PartitionKey, LogTail> entry : tails.entrySet()) {
-      checkEndOffset(endOffsets, entry.getKey(), entry.getValue().endOffset());
+      checkEndOffset(
+          chunkTails, entry.getKey(), entry.getValue().generation(), entry.getValue().endOffset());
     }
     return sizes;
   }
@@ -121,9 +123,12 @@ public record BackupReader(ObjectStore store) {
   }
 
   private void checkEndOffset(
-      Map<PartitionKey, Long> endOffsets, PartitionKey partition, long expectedOffset)
+      Map<PartitionKey, LogTail> chunkTails,
+      PartitionKey partition,
+      int generation,
+      long expectedOffset)
       throws BackupException {
-    long endOffset = endOffsets.getOrDefault(partition, 0L);
+    long endOffset = chunkTails.getOrDefault(partition, LogTail.EMPTY).getEndOffset(generation);
     if (endOffset != expectedOffset) {
       throw BackupException.createForDamage(
           store,

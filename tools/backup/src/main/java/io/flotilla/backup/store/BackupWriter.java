@@ -94,7 +94,8 @@ public final class BackupWriter {
         ObjectFormat.readFooter(store, name, sizeBytes, Pack.Index.CODEC);
     checkClusterId(footer.value().clusterId());
     for (Chunk chunk : footer.value().chunks()) {
-      if (chunk.previousEndOffset() != getTail(chunk.partition()).endOffset()) {
+      if (chunk.previousEndOffset()
+          != getTail(chunk.partition()).getEndOffset(chunk.tail().generation())) {
         throw BackupException.createForDamage(store, "a pack before %s is missing".formatted(name));
       }
       tails.put(chunk.partition(), chunk.tail());

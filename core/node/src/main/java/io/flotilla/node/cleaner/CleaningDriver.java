@@ -1,0 +1,350 @@
+package io.flotilla.node.cleaner;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicSetting;
+import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.SegmentReads;
+import io.flotilla.node.data.ServingGroup;
+import io.flotilla.partition.CleaningStep;
+import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.ReadResult;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one pass over a partition on its leader. Each step reads a part of a segment, filters it
+ * on the cleaner's thread and commits the result, and a pause follows. So the group's log has at
+ * most one entry of the pass at a time.
+ */
+final class CleaningDriver {
+  /** How a pass has ended. */
+  enum Outcome {
+    FINISHED,
+    /**
+     * The leader, the owner, the segments or the settings have changed, or a resource is lacking.
+     */
+    INTERRUPTED,
+    /** Another pass over the same records would fail too. */
+    FAILED
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CleaningDriver.class);
+
+  /** Bounds what the cleaner adds to the WAL and the links of each replica. */
+  private static final long MAX_OUTPUT_BYTES_PER_SECOND = 32 << 20;
+
+  private static final long OVERLOAD_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  private final CleanerContext cleaner;
+  private final NodeContext context;
+  private final Topic topic;
+  private final ServingGroup group;
+  private final OwnedPartition partition;
+  private final CleaningPlan plan;
+  private final RecordFilter filter;
+  private final Consumer<Outcome> callback;
+  private final long passId;
+  private final long term;
+  private final long maxOutputBytes;
+  private final long startNanos;
+
+  private List<SegmentInfo> inputs = List.of();
+  private int inputIndex;
+
+  /** Null between two outputs, and while an input is only searched for a record to remove. */
+  private @Nullable SegmentId outputId;
+
+  private long outputBytes;
+  private long readBytes;
+  private long writtenBytes;
+  private long stepStartNanos;
+
+  CleaningDriver(
+      CleanerContext cleaner,
+      Topic topic,
+      ServingGroup group,
+      OwnedPartition partition,
+      CleaningPlan plan,
+      Consumer<Outcome> callback) {
+    this.cleaner = cleaner;
+    context = cleaner.node();
+    this.topic = topic;
+    this.group = group;
+    this.partition = partition;
+    this.plan = plan;
+    this.callback = callback;
+    long maxMapBytes =
+        Math.min(
+            context.getTuning().store().bufferBytes() / 2, 2L * context.getTuning().segmentBytes());
+    filter = new RecordFilter(plan, cleaner.compressor(), maxMapBytes);
+    passId = context.getRuntime().getRandom().nextLong();
+    term = group.getReplica().getTerm();
+    maxOutputBytes =
+        Math.min(
+            context.getTuning().segmentBytes(), topic.getLongSetting(TopicSetting.SEGMENT_BYTES));
+    startNanos = context.getNanoTime();
+    stepStartNanos = startNanos;
+  }
+
+  void startPass() {
+    commitStep(new CleaningStep.Begin(), () -> mapKeys(plan.dirtyOffsets().startOffset()));
+  }
+
+  private void mapKeys(long offset) {
+    long cleanEndOffset = filter.getCleanEndOffset();
+    if (Math.max(offset, partition.getStartOffset()) >= cleanEndOffset) {
+      inputs =
+          plan.inputs().stream().filter(input -> input.id().baseOffset() < cleanEndOffset).toList();
+      beginInput();
+      return;
+    }
+    readBatches(
+        offset,
+        () -> mapKeys(offset),
+        read ->
+            runTask(
+                () -> {
+                  filter.mapKeys(read.batches());
+                  return read.nextOffset();
+                },
+                nextOffset -> pause(0, () -> mapKeys(nextOffset))));
+  }
+
+  /** A large segment is rewritten only if it has a record to remove. Small ones are merged. */
+  private void beginInput() {
+    if (inputIndex == inputs.size()) {
+      finishPass();
+      return;
+    }
+    SegmentInfo input = inputs.get(inputIndex);
+    if (outputId == null && input.sizeBytes() < maxOutputBytes / 2) {
+      beginOutput(input);
+    }
+    filterInput(input.id().baseOffset());
+  }
+
+  /** The random branch gives the ID one content, whichever leaders and recoveries follow. */
+  private void beginOutput(SegmentInfo input) {
+    outputId =
+        new SegmentId(
+                partition.getPartitionId(),
+                input.id().baseOffset(),
+                context.getRuntime().getRandom().nextLong())
+            .toSparse();
+    outputBytes = 0;
+  }
+
+  private void filterInput(long offset) {
+    SegmentInfo input = inputs.get(inputIndex);
+    long startOffset = partition.getStartOffset();
+    if (outputId == null
+        && input.id().baseOffset() < startOffset
+        && startOffset < input.endOffset()) {
+      beginOutput(input);
+      filterInput(input.id().baseOffset());
+    } else if (Math.max(offset, startOffset) >= input.endOffset()) {
+      pause(0, () -> endInput(input));
+    } else {
+      long lastOffset = inputs.getLast().endOffset() - 1;
+      readBatches(
+          offset,
+          () -> filterInput(offset),
+          read ->
+              runTask(
+                  () -> filter.filterBatches(read.batches(), startOffset, lastOffset),
+                  result -> writeOutput(result, read.nextOffset())));
+    }
+  }
+
+  private void writeOutput(RecordFilter.Result result, long nextOffset) {
+    int sizeBytes = result.batches().length;
+    if (outputId == null && result.removed()) {
+      SegmentInfo input = inputs.get(inputIndex);
+      beginOutput(input);
+      pause(0, () -> filterInput(input.id().baseOffset()));
+    } else if (outputId == null || sizeBytes == 0) {
+      pause(0, () -> filterInput(nextOffset));
+    } else {
+      outputBytes += sizeBytes;
+      writtenBytes += sizeBytes;
+      commitStep(
+          new CleaningStep.Write(outputId, result.batches()),
+          () -> pause(sizeBytes, () -> filterInput(nextOffset)));
+    }
+  }
+
+  private void endInput(SegmentInfo input) {
+    inputIndex++;
+    if (outputId == null
+        || outputBytes == 0
+        || (inputIndex < inputs.size()
+            && outputBytes + inputs.get(inputIndex).sizeBytes() <= maxOutputBytes)) {
+      beginInput();
+      return;
+    }
+    outputId = null;
+    // The local settings can be outdated, and a replacement cannot be undone.
+    cleaner
+        .catalog()
+        .refreshTopics(
+            current -> {
+              if (current && hasUnchangedSettings()) {
+                commitStep(
+                    new CleaningStep.Replace(input.getOffsetRange().endOffset()), this::beginInput);
+              } else {
+                abortPass(Outcome.INTERRUPTED);
+              }
+            });
+  }
+
+  private boolean hasUnchangedSettings() {
+    return context.listTopics().stream()
+        .anyMatch(
+            listed ->
+                listed.topicId().equals(topic.topicId())
+                    && listed.settings().equals(topic.settings()));
+  }
+
+  private void finishPass() {
+    if (outputId != null) {
+      // The last inputs have kept no record, so nothing has replaced them.
+      abortPass(Outcome.FAILED);
+      return;
+    }
+    var finish =
+        new CleaningStep.Finish(
+            filter.getCleanEndOffset(),
+            plan.expiredTombstoneOffset(),
+            filter.getTombstoneEndOffset());
+    proposeStep(
+        finish,
+        applied -> {
+          if (applied) {
+            LOGGER.info(
+                "Cleaned a partition: topic={} partitionId={} cleanEndOffset={} readBytes={} writtenBytes={} durationMs={}",
+                topic.name(),
+                partition.getPartitionId(),
+                finish.cleanEndOffset(),
+                readBytes,
+                writtenBytes,
+                NANOSECONDS.toMillis(context.getNanoTime() - startNanos));
+          }
+          callback.accept(applied ? Outcome.FINISHED : Outcome.INTERRUPTED);
+        });
+  }
+
+  /** Reads from {@code offset}, or from the start offset if that is higher. */
+  private void readBatches(long offset, Runnable retry, Consumer<ReadResult> consumer) {
+    if (!isCurrent()) {
+      abortPass(Outcome.INTERRUPTED);
+      return;
+    }
+    SegmentReads.readBatches(
+        context,
+        group.getReplica(),
+        partition,
+        Math.max(offset, partition.getStartOffset()),
+        context.getTuning().maxEntryBytes(),
+        read -> {
+          switch (read.status()) {
+            case DATA -> {
+              readBytes += read.batches().length;
+              consumer.accept(read);
+            }
+            case OVERLOADED -> context.getScheduler().schedule(OVERLOAD_PAUSE_NANOS, retry);
+            case MISSING, CORRUPT -> abortPass(Outcome.INTERRUPTED);
+          }
+        });
+  }
+
+  private <T> void runTask(IoExecutor.IoTask<T> task, Consumer<T> consumer) {
+    cleaner
+        .executor()
+        .<Optional<T>>submit(
+            () -> {
+              try {
+                return Optional.of(task.run());
+              } catch (IOException e) {
+                LOGGER.warn(
+                    "Cannot clean a partition: topic={} partitionId={} cause={}",
+                    topic.name(),
+                    partition.getPartitionId(),
+                    e.getMessage());
+                return Optional.empty();
+              }
+            },
+            result -> result.ifPresentOrElse(consumer, () -> abortPass(Outcome.FAILED)));
+  }
+
+  /** Waits as long as the step has taken, so a busy disk, link or CPU slows the pass. */
+  private void pause(int stepOutputBytes, Runnable nextStep) {
+    long stepNanos = context.getNanoTime() - stepStartNanos;
+    long pauseNanos =
+        Math.max(
+            stepNanos, SECONDS.toNanos(stepOutputBytes) / MAX_OUTPUT_BYTES_PER_SECOND - stepNanos);
+    context
+        .getScheduler()
+        .schedule(
+            pauseNanos,
+            () -> {
+              stepStartNanos = context.getNanoTime();
+              nextStep.run();
+            });
+  }
+
+  private void commitStep(CleaningStep step, Runnable nextStep) {
+    if (!isLeadingOwner() || !group.getReplica().hasDiskSpace()) {
+      abortPass(Outcome.INTERRUPTED);
+    } else if (!group.getReplica().hasRoomForAppends()) {
+      context.getScheduler().schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
+    } else {
+      proposeStep(
+          step,
+          applied -> {
+            if (applied && isCurrent()) {
+              nextStep.run();
+            } else {
+              abortPass(Outcome.INTERRUPTED);
+            }
+          });
+    }
+  }
+
+  private void abortPass(Outcome outcome) {
+    if (isCurrent()) {
+      proposeStep(new CleaningStep.Abort(), _ -> {});
+    }
+    callback.accept(outcome);
+  }
+
+  private void proposeStep(CleaningStep step, Consumer<Boolean> resultHandler) {
+    group
+        .getReplica()
+        .propose(
+            new GroupCommand.CleanSegments(partition.getOwnership(), passId, step).encode(),
+            resultHandler);
+  }
+
+  private boolean isCurrent() {
+    return isLeadingOwner() && partition.isCleanedBy(passId);
+  }
+
+  private boolean isLeadingOwner() {
+    return group.getReplica().isLeading()
+        && group.getReplica().getTerm() == term
+        && partition.equals(group.getState().findPartition(partition.getOwnership()));
+  }
+}
