@@ -53,3 +53,10 @@ An election discards the open output, of at most 64 MiB, and the next leader map
 ## Tests
 
 Half of the simulator's runs at the latest format have `CompactionWorkload`. `CompactionScenarioTest` has power losses, a repair, a replacement, a move and a recovery during or after a pass.
+
+The defect `clean-beyond-key-map` survived 100 seeds at first, because no simulated pass filled its key map. The map's limit now also follows the segment size, which the simulator varies.
+
+## Measured
+
+`scripts/cleaner-speed`, on a busy machine: a pass over 10 MB took 0.3 s, and one over 1 GB with 373 MB kept took 27 and 28 s, half of it in pauses. The median of another topic's appends in the same group
+rose by 0.3 ms in both runs. Its p99 went from 7.8 to 10.3 ms in one run and from 14.8 to 8.5 ms in the other, so the machine's noise hides any effect. Kafka's cleaner was not measured.

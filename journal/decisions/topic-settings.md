@@ -40,3 +40,8 @@ Off by default: a misspelled name takes records that nobody reads, and any runni
 
 The Java client drops the message of `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, and prints that of any code that it does not expect. librdkafka prints the
 message, but retries every code except the two authorization errors. So the Java client gets `UNSUPPORTED_VERSION`, and the others keep the former code.
+
+## A group that was not empty
+
+librdkafka's test 0081 closes static members with a session timeout of 5 s, waits 6 s, and got `NON_EMPTY_GROUP`. A case with those values passed. The test's
+helper overwrites the timeout with 6 s, so the request came a few milliseconds after the expiry, and sessions were checked every 100 ms. A request that depends on the members now checks them first.

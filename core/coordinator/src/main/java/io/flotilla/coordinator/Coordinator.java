@@ -173,8 +173,10 @@ public final class Coordinator implements ConsumerGroupService {
       Consumer<GroupResult<Set<String>>> callback) {
     executeRequest(
         groupId,
-        (partition, responder) ->
-            responder.accept(partition.offsets().deleteOffsets(groupId, partitionsByTopicName)),
+        (partition, responder) -> {
+          partition.members().checkTimeouts(groupId);
+          responder.accept(partition.offsets().deleteOffsets(groupId, partitionsByTopicName));
+        },
         callback);
   }
 
@@ -183,6 +185,7 @@ public final class Coordinator implements ConsumerGroupService {
     executeRequest(
         groupId,
         (partition, responder) -> {
+          partition.members().checkTimeouts(groupId);
           StoredGroup group = partition.store().getTable().findGroup(groupId);
           responder.accept(
               group == null
@@ -194,7 +197,13 @@ public final class Coordinator implements ConsumerGroupService {
 
   @Override
   public void deleteGroup(String groupId, Consumer<GroupError> callback) {
-    executeCommand(groupId, partition -> partition.offsets().deleteGroup(groupId), callback);
+    executeCommand(
+        groupId,
+        partition -> {
+          partition.members().checkTimeouts(groupId);
+          return partition.offsets().deleteGroup(groupId);
+        },
+        callback);
   }
 
   @Override

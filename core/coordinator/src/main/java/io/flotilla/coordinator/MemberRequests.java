@@ -128,6 +128,14 @@ final class MemberRequests {
     memberships.values().removeIf(Membership::isEmpty);
   }
 
+  /** For a request that depends on the members, so that it sees no session that has just ended. */
+  void checkTimeouts(String groupId) {
+    Membership membership = memberships.get(groupId);
+    if (membership != null && !membership.isEmpty()) {
+      membership.checkTimeouts();
+    }
+  }
+
   void failWaiters() {
     memberships.values().forEach(Membership::failWaiters);
   }

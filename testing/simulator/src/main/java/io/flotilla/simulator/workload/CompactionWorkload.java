@@ -54,8 +54,8 @@ public final class CompactionWorkload implements Workload {
     this.operator = operator;
     admin = new AdminCaller(cluster);
     random = cluster.getRandom();
-    keyCount = 2 << random.nextInt(8);
-    maxPauseMillis = 20 << random.nextInt(4);
+    keyCount = random.nextBoolean() ? 256 : 2 << random.nextInt(7);
+    maxPauseMillis = 10 << random.nextInt(4);
     tombstoneRetentionMillis = 250L << random.nextInt(5);
   }
 

@@ -64,6 +64,19 @@ final class ConsumerMembershipTest {
   }
 
   @Test
+  void groupCanBeDeletedAsSoonAsItsSessionsHaveEnded() {
+    for (int round = 0; round < 3; round++) {
+      consumers.formGroup(null).forEach(member -> consumers.renewSession(member, 1));
+      cluster.runFor(ofMillis(ScenarioConsumers.SESSION_TIMEOUT_MILLIS + 1));
+
+      assertThat(
+              consumers.executeCommand(
+                  (service, callback) -> service.deleteGroup(ScenarioConsumers.GROUP_ID, callback)))
+          .isEqualTo(GroupError.NONE);
+    }
+  }
+
+  @Test
   void noHeartbeatSucceedsWhileRemovalAwaitsCommit() {
     MemberIdentity member = consumers.formGroup(null).getFirst();
     ScenarioConsumers.Target coordinator = consumers.findCoordinator();
