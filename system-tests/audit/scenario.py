@@ -217,15 +217,17 @@ class Scenario:
         logging.info("reading the stored logs")
         scan_stored_logs(self._cluster.get_bootstrap_servers(), 0, self._recorder)
         self._injector.kill_all_nodes()
-        self._cluster.kill_nodes(
-            [self._generator.choice(self._wait_until_healthy()["groups"])["leader"]]
-        )
+        killed_id = self._generator.choice(self._wait_until_healthy()["groups"])["leader"]
+        self._cluster.kill_nodes([killed_id])
         scan_stored_logs(self._cluster.get_bootstrap_servers(), 1, self._recorder)
         scan_aged_topics(self._cluster.get_bootstrap_servers(), self._recorder)
         fetch_final_offsets(self._cluster.get_bootstrap_servers(), self._recorder)
         listed_names = {topic["name"] for topic in self._cluster.call_admin("/v1/topics")["topics"]}
         for name in self._topic_names:
             self._recorder.record_check("topics", name in listed_names, f"topic {name} is missing")
+        # A kill during a replay leaves padding in front of older bytes, beyond the durable length.
+        self._cluster.start_node(killed_id)
+        self._wait_until_healthy()
         self._cluster.stop_cluster()
         self._compare_segment_copies()
 
