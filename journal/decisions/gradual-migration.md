@@ -43,6 +43,11 @@ within 10 s are 1.5% of the reference run's appends, so the handshake would be t
 - Without sequences, the [fence](clients-that-switch-leaders.md) refuses a forwarded append after a direct one of that client, also after one that waits for the election.
 - Two delays make these refusals rare. The new leader repeats a batch with a sequence gap for up to 63 ms. It delays the first direct append without sequences by 20 ms.
 
+The first version failed `migrations.order_of_switching_producers`: two librdkafka producers without idempotence, which refresh every 200 ms, had three records out of order in eight moves. Two races
+remained, both also in release 0.3. A direct append could precede the client's first forwarded one, so a new leader now delays appends without sequences during its first 50 ms, also after a failure.
+And a redirect could cross the client's own refresh, so these clients get none in the first second. For a client that refreshes less often that race remains, for one round trip per redirect.
+No server can close it, because the new leader cannot know that an earlier batch was refused.
+
 ## kafkajs and readers
 
 kafkajs has one node whatever the leaders are. That node used to learn of its retirement only after the operation had succeeded. Now the response to its report tells it when its last

@@ -1,6 +1,6 @@
 package io.flotilla.node.forward;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * that. Any other refusal reaches the client at once.
  */
 final class MigratingAppender {
-  /** Lets the previous leader deliver the appends that a client has sent before its switch. */
-  private static final long SWITCH_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  /**
+   * A redirect that crosses a refresh of a producer without sequences reorders its retry. One that
+   * refreshes more often than this leaves by itself instead.
+   */
+  private static final long MIN_FORWARDING_NANOS = SECONDS.toNanos(1);
 
   private final MigrationContext migration;
   private final ForwardingContext context;
@@ -51,10 +54,12 @@ final class MigratingAppender {
 
   void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
     migration.handovers().recordRequest();
-    if (delayedAppends == null
-        && !ClientAppend.isIdempotent(batch)
-        && migration.fence().isSwitching(client.clientKey(), partitionId, switchNanos)) {
-      startSwitchDelay();
+    if (delayedAppends == null && !ClientAppend.isIdempotent(batch)) {
+      long delayNanos =
+          migration.fence().getSwitchDelayNanos(client.clientKey(), partitionId, switchNanos);
+      if (delayNanos > 0) {
+        startSwitchDelay(delayNanos);
+      }
     }
     if (delayedAppends == null) {
       routeAppend(partitionId, batch, callback);
@@ -63,13 +68,13 @@ final class MigratingAppender {
     }
   }
 
-  private void startSwitchDelay() {
+  private void startSwitchDelay(long delayNanos) {
     var appends = new ArrayDeque<Runnable>();
     delayedAppends = appends;
     context
         .scheduler()
         .schedule(
-            SWITCH_DELAY_NANOS,
+            delayNanos,
             () -> {
               switchNanos = context.getNanoTime();
               delayedAppends = null;
@@ -172,6 +177,7 @@ final class MigratingAppender {
             new RedirectSchedule(
                 idempotent ? producerId : context.random().nextLong(),
                 idempotent && client.followsHints(),
+                idempotent ? 0 : MIN_FORWARDING_NANOS,
                 context.getNanoTime());
       }
       return schedule;
@@ -196,7 +202,11 @@ final class MigratingAppender {
 
     @Override
     public AppendAttempt.Purpose getPurpose() {
-      return isDue() ? AppendAttempt.Purpose.MIGRATION : AppendAttempt.Purpose.PERMIT_REQUEST;
+      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      return handoverNanos != null
+              && getSchedule().needsPermit(handoverNanos, context.getNanoTime())
+          ? AppendAttempt.Purpose.PERMIT_REQUEST
+          : AppendAttempt.Purpose.MIGRATION;
     }
 
     @Override

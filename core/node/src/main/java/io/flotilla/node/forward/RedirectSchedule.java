@@ -12,6 +12,7 @@ final class RedirectSchedule {
   private static final long MIN_HINT_PERIOD_NANOS = Handovers.RETENTION_NANOS / 2;
 
   private final boolean followsHints;
+  private final long minForwardingNanos;
 
   /** Uniform in [0, 1). */
   private final double phase;
@@ -25,7 +26,8 @@ final class RedirectSchedule {
    * Nodes that use the same {@code seed} for a client redirect it at the same time, so the rate at
    * a destination does not grow with the number of sources.
    */
-  RedirectSchedule(long seed, boolean followsHints, long nowNanos) {
+  RedirectSchedule(long seed, boolean followsHints, long minForwardingNanos, long nowNanos) {
+    this.minForwardingNanos = minForwardingNanos;
     this.followsHints = followsHints;
     // The hash of 0 is 0, which would redirect the first producer at once.
     phase = Math.scalb((double) (HashCommon.murmurHash3(~seed) >>> 11), -53);
@@ -48,10 +50,18 @@ final class RedirectSchedule {
         || nowNanos - handoverNanos >= (long) (phase * Handovers.MIGRATION_NANOS);
   }
 
+  /** Permits that are not used at once would make their clients connect together. */
+  boolean needsPermit(long handoverNanos, long nowNanos) {
+    return nowNanos - handoverNanos >= minForwardingNanos && !isDue(handoverNanos, nowNanos);
+  }
+
   /** Returns whether a request gets an error instead of being forwarded. */
   boolean shouldRedirect(long handoverNanos, long nowNanos) {
     if (failureNanos - handoverNanos >= 0) {
       return true;
+    }
+    if (nowNanos - handoverNanos < minForwardingNanos) {
+      return false;
     }
     return followsHints
         ? nowNanos - handoverNanos - MIN_HINT_PERIOD_NANOS

@@ -1,10 +1,14 @@
 package io.flotilla.node.forward;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.flotilla.common.log.Route;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.ServingGroup;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
@@ -20,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class SwitchFence {
   private static final int MAX_SWITCH_COUNT = 16_384;
   private static final int NO_EPOCH = Integer.MIN_VALUE;
+
+  /** Lets the previous leader deliver the appends that a client has sent before its switch. */
+  private static final long SWITCH_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Lets the previous leader learn the route, and forward the appends that it has held. */
+  private static final long TAKEOVER_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   /**
    * {@code leaderEpoch} is the latest one in which the node of the client has led the partition.
@@ -50,10 +60,14 @@ final class SwitchFence {
   /** By partition ID, the direct appends that wait for an epoch that is not known yet. */
   private final Int2IntOpenHashMap heldAppendCounts = new Int2IntOpenHashMap();
 
+  /** By partition ID, when the latest epoch that this node has led began. */
+  private final Int2LongMap takeoverNanos = new Int2LongOpenHashMap();
+
   private final LongSupplier clock;
 
   private SwitchFence(PartitionRouter router, LongSupplier clock) {
     this.clock = clock;
+    ledEpochsByPartition.defaultReturnValue(NO_EPOCH);
     this.router = router;
   }
 
@@ -67,7 +81,9 @@ final class SwitchFence {
     ServingGroup group = router.findServingGroup(partitionId);
     if (group != null) {
       int leaderEpoch = group.getRoute(partitionId).leaderEpoch();
-      ledEpochsByPartition.put(partitionId, leaderEpoch);
+      if (ledEpochsByPartition.put(partitionId, leaderEpoch) != leaderEpoch) {
+        takeoverNanos.put(partitionId, clock.getAsLong());
+      }
       if (heldAppendCounts.containsKey(partitionId)) {
         evictedEpochsByPartition.mergeInt(partitionId, leaderEpoch, Math::max);
       }
@@ -100,13 +116,18 @@ final class SwitchFence {
   }
 
   /**
-   * Returns whether a direct append would be the client's first, and follows one that was forwarded
-   * after {@code sinceNanos}.
+   * Returns how long a direct append waits for those that the client has sent to the previous
+   * leader. Appends that were forwarded until {@code sinceNanos} cause no delay.
    */
-  boolean isSwitching(long clientKey, int partitionId, long sinceNanos) {
-    Switch clientSwitch = forwardingNanos.isEmpty() ? null : findSwitch(clientKey, partitionId);
-    Long nanos = clientSwitch == null ? null : forwardingNanos.get(clientSwitch);
-    return nanos != null && nanos - sinceNanos > 0;
+  long getSwitchDelayNanos(long clientKey, int partitionId, long sinceNanos) {
+    Switch clientSwitch = findSwitch(clientKey, partitionId);
+    if (clientSwitch == null || switches.contains(clientSwitch)) {
+      return 0;
+    }
+    Long nanos = forwardingNanos.get(clientSwitch);
+    return Math.max(
+        nanos != null && nanos - sinceNanos > 0 ? SWITCH_DELAY_NANOS : 0,
+        takeoverNanos.get(partitionId) + TAKEOVER_DELAY_NANOS - clock.getAsLong());
   }
 
   /**

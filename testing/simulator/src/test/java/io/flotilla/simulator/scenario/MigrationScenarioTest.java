@@ -173,6 +173,20 @@ final class MigrationScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void batchWithoutSequencesWaitsForTheFirstForwardedOne() {
+    PartitionService oldService = connect(oldLeader, CLIENT_KEY, false);
+    frames.delayFrames(
+        frame -> frame.hasEndpoint("forward-appends"), ofMillis(15), cluster.getSimulation());
+    cluster.transferLeadership(SOURCE, newLeader);
+
+    var first = send(oldLeader, oldService, other.createFillerBatch());
+    var second = send(newLeader, connect(newLeader, CLIENT_KEY, false), other.createFillerBatch());
+
+    assertThat(cluster.waitForResult(first)).isEqualTo(new AppendResult(LogError.NONE, 0, null));
+    assertThat(cluster.waitForResult(second).error()).isEqualTo(LogError.NONE);
+  }
+
+  @Test
   void overtakenBatchWithoutSequencesIsRefused() {
     assertThat(overtakeBatch(ofMillis(70), other.createFillerBatch(), other.createFillerBatch()))
         .extracting(AppendResult::error)
@@ -184,6 +198,7 @@ final class MigrationScenarioTest extends ScenarioBase {
       Duration delay, ProducedBatch first, ProducedBatch second) {
     PartitionService oldService = connect(oldLeader, CLIENT_KEY, false);
     cluster.transferLeadership(SOURCE, newLeader);
+    cluster.runFor(ofMillis(100));
     // The new leader has no permit left.
     IntStream.range(0, 200).forEach(_ -> connect(newLeader, 0, false));
     assertThat(
