@@ -64,7 +64,9 @@ final class AppendWindow {
   private double bytesPerNano;
   private long intervalStartNanos;
   private long intervalBytes;
-  private long intervalUnqueuedLatencyNanos = NO_LATENCY;
+  private int intervalCount;
+  private int intervalUnqueuedCount;
+  private long intervalUnqueuedLatencyNanos;
   private long intervalMinLatencyNanos = NO_LATENCY;
 
   /**
@@ -74,7 +76,10 @@ final class AppendWindow {
 
   private long intervalOverlapBytes;
 
-  /** The latency of a request that the window's own queue does not delay. */
+  /**
+   * The mean latency of the requests that the window's own queue does not delay. The lowest one
+   * would shrink the window on a disk or link whose latency varies.
+   */
   private long baseLatencyNanos;
 
   private long baseConfirmationNanos;
@@ -178,10 +183,12 @@ final class AppendWindow {
 
   private void recordLatency(Ticket ticket, long nowNanos) {
     long latencyNanos = nowNanos - ticket.startNanos;
+    intervalCount++;
     intervalLatencyNanos += latencyNanos;
     intervalMinLatencyNanos = Math.min(intervalMinLatencyNanos, latencyNanos);
     if (ticket.unqueued) {
-      intervalUnqueuedLatencyNanos = Math.min(intervalUnqueuedLatencyNanos, latencyNanos);
+      intervalUnqueuedCount++;
+      intervalUnqueuedLatencyNanos += latencyNanos;
     }
     // The requests that need no turn can keep the window above its lowest size.
     if (probing
@@ -190,17 +197,19 @@ final class AppendWindow {
       probing = false;
       setBaseLatency(latencyNanos);
     }
-    baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+
     if (!probing && (ticket.unqueued || latencyNanos <= 2 * baseLatencyNanos)) {
       baseConfirmationNanos = nowNanos;
     }
   }
 
-  /**
-   * It rises in steps, because one request that met a pause would otherwise open the window wide.
-   */
+  /** It changes in steps, because one interval can be unusually slow or fast. */
   private void setBaseLatency(long latencyNanos) {
-    baseLatencyNanos = Math.min(latencyNanos, 2 * baseLatencyNanos + MIN_TARGET_DELAY_NANOS / 2);
+    baseLatencyNanos =
+        Math.clamp(
+            latencyNanos,
+            baseLatencyNanos - baseLatencyNanos / 4,
+            2 * baseLatencyNanos + MIN_TARGET_DELAY_NANOS / 2);
   }
 
   private void finishInterval(long nowNanos) {
@@ -214,8 +223,10 @@ final class AppendWindow {
         intervalMinLatencyNanos > getTargetDelayNanos()
             ? rate
             : Math.max(0.75 * bytesPerNano, rate);
-    if (intervalUnqueuedLatencyNanos != NO_LATENCY) {
-      setBaseLatency(intervalUnqueuedLatencyNanos);
+    if (intervalUnqueuedCount > 0) {
+      setBaseLatency(intervalUnqueuedLatencyNanos / intervalUnqueuedCount);
+    } else if (intervalLatencyNanos / intervalCount < baseLatencyNanos) {
+      setBaseLatency(intervalLatencyNanos / intervalCount);
     } else if (!probing && nowNanos - baseConfirmationNanos >= PROBE_INTERVAL_NANOS) {
       probing = true;
       baseConfirmationNanos = nowNanos;
@@ -225,6 +236,8 @@ final class AppendWindow {
     intervalOverlapBytes = 0;
     intervalLatencyNanos = 0;
     intervalMinLatencyNanos = NO_LATENCY;
-    intervalUnqueuedLatencyNanos = NO_LATENCY;
+    intervalCount = 0;
+    intervalUnqueuedCount = 0;
+    intervalUnqueuedLatencyNanos = 0;
   }
 }

@@ -3,7 +3,10 @@ package io.flotilla.kafka.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +46,40 @@ class AppendWindowTest {
     runLoad(100, 2, 20_000, 10);
     runLoad(100, 100, 20_000, 8);
     assertThat(runLoad(100, 100, 20_000, 10).megabytesPerSecond).isGreaterThan(80);
+  }
+
+  /**
+   * Each fsync covers all waiting requests. A fifth take 2 ms, and the others up to the maximum.
+   */
+  @ParameterizedTest
+  @CsvSource({"300, 3", "100, 12", "600, 3"})
+  void loadBelowTheCapacityOfANoisyDiskDoesNotWait(int maxSyncMillis, int requestsPerMillisecond) {
+    var noisyWindow = new AppendWindow(1 << 20, 0);
+    var random = new Random(1);
+    List<AppendWindow.Ticket> syncing = new ArrayList<>();
+    List<AppendWindow.Ticket> unsynced = new ArrayList<>();
+    long waitingCount = 0;
+    long waitedMillis = 0;
+    for (int step = 0, syncEnd = 0; step < 120_000; step++, nowNanos += MILLISECOND_NANOS) {
+      if (step >= syncEnd) {
+        for (AppendWindow.Ticket ticket : syncing) {
+          noisyWindow.finishRequest(ticket, false);
+          noisyWindow.recordSuccess(ticket, nowNanos);
+        }
+        syncing = unsynced;
+        unsynced = new ArrayList<>();
+        syncEnd = step + (random.nextInt(100) < 20 ? 2 : random.nextInt(maxSyncMillis));
+      }
+      if (step % 100 == 0) {
+        noisyWindow.checkProgress(nowNanos);
+      }
+      waitingCount += requestsPerMillisecond;
+      for (; waitingCount > 0 && noisyWindow.tryStartTurn(); waitingCount--) {
+        unsynced.add(noisyWindow.startRequest(2300, false, nowNanos));
+      }
+      waitedMillis += step < 20_000 ? 0 : waitingCount;
+    }
+    assertThat(waitedMillis / (100_000L * requestsPerMillisecond)).isLessThan(maxSyncMillis / 20);
   }
 
   @Test
