@@ -18,15 +18,16 @@ from confluent_kafka import OFFSET_BEGINNING, TopicPartition
 from harness import network, releases
 from harness.drivers import DRIVER_DIRECTORY, JAVA_OPTIONS, Driver, build_go_program
 from harness.librdkafka import create_consumer, read_partitions
-from harness.promise import check_equal, check_no_exit, mark_slow
+from harness.promise import check_equal, check_no_exit, mark_expected_failure, mark_slow
 from harness.support import log_event, poll_until, start_thread, wait_until
 
 PARTITIONS = range(4)
 # These clients neither repeat nor reorder a record, whatever fails.
 ORDERED_NAMES = {"java", "librdkafka_idempotent", "kafkajs_idempotent", "python"}
 # These clients retry for longer than any fault of this file lasts.
-RETRYING_NAMES = {"java", "librdkafka_idempotent", "librdkafka", "python_retrying"}
+RETRYING_NAMES = ORDERED_NAMES - {"python"} | {"librdkafka", "python_retrying"}
 ALL_METHODS = ("move", "move", "chain", "maintenance", "stop")
+KAFKAJS_COMMAND = ["node", DRIVER_DIRECTORY / "kafkajs_refreshing_producers.js"]
 UNKNOWN_OFFSETS = {"None", "-1001", "undefined"}
 
 
@@ -35,7 +36,6 @@ def list_driver_commands(cluster):
     java = [f"{os.environ['JAVA_HOME']}/bin/java", *JAVA_OPTIONS]
     java += [f"--class-path={os.environ['KAFKA_CLASS_PATH']}"]
     script = DRIVER_DIRECTORY / "refreshing_producers.py"
-    kafkajs = ["node", DRIVER_DIRECTORY / "kafkajs_refreshing_producers.js"]
     return {
         "java": ([*java, DRIVER_DIRECTORY / "RefreshingProducers.java"], 24),
         "librdkafka_idempotent": ([sys.executable, "-I", script], 24),
@@ -43,15 +43,15 @@ def list_driver_commands(cluster):
         "python": (["/usr/bin/python3", "-I", script], 2),
         "python_retrying": (["/usr/bin/python3", "-I", script], 2),
         "sarama": ([build_go_program(cluster, "sarama_refreshing_producers.go")], 24),
-        "kafkajs": (kafkajs, 4),
-        "kafkajs_idempotent": (kafkajs, 4),
+        "kafkajs": (KAFKAJS_COMMAND, 4),
+        "kafkajs_idempotent": (KAFKAJS_COMMAND, 4),
     }
 
 
 class StockClients:
     """All drivers, and a consumer that reads the partitions meanwhile."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, commands=None):
         self._cluster, self._drivers, self._tls_settings = cluster, {}, {}
         if directory := cluster.tls_directory:
             cluster.run_command("user create app --generate-password")
@@ -64,7 +64,7 @@ class StockClients:
                 "ssl.certificate.location": f"{directory}/app.crt",
                 "ssl.key.location": f"{directory}/app.key",
             }
-        for name, (command, producer_count) in list_driver_commands(cluster).items():
+        for name, (command, producer_count) in (commands or list_driver_commands(cluster)).items():
             arguments = cluster.get_bootstrap(), name, producer_count, directory or ""
             with (
                 self._get_path(name).open("w") as output,
@@ -272,6 +272,19 @@ def test_rolling_upgrade(cluster):
     check_no_exit(cluster)
     # That kafkajs can lose records until the upgrade is finished is a known issue.
     check_equal([each for each in clients.find_violations() if "kafkajs" not in each], [])
+
+
+@mark_slow
+@mark_expected_failure
+def test_kafkajs_in_rolling_upgrade(cluster):
+    """Each call has four partitions. A control run restarts no node."""
+    releases.select_previous_release(cluster, [1, 2, 3])
+    cluster.initialize(3, 3)
+    cluster.create_topic("auth", len(PARTITIONS))
+    cluster.wait_for_distinct_leaders()
+    clients = StockClients(cluster, {"kafkajs_idempotent": (KAFKAJS_COMMAND, 24)})
+    releases.upgrade_nodes(cluster, [] if cluster.is_control else [1, 2, 3])
+    check_equal(clients.find_violations(), [])
 
 
 def test_sarama_beside_cut_off_node(cluster):
