@@ -250,6 +250,10 @@ def restart_leaders(cluster, signal_number):
         time.sleep(3)
         cluster.start_node(node_id)
         time.sleep(3)
+        if signal_number == signal.SIGKILL:
+            # Otherwise a node that fails repeatedly gets no leadership back for minutes.
+            cluster.run_command(f"node maintenance start {node_id}")
+            cluster.run_command(f"node maintenance stop {node_id}")
 
 
 @mark_ci

@@ -3,6 +3,7 @@ package io.flotilla.catalog.controller;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Counts the returns of nodes that were gone without a graceful stop. Each failure of a leader
@@ -25,6 +26,10 @@ final class FlappingNodes {
     if (wasLeading || previousCount > 0) {
       histories.put(nodeId, new History(previousCount + 1, nowNanos));
     }
+  }
+
+  void forgetFailures(IntPredicate matchesNodeId) {
+    histories.keySet().removeIf(matchesNodeId::test);
   }
 
   int countFailures(int nodeId, long nowNanos) {

@@ -41,6 +41,8 @@ final class LeaderBalancer {
 
   void reconcile() {
     long now = context.scheduler().getNanoTime();
+    // Maintenance is how an operator repairs a node, so its earlier failures stop counting.
+    nodes.getFlappingNodes().forgetFailures(context.getMaintenance()::isInMaintenance);
     context.getNodeGroupTable().listGroups().forEach(group -> avoidFailedLink(group, now));
     if (now - lastRoundNanos >= context.tuning().leaderBalanceIntervalNanos()
         && context.getPartitions().listOpenMoves().stream()
