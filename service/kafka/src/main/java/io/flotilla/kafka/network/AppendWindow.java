@@ -31,6 +31,10 @@ final class AppendWindow {
 
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  /** A hung disk does not delay appends, which commit on the followers. */
+  private static final long MAX_SYNC_LATENCY_NANOS = MILLISECONDS.toNanos(400);
+
   private static final long NO_LATENCY = Long.MAX_VALUE;
 
   /** A client with at most this much in progress never waits. */
@@ -64,9 +68,7 @@ final class AppendWindow {
   private double bytesPerNano;
   private long intervalStartNanos;
   private long intervalBytes;
-  private int intervalCount;
-  private int intervalUnqueuedCount;
-  private long intervalUnqueuedLatencyNanos;
+  private long intervalUnqueuedLatencyNanos = NO_LATENCY;
   private long intervalMinLatencyNanos = NO_LATENCY;
 
   /**
@@ -76,13 +78,11 @@ final class AppendWindow {
 
   private long intervalOverlapBytes;
 
-  /**
-   * The mean latency of the requests that the window's own queue does not delay. The lowest one
-   * would shrink the window on a disk or link whose latency varies.
-   */
+  /** The latency of a request that the window's own queue does not delay. */
   private long baseLatencyNanos;
 
   private long baseConfirmationNanos;
+  private long syncLatencyNanos;
 
   /** Whether the window has its lowest size, in order to measure the base latency again. */
   private boolean probing;
@@ -115,13 +115,22 @@ final class AppendWindow {
 
   long getTargetDelayNanos() {
     return (shared ? MIN_SHARED_DELAY_NANOS : MIN_TARGET_DELAY_NANOS)
-        + BASE_LATENCY_FACTOR * baseLatencyNanos;
+        + BASE_LATENCY_FACTOR * Math.max(baseLatencyNanos, syncLatencyNanos);
   }
 
   /** Called when a request has passed those of another client, which are waiting. */
   void recordOvertaking(long nowNanos) {
     shared = true;
     sharingEndNanos = nowNanos + SHARING_NANOS;
+  }
+
+  /**
+   * Takes the WAL's mean latency. Twice that, for the running fsync and its own, is a request's
+   * least mean latency, whereas the base follows the fastest fsync of a noisy disk. A mean of the
+   * requests' own latencies would include the queue, and grow with it.
+   */
+  void setSyncLatency(long latencyNanos) {
+    syncLatencyNanos = Math.min(2 * latencyNanos, MAX_SYNC_LATENCY_NANOS);
   }
 
   void changeReceivingBytes(long bytes) {
@@ -183,12 +192,10 @@ final class AppendWindow {
 
   private void recordLatency(Ticket ticket, long nowNanos) {
     long latencyNanos = nowNanos - ticket.startNanos;
-    intervalCount++;
     intervalLatencyNanos += latencyNanos;
     intervalMinLatencyNanos = Math.min(intervalMinLatencyNanos, latencyNanos);
     if (ticket.unqueued) {
-      intervalUnqueuedCount++;
-      intervalUnqueuedLatencyNanos += latencyNanos;
+      intervalUnqueuedLatencyNanos = Math.min(intervalUnqueuedLatencyNanos, latencyNanos);
     }
     // The requests that need no turn can keep the window above its lowest size.
     if (probing
@@ -197,19 +204,17 @@ final class AppendWindow {
       probing = false;
       setBaseLatency(latencyNanos);
     }
-
+    baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
     if (!probing && (ticket.unqueued || latencyNanos <= 2 * baseLatencyNanos)) {
       baseConfirmationNanos = nowNanos;
     }
   }
 
-  /** It changes in steps, because one interval can be unusually slow or fast. */
+  /**
+   * It rises in steps, because one request that met a pause would otherwise open the window wide.
+   */
   private void setBaseLatency(long latencyNanos) {
-    baseLatencyNanos =
-        Math.clamp(
-            latencyNanos,
-            baseLatencyNanos - baseLatencyNanos / 4,
-            2 * baseLatencyNanos + MIN_TARGET_DELAY_NANOS / 2);
+    baseLatencyNanos = Math.min(latencyNanos, 2 * baseLatencyNanos + MIN_TARGET_DELAY_NANOS / 2);
   }
 
   private void finishInterval(long nowNanos) {
@@ -223,10 +228,8 @@ final class AppendWindow {
         intervalMinLatencyNanos > getTargetDelayNanos()
             ? rate
             : Math.max(0.75 * bytesPerNano, rate);
-    if (intervalUnqueuedCount > 0) {
-      setBaseLatency(intervalUnqueuedLatencyNanos / intervalUnqueuedCount);
-    } else if (intervalLatencyNanos / intervalCount < baseLatencyNanos) {
-      setBaseLatency(intervalLatencyNanos / intervalCount);
+    if (intervalUnqueuedLatencyNanos != NO_LATENCY) {
+      setBaseLatency(intervalUnqueuedLatencyNanos);
     } else if (!probing && nowNanos - baseConfirmationNanos >= PROBE_INTERVAL_NANOS) {
       probing = true;
       baseConfirmationNanos = nowNanos;
@@ -236,8 +239,6 @@ final class AppendWindow {
     intervalOverlapBytes = 0;
     intervalLatencyNanos = 0;
     intervalMinLatencyNanos = NO_LATENCY;
-    intervalCount = 0;
-    intervalUnqueuedCount = 0;
-    intervalUnqueuedLatencyNanos = 0;
+    intervalUnqueuedLatencyNanos = NO_LATENCY;
   }
 }

@@ -32,6 +32,7 @@ public final class BurstPacer {
   private final Map<Executor, PacedIoHandler> handlersByLoop = new ConcurrentHashMap<>();
   private final Queue<Runnable> bursts = new ConcurrentLinkedQueue<>();
   private final Runnable releaseTask = this::runBursts;
+  private volatile long lastSyncLatencyNanos;
 
   /** {@code syncLatencyNanos} is called on the node thread. */
   public BurstPacer(Executor nodeThread, LongSupplier syncLatencyNanos) {
@@ -70,6 +71,11 @@ public final class BurstPacer {
     return handler == null ? Runnable::run : handler::scheduleTailPoll;
   }
 
+  /** Returns the WAL's latency at the last burst. */
+  long getSyncLatencyNanos() {
+    return lastSyncLatencyNanos;
+  }
+
   void releaseBursts() {
     if (!bursts.isEmpty()) {
       BurstQueue.submitUnlessStopped(nodeThread, releaseTask);
@@ -78,7 +84,8 @@ public final class BurstPacer {
 
   /** Bursts that arrive meanwhile wait for their own release, so that the task is bounded. */
   private void runBursts() {
-    ticks.setSyncLatency(syncLatencyNanos.getAsLong());
+    lastSyncLatencyNanos = syncLatencyNanos.getAsLong();
+    ticks.setSyncLatency(lastSyncLatencyNanos);
     for (int remainingCount = bursts.size(); remainingCount > 0; remainingCount--) {
       bursts.remove().run();
     }

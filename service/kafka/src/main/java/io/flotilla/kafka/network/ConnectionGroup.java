@@ -46,6 +46,7 @@ public final class ConnectionGroup {
   final Executor nodeThread;
   final StallDetector stalls;
   final BurstPacer.Policy pacingPolicy;
+  private final BurstPacer pacer;
   final Executor tailPolls;
   final BurstQueue toNodeThread;
   final BurstQueue fromNodeThread;
@@ -83,6 +84,7 @@ public final class ConnectionGroup {
     responseBudget = new LoopBudget(eventLoop, shareBytes);
     this.nodeThread = nodeThread;
     stalls = StallDetector.start(eventLoop);
+    this.pacer = pacer;
     pacingPolicy = pacer.policy;
     tailPolls = pacer.createTailPollExecutor(eventLoop);
     toNodeThread = pacer.createQueue(eventLoop);
@@ -135,6 +137,7 @@ public final class ConnectionGroup {
 
   private void runTick() {
     accounts.runTick();
+    appendWindow.setSyncLatency(pacer.getSyncLatencyNanos());
     appendWindow.checkProgress(System.nanoTime());
     scheduleAppendTurns();
     closeStalledConnections();

@@ -60,6 +60,7 @@ class AppendWindowTest {
     List<AppendWindow.Ticket> unsynced = new ArrayList<>();
     long waitingCount = 0;
     long waitedMillis = 0;
+    long meanSyncNanos = 0;
     for (int step = 0, syncEnd = 0; step < 120_000; step++, nowNanos += MILLISECOND_NANOS) {
       if (step >= syncEnd) {
         for (AppendWindow.Ticket ticket : syncing) {
@@ -69,8 +70,10 @@ class AppendWindowTest {
         syncing = unsynced;
         unsynced = new ArrayList<>();
         syncEnd = step + (random.nextInt(100) < 20 ? 2 : random.nextInt(maxSyncMillis));
+        meanSyncNanos += ((syncEnd - step) * MILLISECOND_NANOS - meanSyncNanos) / 8;
       }
       if (step % 100 == 0) {
+        noisyWindow.setSyncLatency(meanSyncNanos);
         noisyWindow.checkProgress(nowNanos);
       }
       waitingCount += requestsPerMillisecond;
