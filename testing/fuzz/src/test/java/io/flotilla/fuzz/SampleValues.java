@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -56,6 +57,7 @@ public final class SampleValues {
       case "Integer" -> Integer.valueOf(number);
       case "Long" -> Long.valueOf(number);
       case "Double" -> Double.valueOf(number);
+      case "ByteBuffer" -> ByteBuffer.allocate(4);
       case "UUID" -> new UUID(number, number);
       default -> "text";
     };

@@ -13,6 +13,7 @@ import io.flotilla.node.rollback.DiskVerifier;
 import io.flotilla.raft.DiskStatus;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftMessage;
 import io.flotilla.raft.RaftReplica;
 import io.flotilla.raft.RaftState;
@@ -252,10 +253,23 @@ public final class ReplicaHost {
 
   /** Returns whether the disk is behind, so that no more appends should enter {@code replica}. */
   boolean isOverloaded(Replica replica) {
-    return context.getStore().isOverloaded()
-        || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes()
+    return hasWriteBacklog()
         // A replica needs its leader's first entry to learn that its recovered log is committed.
         || (checkpointer.isOverdue() && !checkpointer.isWaitingForReplay(replica));
+  }
+
+  private boolean hasWriteBacklog() {
+    return context.getStore().isOverloaded()
+        || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes();
+  }
+
+  /** An overdue checkpoint must not keep a new leader from committing its first entry. */
+  private boolean isOverloaded(Replica replica, RaftMessage.AppendRequest request) {
+    boolean onlyBeginsTerms =
+        !request.entries().isEmpty()
+            && request.entries().stream()
+                .allMatch(entry -> entry.payload() instanceof Payload.NoOp);
+    return onlyBeginsTerms ? hasWriteBacklog() : isOverloaded(replica);
   }
 
   boolean refusesEntries(Replica replica) {
@@ -357,7 +371,8 @@ public final class ReplicaHost {
     // An overloaded follower drops entries. The leader sends them again and commits without it.
     if (envelope.message() instanceof RaftMessage.AppendRequest request
         && refusesEntries(replica)
-        && (isOverloaded(replica) || !replica.admitRequest(request))) {
+        && (isOverloaded(replica, request)
+            || (context.isReserveExhausted() && !replica.admitRequest(request)))) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -36,11 +36,12 @@ class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
     SegmentId openId = findPartition(DESTINATION).getActiveSegment().getId();
     long sharedEndOffset = client.getEndOffset();
     byte[] idleHeader = readManifestHeader(learner);
+    // Before the transfer, so that the new leader does not make this voter the learner's relay.
+    frames.dropFrames(
+        frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(voters.getLast()));
     cluster.transferLeadership(DESTINATION, voters.get(1));
     // The transfer starts a checkpoint, which must not capture the last batch.
     cluster.waitUntil(() -> !Arrays.equals(readManifestHeader(learner), idleHeader));
-    frames.dropFrames(
-        frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(voters.getLast()));
     frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
     client.appendBatches(1);
     cluster.runFor(checkpointsLastBatch ? CHECKPOINT_DURATION : ofMillis(100));
