@@ -128,7 +128,10 @@ class FaultInjector:
         group, names = max(candidates, key=lambda candidate: len(candidate[1]))
         node_ids = self._generator.sample(group["voters"], 2)
         contents = {}
-        for index, node_id in enumerate(node_ids):
+        for index in range(len(node_ids)):
+            if index:
+                node_ids[index] = self._choose_follower(group, node_ids)
+            node_id = node_ids[index]
             self._cluster.stop_node(node_id)
             for name in names[index::2][:DELETED_FILE_COUNT]:
                 directory = self._cluster.get_data_directory(node_id) / "segments"
@@ -148,6 +151,15 @@ class FaultInjector:
         for repair in list_repairs():
             self._recorder.record_event(repair)
         return f"{node_ids=} sizes={ {path.name: len(c) for path, c in contents.items()} }"
+
+    def _choose_follower(self, group, node_ids):
+        """A leader's stop waits 20 s for its clients, after which the first node is replaced."""
+        stopped_id, drawn_id = node_ids
+        leader_ids = {g["leader"] for g in self._cluster.call_admin("/v1/status")["groups"]}
+        return min(
+            (node_id for node_id in group["voters"] if node_id != stopped_id),
+            key=lambda node_id: (node_id in leader_ids, node_id != drawn_id),
+        )
 
     def _list_open_segment_names(self, group):
         """Covers the partitions that stay in `group`. Their IDs are their indexes."""
