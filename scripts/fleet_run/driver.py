@@ -6,7 +6,7 @@ import time
 from harness.admin import FINAL_STATES, AdminClient
 from harness.support import check_condition, log_event, wait_until
 
-from fleet_run import files, report, routes, servers
+from fleet_run import files, report, routes, security, servers
 
 TIMEOUT_SECONDS = 600
 # The generators poll the phases twice per second.
@@ -17,7 +17,8 @@ class Driver:
     def __init__(self, arguments):
         self.arguments = arguments
         self.directory = arguments.directory / arguments.run
-        self.admin = AdminClient(lambda: servers.list_seed_addresses(arguments, servers.ADMIN_PORT))
+        self._admin_addresses = servers.list_seed_addresses(arguments, servers.ADMIN_PORT)
+        self.admin = AdminClient(lambda: self._admin_addresses, tls_context=security.create_tls_context(arguments))
         self._phases = []
 
     def record_figures(self, **figures):
@@ -78,6 +79,7 @@ class Driver:
         self.admin.execute_request("POST", "/v1/init", body)
         self.admin.wait_until_healthy(TIMEOUT_SECONDS)
         log_event("the cluster is healthy")
+        security.create_load_user(arguments, self._admin_addresses)
         for name, count in ((routes.TOPIC, arguments.groups), (arguments.run, arguments.partitions)):
             body = {"names": [name], "partition_count": count, "request_id": name}
             self.admin.execute_request("POST", "/v1/topics", body)

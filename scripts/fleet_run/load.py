@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.support import check_condition
 
-from fleet_run import files, servers
+from fleet_run import files, security, servers
 
 
 def run_load(arguments):
@@ -18,6 +18,7 @@ def run_load(arguments):
         f"--bootstrap={','.join(servers.list_seed_addresses(arguments, servers.KAFKA_PORT))}",
         f"--process-index={index}",
         f"--process-count={len(arguments.generators)}",
+        *security.list_load_flags(arguments),
     ]
     run_bench(arguments, common_flags)
     verify_histories(arguments, common_flags, arguments.generators[index:] + arguments.generators[:index])

@@ -82,6 +82,7 @@ def print_phases(arguments, phases):
             "worst 10 s p99": merged["worst_window_p99_ms"],
             "max ms": summary["max_ms"],
             "errors": summary["refused_count"] + summary["unknown_count"],
+            "send delay p99 ms": summary["send_delay_p99_ms"],
             "tail p99 ms": summary["tail_read_p99_ms"],
             "handoff ms": operation.get("handoff_ms"),
             "operation ms": operation.get("duration_ms"),

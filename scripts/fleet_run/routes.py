@@ -25,10 +25,15 @@ def parse_routes(response):
             yield index, epoch, leader
 
 
-def poll_responses(address):
+def open_connection(address, tls_context):
+    connection = socket.create_connection(address)
+    return tls_context.wrap_socket(connection, server_hostname=address[0]) if tls_context else connection
+
+
+def poll_responses(address, tls_context):
     while True:
         try:
-            with socket.create_connection(address) as connection:
+            with open_connection(address, tls_context) as connection:
                 stream = connection.makefile("rb")
                 while True:
                     connection.sendall(struct.pack(">i", len(REQUEST)) + REQUEST)
@@ -38,11 +43,11 @@ def poll_responses(address):
             time.sleep(1)
 
 
-def record_changes(directory, node_id, address):
+def record_changes(directory, node_id, address, tls_context):
     """Writes the time, node, partition, epoch, leader and previous leader of each change."""
     known_routes, previous_response = {}, None
     with open(directory / "routes.log", "a", buffering=1) as output:
-        for response in poll_responses(address):
+        for response in poll_responses(address, tls_context):
             received_time = time.time()
             if response == previous_response:
                 continue
@@ -54,5 +59,5 @@ def record_changes(directory, node_id, address):
                     output.write(f"{received_time:.3f} {node_id} {index} {epoch} {leader} {known_leader}\n")
 
 
-def start_watcher(directory, node_id, address):
-    threading.Thread(target=record_changes, args=(directory, node_id, address), daemon=True).start()
+def start_watcher(directory, node_id, address, tls_context):
+    threading.Thread(target=record_changes, args=(directory, node_id, address, tls_context), daemon=True).start()

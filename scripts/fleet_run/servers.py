@@ -11,7 +11,7 @@ from pathlib import Path
 from harness.launcher import Launcher
 from harness.support import check_condition
 
-from fleet_run import files, routes
+from fleet_run import files, routes, security
 
 KAFKA_PORT, PEER_PORT, ADMIN_PORT = 9092, 9440, 9640
 SEED_COUNT = 3
@@ -53,7 +53,7 @@ def measure_process(pid):
 
 def start_server(arguments, node_id, port_offset, zone):
     flags = {
-        "insecure": "true",
+        **security.get_server_flags(arguments),
         "node-id": node_id,
         "data-directory": f"{arguments.data_directory}/{node_id}",
         "listen-host": arguments.host,
@@ -78,7 +78,8 @@ def run_servers(arguments):
             node_id = machine_index * arguments.processes + offset + 1
             processes[node_id] = start_server(arguments, node_id, offset, machine_index % arguments.zones)
             if arguments.watch_routes:
-                routes.start_watcher(arguments.directory, node_id, (arguments.host, KAFKA_PORT + offset))
+                address = (arguments.host, KAFKA_PORT + offset)
+                routes.start_watcher(arguments.directory, node_id, address, security.create_tls_context(arguments))
         record_samples(
             arguments.directory / "nodes.jsonl",
             lambda: {node_id: measure_process(process.pid) for node_id, process in processes.items()},

@@ -16,6 +16,8 @@ from harness.launcher import Launcher
 from harness.local_cluster import LocalCluster
 from harness.support import LAUNCHER, TestFailure, check_condition, log_event
 
+OPERATOR_FILES = {"ca": "ca.crt", "cert": "admin.crt", "key": "admin.key"}
+
 
 def create_parser(description, node_count=12, group_count=4):
     parser = argparse.ArgumentParser(description=description)
@@ -94,10 +96,17 @@ class TemporaryCluster(Cluster):
 
 def export_credentials(directory: Path) -> ssl.SSLContext:
     """Passes the operator's certificate to later commands, and returns a TLS context with it."""
-    paths = {"CA": "ca.crt", "CERT": "admin.crt", "KEY": "admin.key"}
-    os.environ.update({f"FLOTILLA_TLS_{key}": str(directory / name) for key, name in paths.items()})
-    context = ssl.create_default_context(cafile=directory / paths["CA"])
-    context.load_cert_chain(directory / paths["CERT"], directory / paths["KEY"])
+    os.environ.update({f"FLOTILLA_TLS_{key.upper()}": str(directory / name) for key, name in OPERATOR_FILES.items()})
+    return create_operator_context(directory)
+
+
+def list_operator_flags(directory: Path) -> list[str]:
+    return [f"--tls-{key}={directory / name}" for key, name in OPERATOR_FILES.items()]
+
+
+def create_operator_context(directory: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=directory / OPERATOR_FILES["ca"])
+    context.load_cert_chain(directory / OPERATOR_FILES["cert"], directory / OPERATOR_FILES["key"])
     return context
 
 
