@@ -130,7 +130,7 @@ def run_audit():
     try:
         history = record_history(arguments, directory)
     except (*CLUSTER_FAILURES, KeyboardInterrupt) as error:
-        print(f"error: {error!r}; the logs are in {directory}", file=sys.stderr)
+        print(f"error: {error!r}; the logs are in {directory}")
         return 1
     log_longest_latencies(history)
     verdicts = check_history(history, RECOVERY_PROMISES if arguments.recoveries else PROMISES)

@@ -4,12 +4,17 @@ import os
 import subprocess
 
 from harness.promise import mark_ci, mark_slow, mark_timed
-from harness.support import LAUNCHER, ROOT_DIRECTORY
+from harness.support import LAUNCHER, ROOT_DIRECTORY, check_condition
 
 
 def run_audit(directory, *flags):
     command = [ROOT_DIRECTORY / "system-tests/audit/run", f"--checkout={LAUNCHER.parents[1]}"]
-    subprocess.run([*command, *flags], env=os.environ | {"TMPDIR": str(directory)}, check=True)
+    environment = os.environ | {"TMPDIR": str(directory)}
+    result = subprocess.run([*command, *flags], env=environment, stdout=subprocess.PIPE, text=True)
+    print(result.stdout)
+    # One line, because the summary of CI shows only the first line of a failure.
+    failures = [line.strip() for line in result.stdout.splitlines() if not line.startswith("PASS")]
+    check_condition(result.returncode == 0, f"exit_status={result.returncode}: {failures}")
 
 
 @mark_ci
