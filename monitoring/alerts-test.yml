@@ -349,3 +349,20 @@ tests:
             exp_annotations:
               summary: a is at its limit of producer state, where new producers are refused.
               runbook: docs/monitoring.md#flotillaproducerlimit
+
+  - name: A certificate comes within 14 days of its expiry, and a node without TLS never does
+    interval: 15s
+    input_series:
+      - series: 'flotilla_certificate_expiry_time_seconds{job="flotilla", instance="a"}'
+        values: 1209660x10
+      - series: 'flotilla_certificate_expiry_time_seconds{job="flotilla", instance="b"}'
+        values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf
+    alert_rule_test:
+      - {alertname: FlotillaCertificateExpiry, eval_time: 30s, exp_alerts: []}
+      - alertname: FlotillaCertificateExpiry
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: flotilla, instance: a}
+            exp_annotations:
+              summary: The certificate of a expires within 14 days.
+              runbook: docs/monitoring.md#flotillacertificateexpiry

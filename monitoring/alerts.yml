@@ -152,6 +152,13 @@ groups:
           summary: "The heap of {{ $labels.instance }} has stayed above 85% of its limit."
           runbook: docs/monitoring.md#flotillaheapnearlyfull
 
+      - alert: FlotillaCertificateExpiry
+        expr: flotilla_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: docs/monitoring.md#flotillacertificateexpiry
+
       - alert: FlotillaProducerLimit
         # Refusals begin up to one pair per replica below the maximum.
         expr: flotilla_producer_states >= 0.99 * flotilla_producer_states_max

@@ -26,8 +26,11 @@ import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.quota.Quota;
-import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.security.Grant;
+import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.PolicyResult;
+import io.flotilla.common.security.UserEdit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +116,10 @@ public final class AdminClient implements TopicService {
           new AdminResponse.Failure(
               AdminResponse.FailureKind.REFUSED,
               "This request needs format version 4; run 'flotilla upgrade finish'"));
+    } else if (request instanceof AdminRequest.ListConsumerLag) {
+      LagSurvey.surveyCoordinators(messenger, cluster.getView(), /* group= */ null, callback);
+    } else if (request instanceof AdminRequest.DescribeConsumerLag(String group)) {
+      LagSurvey.surveyCoordinators(messenger, cluster.getView(), group, callback);
     } else if (request instanceof AdminRequest.CreateTopics create) {
       topics.createAtomically(create, createCaller(), callback);
     } else if (request instanceof AdminRequest.ExtendTopic(String name, int partitionCount)) {
@@ -157,18 +164,27 @@ public final class AdminClient implements TopicService {
   }
 
   @Override
-  public void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
+  public void setQuotas(List<Quota> changes, Consumer<PolicyResult> callback) {
+    changePolicy(new AccessChange.SetQuotas(changes), callback);
+  }
+
+  @Override
+  public void editUsers(List<UserEdit> edits, Consumer<PolicyResult> callback) {
+    changePolicy(new AccessChange.EditUsers(edits), callback);
+  }
+
+  private void changePolicy(AccessChange change, Consumer<PolicyResult> callback) {
     execute(
-        new AdminRequest.ChangeAccess(new AccessChange.SetQuotas(changes)),
+        new AdminRequest.ChangeAccess(change),
         response ->
             callback.accept(
                 response instanceof AdminResponse.Failure(var kind, String message)
-                    ? new QuotaResult(
+                    ? new PolicyResult(
                         kind == AdminResponse.FailureKind.REFUSED
-                            ? QuotaResult.Outcome.REFUSED
-                            : QuotaResult.Outcome.UNAVAILABLE,
+                            ? PolicyResult.Outcome.REFUSED
+                            : PolicyResult.Outcome.UNAVAILABLE,
                         message)
-                    : new QuotaResult(QuotaResult.Outcome.APPLIED, "")));
+                    : new PolicyResult(PolicyResult.Outcome.APPLIED, "")));
   }
 
   @Override
@@ -229,8 +245,19 @@ public final class AdminClient implements TopicService {
   private static boolean needsFormatVersion4(AdminRequest request) {
     return request instanceof AdminRequest.GetMaintenanceProgress
         || request instanceof AdminRequest.ListQuotas
+        || request instanceof AdminRequest.ListConsumerLag
+        || request instanceof AdminRequest.DescribeConsumerLag
         || request instanceof AdminRequest.ChangeAccess(AccessChange.SetQuotas _)
+        || request instanceof AdminRequest.ChangeAccess(AccessChange.EditUsers _)
+        || (request instanceof AdminRequest.ChangeAccess(AccessChange.AddGrants add)
+            && hasCreateGrant(add.grants()))
+        || (request instanceof AdminRequest.ChangeAccess(AccessChange.RemoveGrants remove)
+            && hasCreateGrant(remove.grants()))
         || request instanceof AdminRequest.ChangeAccess(AccessChange.RevokeCertificates _);
+  }
+
+  private static boolean hasCreateGrant(List<Grant> grants) {
+    return grants.stream().anyMatch(grant -> grant.permission() == Permission.CREATE);
   }
 
   private void changeTopic(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.catalog.AdminClient;
 import io.flotilla.catalog.CatalogHost;
+import io.flotilla.catalog.LagSurvey;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.ControlEndpoints;
@@ -12,12 +13,14 @@ import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.consumer.ConsumerGroupService;
+import io.flotilla.common.consumer.LagSource;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.coordinator.Coordinator;
 import io.flotilla.coordinator.CoordinatorContext;
+import io.flotilla.coordinator.LagMeasurement;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
@@ -81,6 +84,7 @@ public final class Node {
   private final LogService logService;
   private final CatalogHost catalog;
   private final Coordinator consumerGroups;
+  private final LagSource lagSource;
 
   private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
     this.context = context;
@@ -137,6 +141,10 @@ public final class Node {
                 context.getMessenger()::getFormatVersion,
                 context.getTuning().coordinator()));
     consumerGroups.connectPeers(context.getMessenger());
+    lagSource =
+        LagMeasurement.createSource(
+            context.getScheduler(), consumerGroups, logService, cluster::getView);
+    LagSurvey.serveEndpoint(context.getMessenger(), lagSource);
     reporter =
         new NodeReporter(
             context, host, storage.getWal(), cluster.getProcessId(), consumerGroups, forwarder);
@@ -172,6 +180,13 @@ public final class Node {
 
   public ConsumerGroupService getConsumerGroups() {
     return consumerGroups;
+  }
+
+  /** Measures the lag of the consumer groups that this node coordinates. */
+  public void measureConsumerLag(long timeoutNanos, Consumer<LagSource.Report> callback) {
+    List<Integer> indexes =
+        LagSurvey.mapCoordinators(cluster.getView()).getOrDefault(context.getNodeId(), List.of());
+    lagSource.measureLag(new LagSource.Request(indexes, /* group= */ null, timeoutNanos), callback);
   }
 
   public AdminClient getAdminClient() {

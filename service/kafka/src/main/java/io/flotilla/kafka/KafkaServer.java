@@ -206,6 +206,15 @@ public final class KafkaServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /** Callable from any thread. */
+  public int getConnectionCount() {
+    return acceptor.getConnectionCount();
+  }
+
+  public int getMaxConnectionCount() {
+    return acceptor.getMaxConnectionCount();
+  }
+
   /** Passes the busiest clients to {@code callback} on the node thread, unless the server stops. */
   public void rankClients(ClientRanking ranking, Consumer<List<ClientUsage>> callback) {
     List<CompletableFuture<List<ClientUsage>>> futures =

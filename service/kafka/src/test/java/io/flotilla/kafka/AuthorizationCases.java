@@ -13,12 +13,20 @@ import io.flotilla.kafka.protocol.Api;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -28,6 +36,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.EnvelopeRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -55,6 +64,11 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.CreateAclsRequest;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
 
 /**
  * The required permissions and a sample request of every API. The switches have no default, so a
@@ -73,8 +87,8 @@ final class AuthorizationCases {
       case FETCH -> List.of(grantTopic(READ));
       case METADATA, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH, DESCRIBE_CONFIGS, DESCRIBE_LOG_DIRS ->
           List.of(grantTopic(DESCRIBE));
-      case CREATE_TOPICS,
-          DELETE_TOPICS,
+      case CREATE_TOPICS -> List.of(grantTopic(Permission.CREATE));
+      case DELETE_TOPICS,
           DELETE_RECORDS,
           CREATE_PARTITIONS,
           ALTER_CONFIGS,
@@ -86,7 +100,15 @@ final class AuthorizationCases {
       case FIND_COORDINATOR, LIST_GROUPS, DESCRIBE_GROUPS -> List.of(grantGroup(DESCRIBE));
       case DELETE_GROUPS, OFFSET_DELETE -> List.of(grantGroup(MANAGE));
       // No grant suffices, but only the operator role.
-      case BACKUP, DESCRIBE_CLIENT_QUOTAS, ALTER_CLIENT_QUOTAS -> List.of();
+      case BACKUP,
+          DESCRIBE_CLIENT_QUOTAS,
+          ALTER_CLIENT_QUOTAS,
+          DESCRIBE_ACLS,
+          CREATE_ACLS,
+          DELETE_ACLS,
+          DESCRIBE_USER_SCRAM_CREDENTIALS,
+          ALTER_USER_SCRAM_CREDENTIALS ->
+          List.of();
       // These name no topic and no group.
       case INIT_PRODUCER_ID, DESCRIBE_CLUSTER, API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
           List.of();
@@ -156,6 +178,30 @@ final class AuthorizationCases {
                       new DescribeConfigsResource()
                           .setResourceType(TOPIC_RESOURCE)
                           .setResourceName(TOPIC)));
+      case DESCRIBE_ACLS -> new DescribeAclsRequest.Builder(AclBindingFilter.ANY).build().data();
+      case CREATE_ACLS ->
+          new CreateAclsRequestData()
+              .setCreations(
+                  List.of(
+                      CreateAclsRequest.aclCreation(
+                          new AclBinding(
+                              new ResourcePattern(
+                                  org.apache.kafka.common.resource.ResourceType.TOPIC,
+                                  TOPIC,
+                                  PatternType.LITERAL),
+                              new AccessControlEntry(
+                                  "User:bob", "*", AclOperation.READ, AclPermissionType.ALLOW)))));
+      case DELETE_ACLS ->
+          new DeleteAclsRequestData()
+              .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(AclBindingFilter.ANY)));
+      case DESCRIBE_USER_SCRAM_CREDENTIALS -> new DescribeUserScramCredentialsRequestData();
+      case ALTER_USER_SCRAM_CREDENTIALS ->
+          new AlterUserScramCredentialsRequestData()
+              .setDeletions(
+                  List.of(
+                      new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
+                          .setName("bob")
+                          .setMechanism((byte) 1)));
       case DESCRIBE_CLIENT_QUOTAS -> new DescribeClientQuotasRequestData();
       case ALTER_CLIENT_QUOTAS -> {
         var entry = new AlterClientQuotasRequestData.EntryData();

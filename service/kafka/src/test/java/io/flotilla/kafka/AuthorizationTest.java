@@ -164,11 +164,19 @@ class AuthorizationTest {
 
   @ParameterizedTest
   @EnumSource(Role.class)
-  void quotaApisRequireOperatorRole(Role role) throws IOException {
+  void quotaAndUserApisRequireOperatorRole(Role role) throws IOException {
     servers.cluster.setAccessPolicy(
         new AccessPolicy(Map.of("alice", new User("alice", role, List.of(), List.of()))));
     try (RawClient client = connectClient(/* withCertificate= */ true)) {
-      for (Api api : List.of(Api.ALTER_CLIENT_QUOTAS, Api.DESCRIBE_CLIENT_QUOTAS)) {
+      for (Api api :
+          List.of(
+              Api.ALTER_CLIENT_QUOTAS,
+              Api.DESCRIBE_CLIENT_QUOTAS,
+              Api.DESCRIBE_ACLS,
+              Api.CREATE_ACLS,
+              Api.DELETE_ACLS,
+              Api.DESCRIBE_USER_SCRAM_CREDENTIALS,
+              Api.ALTER_USER_SCRAM_CREDENTIALS)) {
         assertThat(callApi(client, api).matches(DENIAL_PATTERN)).isEqualTo(role != Role.OPERATOR);
       }
     }

@@ -15,9 +15,9 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.quota.Quota;
-import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.PolicyResult;
 import io.flotilla.schema.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,10 +175,10 @@ final class InMemoryCluster implements TopicService {
   }
 
   @Override
-  public void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
+  public void setQuotas(List<Quota> changes, Consumer<PolicyResult> callback) {
     policy = policy.withChangedQuotas(changes);
     publishView();
-    callback.accept(new QuotaResult(QuotaResult.Outcome.APPLIED, ""));
+    callback.accept(new PolicyResult(PolicyResult.Outcome.APPLIED, ""));
   }
 
   void setReplicationFactor(int newFactor) {

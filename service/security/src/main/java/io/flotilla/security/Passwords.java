@@ -98,9 +98,23 @@ public final class Passwords {
       String mechanism, String password, byte[] salt, int iterationCount) {
     try {
       var formatter = new ScramFormatter(ScramMechanism.forMechanismName(mechanism));
+      return createVerifier(
+          mechanism,
+          formatter.saltedPassword(password, salt, iterationCount),
+          salt,
+          iterationCount);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The JDK does not support mechanism=" + mechanism, e);
+    }
+  }
+
+  /** {@code saltedPassword} is the result of the iterations, and is not empty. */
+  public static PasswordVerifier createVerifier(
+      String mechanism, byte[] saltedPassword, byte[] salt, int iterationCount) {
+    try {
+      var formatter = new ScramFormatter(ScramMechanism.forMechanismName(mechanism));
       ScramCredential credential =
-          formatter.generateCredential(
-              salt, formatter.saltedPassword(password, salt, iterationCount), iterationCount);
+          formatter.generateCredential(salt, saltedPassword, iterationCount);
       return new PasswordVerifier(
           mechanism, iterationCount, salt, credential.storedKey(), credential.serverKey());
     } catch (GeneralSecurityException e) {

@@ -38,7 +38,8 @@ public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 23;
 
-  private record AdminBackend(@Nullable NodeTls tls, NodeThread nodeThread, Node node)
+  private record AdminBackend(
+      @Nullable NodeTls tls, NodeThread nodeThread, Node node, KafkaServer kafkaServer)
       implements AdminServer.Backend {
     @Override
     public void executeRequest(
@@ -53,7 +54,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public AdminServer.Documents getDocuments() {
-      return new MonitoringDocuments(nodeThread, node);
+      return new MonitoringDocuments(nodeThread, node, kafkaServer, tls);
     }
 
     @Override
@@ -151,7 +152,8 @@ public final class Server implements AutoCloseable {
     nodeThread.execute(() -> node.getAdminClient().serveClientSurveys(kafkaServer::rankClients));
     components.add(
         AdminServer.start(
-            getListenAddress(options.adminPort()), new AdminBackend(tls, nodeThread, node)));
+            getListenAddress(options.adminPort()),
+            new AdminBackend(tls, nodeThread, node, kafkaServer)));
     // Closed first, so that clients are still redirected while the leaderships move.
     components.add(() -> shutDownNode(nodeThread, node));
     LOGGER.info(

@@ -7,6 +7,7 @@ import io.flotilla.cli.admin.AclCommand;
 import io.flotilla.cli.admin.BackupCommand;
 import io.flotilla.cli.admin.ClientCommand;
 import io.flotilla.cli.admin.ConfigCommand;
+import io.flotilla.cli.admin.ConsumerCommand;
 import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
 import io.flotilla.cli.admin.MoveCommand;
@@ -70,6 +71,7 @@ public final class Main {
           OperationCommand.class,
           PartitionCommand.class,
           ClientCommand.class,
+          ConsumerCommand.class,
           QuotaCommand.class,
           GroupCommand.class,
           BackupCommand.class,

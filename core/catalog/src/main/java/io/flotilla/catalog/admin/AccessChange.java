@@ -5,11 +5,12 @@ import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.Role;
+import io.flotilla.common.security.UserEdit;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 
-/** A change to one user, to the revoked certificates, or to quotas. */
+/** A change to users, to the revoked certificates, or to quotas. */
 public sealed interface AccessChange {
   String user();
 
@@ -49,6 +50,17 @@ public sealed interface AccessChange {
   @Tag(5720)
   @Since(4)
   record SetQuotas(List<Quota> quotas) implements AccessChange {
+    /** Returns a name that no user has. */
+    @Override
+    public String user() {
+      return "";
+    }
+  }
+
+  /** Has at most one edit for each user. */
+  @Tag(6901)
+  @Since(4)
+  record EditUsers(List<UserEdit> edits) implements AccessChange {
     /** Returns a name that no user has. */
     @Override
     public String user() {

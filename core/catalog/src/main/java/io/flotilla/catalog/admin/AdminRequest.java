@@ -244,6 +244,16 @@ public sealed interface AdminRequest {
   @Since(4)
   record ListQuotas() implements AdminRequest {}
 
+  /** Answered with {@link AdminResponse.LagList}, by the node that receives it. */
+  @Tag(6902)
+  @Since(4)
+  record ListConsumerLag() implements AdminRequest {}
+
+  /** Like {@link ListConsumerLag}, for each partition of one consumer group. */
+  @Tag(6903)
+  @Since(4)
+  record DescribeConsumerLag(String group) implements AdminRequest {}
+
   /** Answered with {@link AdminResponse.ClientList}, by the node that receives it. */
   @Tag(5722)
   @Since(4)

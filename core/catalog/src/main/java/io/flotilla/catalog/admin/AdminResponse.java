@@ -1,5 +1,6 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.common.consumer.ConsumerLag;
 import io.flotilla.common.quota.ClientUsage;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.ClusterSetting;
@@ -444,4 +445,9 @@ public sealed interface AdminResponse {
   @Since(4)
   record ClientList(List<ClientUsage> clients, List<Integer> missingNodes)
       implements AdminResponse {}
+
+  /** Unless {@code complete}, a coordinator did not answer in time, or the list was cut. */
+  @Tag(6904)
+  @Since(4)
+  record LagList(List<ConsumerLag> lags, boolean complete) implements AdminResponse {}
 }

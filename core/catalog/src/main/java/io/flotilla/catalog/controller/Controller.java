@@ -286,6 +286,8 @@ public final class Controller {
         case AdminRequest.Init _,
             AdminRequest.ScrubNode _,
             AdminRequest.ListBusiestClients _,
+            AdminRequest.ListConsumerLag _,
+            AdminRequest.DescribeConsumerLag _,
             AdminRequest.ConfirmDisks _,
             AdminRequest.FinishUpgrade _,
             AdminRequest.CreateTopics _,

@@ -6,6 +6,7 @@ import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.security.UserEdit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +115,11 @@ public final class RecentChanges {
                   values.put(
                       "the quota %s of %s".formatted(quota.key().getKey(), quota.entity()),
                       quota.value()));
+      case CatalogCommand.ChangeAccess c
+          when c.change() instanceof AccessChange.EditUsers(List<UserEdit> edits) ->
+          edits.forEach(edit -> values.put(formatUser(edit.user()), getEditValue(edit)));
       case CatalogCommand.ChangeAccess c ->
-          values.put("user '" + c.change().user() + "'", getAccessValue(c));
+          values.put(formatUser(c.change().user()), getAccessValue(c.change()));
       case CatalogCommand.SetSetting c -> values.put("the setting " + c.setting().getKey(), c);
       case CatalogCommand.SetMaintenance c ->
           c.nodeIds().forEach(id -> values.put("the maintenance of node " + id, c.enabled()));
@@ -138,15 +142,28 @@ public final class RecentChanges {
     return values;
   }
 
-  private static Object getAccessValue(CatalogCommand.ChangeAccess command) {
-    return switch (command.change()) {
+  private static Object getEditValue(UserEdit edit) {
+    if (edit.equals(UserEdit.createGrant(edit.user(), edit.addedGrants()))) {
+      return CommutativeKind.GRANT;
+    }
+    return edit.equals(UserEdit.createRevocation(edit.user(), edit.removedGrants()))
+        ? CommutativeKind.REVOCATION
+        : getAccessValue(new AccessChange.EditUsers(List.of(edit)));
+  }
+
+  private static String formatUser(String name) {
+    return "user '" + name + "'";
+  }
+
+  private static Object getAccessValue(AccessChange change) {
+    return switch (change) {
       case AccessChange.AddGrants _ -> CommutativeKind.GRANT;
       case AccessChange.RemoveGrants _, AccessChange.RevokeCertificates _ ->
           CommutativeKind.REVOCATION;
       // A digest, because verifiers have arrays. A retry can have another leadership ID.
       default ->
           UUID.nameUUIDFromBytes(
-              CatalogCommand.CODEC.encode(new CatalogCommand.ChangeAccess(command.change())));
+              CatalogCommand.CODEC.encode(new CatalogCommand.ChangeAccess(change)));
     };
   }
 

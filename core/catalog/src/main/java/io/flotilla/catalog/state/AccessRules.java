@@ -12,8 +12,10 @@ import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.User;
+import io.flotilla.common.security.UserEdit;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -54,9 +56,11 @@ public final class AccessRules {
     if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
       return findQuotaError(policy, quotas);
     }
-    if (!USER_NAME.matcher(change.user()).matches()) {
-      return "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
-          .formatted(change.user());
+    if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
+      return findEditError(policy, edits);
+    }
+    if (findNameError(change.user()) != null) {
+      return findNameError(change.user());
     }
     User user = policy.findUser(change.user());
     if (user == null && !(change instanceof AccessChange.CreateUser)) {
@@ -71,7 +75,8 @@ public final class AccessRules {
       case AccessChange.SetRole _,
           AccessChange.DeleteUser _,
           AccessChange.RevokeCertificates _,
-          AccessChange.SetQuotas _ ->
+          AccessChange.SetQuotas _,
+          AccessChange.EditUsers _ ->
           null;
     };
   }
@@ -83,7 +88,7 @@ public final class AccessRules {
   public static @Nullable String findProposalError(AccessPolicy policy, AccessChange change) {
     String error = findError(policy, change);
     if (error != null
-        || !(change instanceof AccessChange.AddGrants)
+        || !(change instanceof AccessChange.AddGrants || change instanceof AccessChange.EditUsers)
         || isInEffect(policy, change)) {
       return error;
     }
@@ -106,6 +111,9 @@ public final class AccessRules {
     if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
       return policy.withChangedQuotas(quotas).getQuotas().equals(policy.getQuotas());
     }
+    if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
+      return policy.withEditedUsers(edits).equals(policy);
+    }
     User user = policy.findUser(change.user());
     if (user == null) {
       return change instanceof AccessChange.DeleteUser;
@@ -125,6 +133,9 @@ public final class AccessRules {
     }
     if (change instanceof AccessChange.SetQuotas(List<Quota> quotas)) {
       return policy.withChangedQuotas(quotas);
+    }
+    if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
+      return policy.withEditedUsers(edits);
     }
     AccessPolicy changed = applyUncheckedChanges(policy, List.of(change));
     return change instanceof AccessChange.DeleteUser && atMillis != 0
@@ -155,7 +166,10 @@ public final class AccessRules {
   /** Returns null for a deletion. */
   private static @Nullable User changeUser(User user, AccessChange change) {
     return switch (change) {
-      case AccessChange.CreateUser _, AccessChange.RevokeCertificates _, AccessChange.SetQuotas _ ->
+      case AccessChange.CreateUser _,
+          AccessChange.RevokeCertificates _,
+          AccessChange.SetQuotas _,
+          AccessChange.EditUsers _ ->
           user;
       case AccessChange.DeleteUser _ -> null;
       case AccessChange.SetRole set ->
@@ -175,6 +189,35 @@ public final class AccessRules {
     return new User(user.name(), user.role(), user.verifiers(), grants.distinct().toList());
   }
 
+  private static @Nullable String findNameError(String name) {
+    return USER_NAME.matcher(name).matches()
+        ? null
+        : "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
+            .formatted(name);
+  }
+
+  private static @Nullable String findEditError(AccessPolicy policy, List<UserEdit> edits) {
+    Set<String> names = new HashSet<>();
+    int userCount = policy.usersByName().size();
+    for (UserEdit edit : edits) {
+      if (!names.add(edit.user())) {
+        return "edits names user '%s' twice".formatted(edit.user());
+      }
+      String error = findNameError(edit.user());
+      if (error == null) {
+        error = findVerifierError(edit.verifiers());
+      }
+      if (error == null && policy.findUser(edit.user()) == null && edit.applyTo(null) != null) {
+        error = findUserCountError(policy, edit.user(), userCount++);
+      }
+      if (error != null) {
+        return error;
+      }
+    }
+    return findGrantError(
+        policy, edits.stream().flatMap(edit -> edit.addedGrants().stream()).toList());
+  }
+
   /** The repetition of a creation succeeds, so that a client can retry it. */
   private static @Nullable String findCreationError(
       AccessPolicy policy, AccessChange.CreateUser create) {
@@ -184,15 +227,21 @@ public final class AccessRules {
           ? null
           : "User '%s' already exists; 'flotilla user alter' changes it".formatted(create.user());
     }
+    String error = findUserCountError(policy, create.user(), policy.usersByName().size());
+    return error != null ? error : findVerifierError(create.verifiers());
+  }
+
+  private static @Nullable String findUserCountError(
+      AccessPolicy policy, String newName, int userCount) {
     // A deletion must not fail, and must not evict an earlier one.
     if (policy.getRevocations().deletedAtMsByUser().size() >= MAX_DELETED_USER_COUNT
-        && !policy.getRevocations().deletedAtMsByUser().containsKey(create.user())) {
+        && !policy.getRevocations().deletedAtMsByUser().containsKey(newName)) {
       return "The cluster has reached maxDeletedUserCount=%d; reuse the name of a deleted user"
           .formatted(MAX_DELETED_USER_COUNT);
     }
-    return policy.usersByName().size() >= MAX_USER_COUNT
+    return userCount >= MAX_USER_COUNT
         ? "The cluster has reached maxUserCount=%d; delete a user".formatted(MAX_USER_COUNT)
-        : findVerifierError(create.verifiers());
+        : null;
   }
 
   private static @Nullable String findRevocationError(AccessPolicy policy, Revocations added) {
@@ -261,9 +310,9 @@ public final class AccessRules {
             .formatted(grant.pattern());
       }
       if (grant.resourceType() == ResourceType.CONSUMER_GROUP
-          && grant.permission() == Permission.WRITE) {
-        return "The permission 'write' does not apply to consumer group '%s'; a member needs 'read'"
-            .formatted(grant.pattern());
+          && (grant.permission() == Permission.WRITE || grant.permission() == Permission.CREATE)) {
+        return "The permission '%s' does not apply to consumer group '%s'; a member needs 'read'"
+            .formatted(grant.permission().name().toLowerCase(Locale.ROOT), grant.pattern());
       }
     }
     int existingCount =

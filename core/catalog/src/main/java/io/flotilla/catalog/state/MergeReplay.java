@@ -65,7 +65,8 @@ final class MergeReplay {
       return;
     }
     versionVector = addChanges(versionVector, List.of(id));
-    if (accessChange != null) {
+    // No merge follows an edit, whose verifiers must not stay in a snapshot.
+    if (accessChange != null && !(accessChange instanceof AccessChange.EditUsers)) {
       appendEntry(new Entry(id, replaceVerifiers(accessChange, AccessPolicy.EMPTY)));
     }
   }

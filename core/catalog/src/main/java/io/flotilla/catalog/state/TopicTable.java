@@ -4,6 +4,7 @@ import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
+import io.flotilla.common.log.TopicSetting;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -76,6 +77,11 @@ public final class TopicTable {
     }
     int currentCount = topic.partitionIds().length;
     return switch (action) {
+      case TopicChange.Delete _
+          when Boolean.parseBoolean(
+              topic.settings().get(TopicSetting.DELETION_PROTECTION.getKey())) ->
+          "Topic '%s' is protected against deletion; run 'flotilla topic alter %s --unprotect' first"
+              .formatted(topic.name(), topic.name());
       case TopicChange.Delete _, TopicChange.Publish _, TopicChange.EndImports _ -> null;
       case TopicChange.Extend _ when topic.importState() != null ->
           "Topic '%s' has read-only partitions from a restore; finish it, and run 'flotilla partition resume' first"

@@ -1,7 +1,8 @@
 package io.flotilla.common.log;
 
 import io.flotilla.common.quota.Quota;
-import io.flotilla.common.quota.QuotaResult;
+import io.flotilla.common.security.PolicyResult;
+import io.flotilla.common.security.UserEdit;
 import io.flotilla.schema.Tag;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The administration of topics and quotas for the client protocol. Called, and calling back, on the
- * node thread.
+ * The administration of topics, quotas and users for the client protocol. Called, and calling back,
+ * on the node thread.
  */
 public interface TopicService {
   /** The outcome for one topic. */
@@ -91,7 +92,12 @@ public interface TopicService {
   void resolveNames(Map<String, Integer> maxIndexesByName, Consumer<ResolvedTopics> callback);
 
   /** Completes when every reachable node has {@code changes}. */
-  default void setQuotas(List<Quota> changes, Consumer<QuotaResult> callback) {
-    callback.accept(new QuotaResult(QuotaResult.Outcome.REFUSED, "This server stores no quotas"));
+  default void setQuotas(List<Quota> changes, Consumer<PolicyResult> callback) {
+    callback.accept(new PolicyResult(PolicyResult.Outcome.REFUSED, "This server stores no quotas"));
+  }
+
+  /** Applies all of {@code edits} or none, and completes when every reachable node has them. */
+  default void editUsers(List<UserEdit> edits, Consumer<PolicyResult> callback) {
+    callback.accept(new PolicyResult(PolicyResult.Outcome.REFUSED, "This server stores no users"));
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public enum TopicSetting {
   CLEANUP_POLICY("delete", createListSyntax("delete", "compact")),
   DELETE_RETENTION_MS("86400000", createRangeSyntax(0, Long.MAX_VALUE)),
+  /** Kafka has no such setting. */
+  DELETION_PROTECTION("false", createChoiceSyntax("false", "true")),
   MAX_COMPACTION_LAG_MS("604800000", createRangeSyntax(1, Long.MAX_VALUE)),
   MAX_MESSAGE_BYTES(
       String.valueOf(RecordBatches.MAX_BATCH_BYTES),

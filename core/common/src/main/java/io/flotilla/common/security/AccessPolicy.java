@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ public record AccessPolicy(
 
   public AccessPolicy withUsers(Map<String, User> users) {
     return new AccessPolicy(Collections.unmodifiableMap(users), revocations, decoyKey, quotas);
+  }
+
+  public AccessPolicy withEditedUsers(List<UserEdit> edits) {
+    Map<String, User> users = new TreeMap<>(usersByName);
+    edits.forEach(edit -> users.compute(edit.user(), (_, user) -> edit.applyTo(user)));
+    return withUsers(users);
   }
 
   public AccessPolicy withAddedRevocations(Revocations added) {

@@ -10,7 +10,7 @@ public record Grant(ResourceType resourceType, String pattern, Permission permis
 
   public boolean allows(Permission requested, ResourceType requestedType, String resourceName) {
     return requestedType == resourceType
-        && (requested == permission || requested == Permission.DESCRIBE)
+        && permission.implies(requested)
         && (pattern.endsWith(WILDCARD)
             ? resourceName.regionMatches(0, pattern, 0, pattern.length() - WILDCARD.length())
             : resourceName.equals(pattern));

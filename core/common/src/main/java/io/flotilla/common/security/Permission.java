@@ -1,5 +1,6 @@
 package io.flotilla.common.security;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 
 /** What a principal may do with a topic or a consumer group. Each one implies {@link #DESCRIBE}. */
@@ -15,5 +16,13 @@ public enum Permission {
   WRITE,
   /** Create, extend, reconfigure and delete the resource. */
   @Tag(0x871d9165)
-  MANAGE
+  MANAGE,
+  /** Create the topic. {@link #MANAGE} implies it. */
+  @Tag(6900)
+  @Since(4)
+  CREATE;
+
+  public boolean implies(Permission other) {
+    return other == this || other == DESCRIBE || (this == MANAGE && other == CREATE);
+  }
 }

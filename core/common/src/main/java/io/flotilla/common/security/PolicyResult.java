@@ -1,7 +1,7 @@
-package io.flotilla.common.quota;
+package io.flotilla.common.security;
 
-/** The outcome of a change of quotas; {@code message} explains a failure. */
-public record QuotaResult(Outcome outcome, String message) {
+/** The outcome of a change of the {@link AccessPolicy}; {@code message} explains a failure. */
+public record PolicyResult(Outcome outcome, String message) {
   /** Whether the change is in effect. */
   public enum Outcome {
     APPLIED,

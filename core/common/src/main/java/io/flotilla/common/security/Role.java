@@ -21,7 +21,7 @@ public enum Role {
   public boolean implies(Permission permission) {
     return switch (permission) {
       case DESCRIBE -> includes(READ_ONLY);
-      case MANAGE -> includes(OPERATOR);
+      case MANAGE, CREATE -> includes(OPERATOR);
       case READ, WRITE -> false;
     };
   }

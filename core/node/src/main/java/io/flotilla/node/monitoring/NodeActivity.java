@@ -2,7 +2,9 @@ package io.flotilla.node.monitoring;
 
 import io.flotilla.common.metrics.LatencyHistory;
 import io.flotilla.node.group.IncomingMove;
+import io.flotilla.schema.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node contributes to the status page.
@@ -13,8 +15,12 @@ import java.util.List;
 public record NodeActivity(
     List<LatencyHistory.Second> appendSeconds,
     List<Group> groups,
-    List<IncomingMove> largestMoves) {
+    List<IncomingMove> largestMoves,
+    @Since(4) @Nullable Disk disk) {
   public static final int MAX_MOVE_COUNT = 12;
+
+  /** A node's data disk. */
+  public record Disk(int node, long totalBytes, long freeBytes) {}
 
   /** A data group as its leader sees it. */
   public record Group(

@@ -109,6 +109,12 @@ public final class NodeObserver {
         moves.stream()
             .sorted(Comparator.comparingLong(IncomingMove::bytesRemaining).reversed())
             .limit(NodeActivity.MAX_MOVE_COUNT)
-            .toList());
+            .toList(),
+        context.getMessenger().getFormatVersion() < 4
+            ? null
+            : new NodeActivity.Disk(
+                context.getNodeId(),
+                context.getDiskSpace().totalBytes(),
+                context.getDiskSpace().freeBytes()));
   }
 }

@@ -66,7 +66,7 @@ public final class CreateTopicsHandler implements ApiHandler {
               .configs()
               .forEach(config -> configs.setValue(config.name(), config.value()));
           Refusal refusal =
-              request.isTopicAllowed(Permission.MANAGE, name)
+              request.isTopicAllowed(Permission.CREATE, name)
                   ? findRefusal(entries, configs, backend.getView().getReplicationFactor())
                   : new Refusal(
                       Errors.TOPIC_AUTHORIZATION_FAILED,

@@ -9,11 +9,9 @@ import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH
 import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH_TYPE_EXACT;
 import static org.apache.kafka.common.requests.DescribeClientQuotasRequest.MATCH_TYPE_SPECIFIED;
 
-import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.quota.QuotaEntity;
 import io.flotilla.common.quota.QuotaKey;
-import io.flotilla.common.quota.QuotaResult;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.quota.QuotaAddresses;
@@ -167,18 +165,13 @@ public final class QuotaHandlers {
     } else if (body.validateOnly() || changes.isEmpty()) {
       request.sendResponse(response);
     } else {
-      RequestSender sender = request.getConnection().createSender(/* timeoutMillis= */ 0);
-      request.<QuotaResult>callNode(
-          callback -> backend.topicService().bindSender(sender).setQuotas(changes, callback),
-          result -> {
-            switch (result.outcome()) {
-              case APPLIED -> {}
-              case REFUSED -> setErrors(validResults, Errors.INVALID_REQUEST, result.message());
-              case UNAVAILABLE ->
-                  setErrors(validResults, Errors.REQUEST_TIMED_OUT, result.message());
-            }
-            request.sendResponse(response);
-          });
+      new PolicyCalls(backend, request)
+          .changePolicy(
+              (service, callback) -> service.setQuotas(changes, callback),
+              error -> {
+                setErrors(validResults, error.error(), error.message());
+                request.sendResponse(response);
+              });
     }
   }
 

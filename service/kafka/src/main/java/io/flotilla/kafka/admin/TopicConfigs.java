@@ -42,11 +42,17 @@ final class TopicConfigs {
     return replicationFactor / 2 + 1;
   }
 
-  /** Makes the change restore the default of every setting that is not given. */
+  /**
+   * Makes the change restore the default of every setting that is not given, except the protection
+   * against deletion, which tools for Kafka never give.
+   */
   void resetOtherValues() {
     removeValue(RETENTION_MS);
     removeValue(RETENTION_BYTES);
-    Stream.of(TopicSetting.values()).map(TopicSetting::getKey).forEach(this::removeValue);
+    Stream.of(TopicSetting.values())
+        .filter(setting -> setting != TopicSetting.DELETION_PROTECTION)
+        .map(TopicSetting::getKey)
+        .forEach(this::removeValue);
   }
 
   void resetValue(String name) {

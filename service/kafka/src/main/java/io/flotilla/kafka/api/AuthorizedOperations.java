@@ -30,12 +30,10 @@ public final class AuthorizedOperations {
               encodeOperations(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS),
           Permission.READ, encodeOperations(AclOperation.READ),
           Permission.WRITE, encodeOperations(AclOperation.WRITE),
+          Permission.CREATE, encodeOperations(AclOperation.CREATE),
           Permission.MANAGE,
               encodeOperations(
-                  AclOperation.CREATE,
-                  AclOperation.DELETE,
-                  AclOperation.ALTER,
-                  AclOperation.ALTER_CONFIGS));
+                  AclOperation.DELETE, AclOperation.ALTER, AclOperation.ALTER_CONFIGS));
 
   private static final Map<Permission, Integer> GROUP_OPERATIONS =
       Map.of(

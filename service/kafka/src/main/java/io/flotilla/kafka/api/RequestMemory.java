@@ -104,6 +104,11 @@ public final class RequestMemory {
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS,
           ALTER_CLIENT_QUOTAS,
+          DESCRIBE_ACLS,
+          CREATE_ACLS,
+          DELETE_ACLS,
+          DESCRIBE_USER_SCRAM_CREDENTIALS,
+          ALTER_USER_SCRAM_CREDENTIALS,
           DESCRIBE_CONFIGS ->
           budgets.catalogRequests();
       default -> budgets.otherRequests();

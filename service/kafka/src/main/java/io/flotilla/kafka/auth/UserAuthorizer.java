@@ -54,7 +54,7 @@ final class UserAuthorizer implements Authorizer {
       }
       return false;
     }
-    if (permission == Permission.MANAGE) {
+    if (permission == Permission.MANAGE || permission == Permission.CREATE) {
       AuditLog.recordAdminCall(
           AuditLog.Port.CLIENT,
           channel,

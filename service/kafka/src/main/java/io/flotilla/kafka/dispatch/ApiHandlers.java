@@ -1,6 +1,7 @@
 package io.flotilla.kafka.dispatch;
 
 import io.flotilla.common.log.RecordParser;
+import io.flotilla.kafka.admin.AclHandlers;
 import io.flotilla.kafka.admin.AlterConfigsHandler;
 import io.flotilla.kafka.admin.BackupHandler;
 import io.flotilla.kafka.admin.CreatePartitionsHandler;
@@ -10,6 +11,7 @@ import io.flotilla.kafka.admin.DeleteTopicsHandler;
 import io.flotilla.kafka.admin.DescribeConfigsHandler;
 import io.flotilla.kafka.admin.DescribeLogDirsHandler;
 import io.flotilla.kafka.admin.QuotaHandlers;
+import io.flotilla.kafka.admin.ScramHandlers;
 import io.flotilla.kafka.api.ApiHandler;
 import io.flotilla.kafka.api.ApiLimits;
 import io.flotilla.kafka.api.Backend;
@@ -147,6 +149,11 @@ public final class ApiHandlers {
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(backend, topicResolver);
       case DESCRIBE_CLIENT_QUOTAS -> new QuotaHandlers(backend)::describeQuotas;
       case ALTER_CLIENT_QUOTAS -> new QuotaHandlers(backend)::alterQuotas;
+      case DESCRIBE_ACLS -> new AclHandlers(backend)::describeAcls;
+      case CREATE_ACLS -> new AclHandlers(backend)::createAcls;
+      case DELETE_ACLS -> new AclHandlers(backend)::deleteAcls;
+      case DESCRIBE_USER_SCRAM_CREDENTIALS -> new ScramHandlers(backend)::describeCredentials;
+      case ALTER_USER_SCRAM_CREDENTIALS -> new ScramHandlers(backend)::alterCredentials;
       case BACKUP -> new BackupHandler(backend, validationExecutor);
       case DESCRIBE_CLUSTER -> new DescribeClusterHandler(backend);
     };

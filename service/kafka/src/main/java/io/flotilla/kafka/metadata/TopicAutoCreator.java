@@ -45,7 +45,7 @@ final class TopicAutoCreator {
                       name ->
                           enabled == 1
                               && !name.equals(OffsetsTopic.NAME)
-                              && request.isTopicAllowed(Permission.MANAGE, name))
+                              && request.isTopicAllowed(Permission.CREATE, name))
                   .collect(Collectors.toSet());
           if (!names.isEmpty()) {
             backend.nodeThread().execute(() -> startCreations(names));

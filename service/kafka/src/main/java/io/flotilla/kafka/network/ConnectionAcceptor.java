@@ -42,6 +42,14 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
     connections = new ConnectionCounter(limits);
   }
 
+  public int getConnectionCount() {
+    return connections.getTotalCount();
+  }
+
+  public int getMaxConnectionCount() {
+    return connections.getMaxCount();
+  }
+
   /** Must be called for every serving loop before the port is bound. */
   public void addServingGroup(ConnectionGroup group, RequestProcessor.Factory processorFactory) {
     servingLoops.add(new ConnectionHandover((EventLoop) group.eventLoop, group, processorFactory));

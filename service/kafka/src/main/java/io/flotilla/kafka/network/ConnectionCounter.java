@@ -28,6 +28,14 @@ final class ConnectionCounter {
     return null;
   }
 
+  int getMaxCount() {
+    return limits.maxConnectionCount();
+  }
+
+  synchronized int getTotalCount() {
+    return totalCount;
+  }
+
   synchronized boolean isAddressFull(InetAddress address) {
     return countsByAddress.getOrDefault(address, 0) >= limits.maxConnectionCountPerAddress();
   }

@@ -47,6 +47,7 @@ public final class AdminJson {
     @JsonSubTypes.Type(value = AccessChange.DeleteUser.class, name = "delete_user"),
     @JsonSubTypes.Type(value = AccessChange.RevokeCertificates.class, name = "revoke_certificates"),
     @JsonSubTypes.Type(value = AccessChange.SetQuotas.class, name = "set_quotas"),
+    @JsonSubTypes.Type(value = AccessChange.EditUsers.class, name = "edit_users"),
     @JsonSubTypes.Type(value = AccessChange.AddGrants.class, name = "add_grants"),
     @JsonSubTypes.Type(value = AccessChange.RemoveGrants.class, name = "remove_grants")
   })

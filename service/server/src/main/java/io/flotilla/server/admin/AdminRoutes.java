@@ -26,6 +26,7 @@ final class AdminRoutes {
           createResource("/status-page.css", "status-page.css", "text/css"),
           createResource("/status-page.js", "status-page.js", "text/javascript"),
           createResource("/latency-chart.js", "latency-chart.js", "text/javascript"),
+          createResource("/usage-tables.js", "usage-tables.js", "text/javascript"),
           createResource("/elements.js", "elements.js", "text/javascript"),
 
           // Cluster
@@ -96,10 +97,13 @@ final class AdminRoutes {
               .withDefault("lost_nodes", List.of()),
 
           // Clients
-          createCommand("/v1/clients/top", AdminRequest.ListBusiestClients.class)
-              .withDefault("by", List.of("user", "client_id", "address"))
-              .withDefault("sort", "bytes")
-              .withDefault("limit", 20),
+          addRankingDefaults(
+              createCommand("/v1/clients/top", AdminRequest.ListBusiestClients.class)),
+          addRankingDefaults(createQuery("/v1/clients", AdminRequest.ListBusiestClients.class)),
+          createQuery("/v1/consumers", AdminRequest.ListConsumerLag.class)
+              .withResponseSize((_, _) -> ResponseSizes.LAG_LIST_BYTES),
+          createQuery("/v1/consumers/{group}", AdminRequest.DescribeConsumerLag.class)
+              .withResponseSize((view, _) -> ResponseSizes.estimateAllPartitions(view)),
           createQuery("/v1/quotas", AdminRequest.ListQuotas.class)
               .withResponseSize((view, _) -> ResponseSizes.estimateQuotaList(view)),
           // Users
@@ -144,6 +148,13 @@ final class AdminRoutes {
   static boolean isAudited(HttpMethod method, String rawPath) {
     Match match = findMatch(method, rawPath);
     return match == null ? !method.equals(HttpMethod.GET) : match.route().audited();
+  }
+
+  private static AdminRoute addRankingDefaults(AdminRoute route) {
+    return route
+        .withDefault("by", List.of("user", "client_id", "address"))
+        .withDefault("sort", "bytes")
+        .withDefault("limit", 20);
   }
 
   private static AdminRoute createResource(String path, String name, String contentType) {

@@ -2,6 +2,7 @@ package io.flotilla.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.common.consumer.ConsumerLag;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
@@ -15,6 +16,8 @@ final class ResponseSizes {
 
   /** The memory for one partition, topic, user or grant: as objects, as JSON and in the socket. */
   private static final long ELEMENT_BYTES = 512;
+
+  static final long LAG_LIST_BYTES = ELEMENT_BYTES * ConsumerLag.MAX_TOPIC_ROW_COUNT;
 
   private static final long NODE_STATUS_BYTES = 4 << 10;
 
@@ -44,6 +47,11 @@ final class ResponseSizes {
       // The parser of the request reports the malformed name.
       return 0;
     }
+  }
+
+  static long estimateAllPartitions(ClusterView view) {
+    return ELEMENT_BYTES
+        * view.getTopics().values().stream().mapToLong(topic -> topic.partitionIds().length).sum();
   }
 
   static long estimateUserList(ClusterView view) {

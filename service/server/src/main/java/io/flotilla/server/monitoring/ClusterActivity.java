@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -25,7 +26,8 @@ record ClusterActivity(
     int answeringNodeCount,
     List<LatencyPoint> latency,
     List<NodeActivity.Group> groups,
-    List<Move> moves) {
+    List<Move> moves,
+    List<NodeActivity.Disk> disks) {
 
   /** The batches that all leaders proposed in the second from {@code timeMs}. */
   record LatencyPoint(long timeMs, long appendCount, double p50Ms, double p99Ms) {}
@@ -45,7 +47,8 @@ record ClusterActivity(
         nodes.size(),
         mergeLatency(nodes),
         nodes.stream().flatMap(node -> node.groups().stream()).toList(),
-        mergeMoves(nodes, topics));
+        mergeMoves(nodes, topics),
+        nodes.stream().map(NodeActivity::disk).filter(Objects::nonNull).toList());
   }
 
   private static List<LatencyPoint> mergeLatency(List<NodeActivity> nodes) {

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.consumer.LagSource;
 import io.flotilla.common.metrics.LatencyHistory;
+import io.flotilla.kafka.KafkaServer;
 import io.flotilla.node.Node;
 import io.flotilla.node.monitoring.NodeActivity;
 import io.flotilla.node.monitoring.NodeSample;
+import io.flotilla.security.NodeTls;
 import io.flotilla.server.admin.AdminJson;
 import io.flotilla.server.admin.AdminServer;
 import io.flotilla.server.admin.Document;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metrics, the status page and its data. The node thread only copies state; everything else
@@ -33,10 +37,17 @@ public final class MonitoringDocuments implements AdminServer.Documents {
   /** A catalog leader that has just lost its quorum still exports its own series in time. */
   private static final long CATALOG_TIMEOUT_SECONDS = 1;
 
+  private static final long LAG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeThread nodeThread;
   private final Node node;
+  private final KafkaServer kafkaServer;
+  private final @Nullable NodeTls tls;
 
-  public MonitoringDocuments(NodeThread nodeThread, Node node) {
+  public MonitoringDocuments(
+      NodeThread nodeThread, Node node, KafkaServer kafkaServer, @Nullable NodeTls tls) {
+    this.kafkaServer = kafkaServer;
+    this.tls = tls;
     this.nodeThread = nodeThread;
     this.node = node;
   }
@@ -56,11 +67,18 @@ public final class MonitoringDocuments implements AdminServer.Documents {
             sample -> {
               NodeSeries.addSeries(output, sample);
               JvmSeries.addSeries(output);
+              ClientSeries.addConnections(output, kafkaServer, tls);
+              CompletableFuture<Void> lags =
+                  this.<LagSource.Report>callNode(
+                          callback -> node.measureConsumerLag(LAG_TIMEOUT_NANOS, callback))
+                      .thenAcceptAsync(
+                          report -> ClientSeries.addLags(output, report.rows()), adminThread);
               return leadsCatalog(sample)
                   ? CompletableFuture.allOf(
+                      lags,
                       addCatalogSeries(output, new AdminRequest.GetStatus(), adminThread),
                       addCatalogSeries(output, new AdminRequest.ListOperations(), adminThread))
-                  : CompletableFuture.allOf();
+                  : lags;
             },
             adminThread)
         .thenApplyAsync(

@@ -16,6 +16,15 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(element, attributes, children);
 }
 
+export function createNote(text) {
+  return createElement("p", { class: "note" }, text);
+}
+
+export function createTable(headings, rows) {
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+}
+
 export function formatCount(count) {
   return Math.round(count).toLocaleString("en-US");
 }

@@ -1,9 +1,12 @@
 // Polls the admin API and renders the page. It only sends GET requests.
 
-import { createElement, formatBytes, formatCount, formatDuration, groupSorted } from "./elements.js";
+import { createElement, createNote, createTable, formatBytes, formatCount, formatDuration, groupSorted } from "./elements.js";
 import { drawLatencyChart } from "./latency-chart.js";
+import { createClients, createDisks, createLags, createProblems } from "./usage-tables.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** For the resources that all nodes, or all coordinators, have to compute. */
+const SURVEY_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const HISTORY_MS = 600_000;
 /** An append counts in the second of its proposal, so recent seconds still change. */
@@ -16,17 +19,13 @@ const FINISHED_STATES = ["succeeded", "failed", "cancelled"];
 const model = {
   status: null,
   operations: null,
-  activity: { now_ms: Date.now(), answering_node_count: 0, latency: [], groups: [], moves: [] },
+  activity: { now_ms: Date.now(), answering_node_count: 0, latency: [], groups: [], moves: [], disks: [] },
   errorsByResource: new Map(),
   selectedGroupId: null,
 };
 
 function setChildren(id, children) {
   document.getElementById(id).replaceChildren(...children);
-}
-
-function createNote(text) {
-  return createElement("p", { class: "note" }, text);
 }
 
 function listGroups() {
@@ -127,18 +126,16 @@ function renderMoves() {
     setChildren("moves", [createNote("None.")]);
     return;
   }
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   setChildren("moves", [
     createNote(`Copying history: ${formatCount(moveCount)}` +
       (moves.length < moveCount ? `. These ${moves.length} have the most left.` : "")),
-    createElement("table", {},
-      createRow("th", ["Partition", "Groups", "History", "Left"]),
-      ...moves.map((move) => createRow("td", [
+    createTable(["Partition", "Groups", "History", "Left"],
+      moves.map((move) => [
         createElement("span", { class: "partition", title: move.partition }, move.partition),
         `${move.source_group} → ${move.destination_group}`,
         createElement("progress", { value: 1 - move.bytes_remaining / Math.max(1, move.bytes_total) }),
         formatBytes(move.bytes_remaining),
-      ]))),
+      ])),
   ]);
 }
 
@@ -221,15 +218,38 @@ function renderPage() {
   }
   renderOperations();
   renderMoves();
+  setChildren("disks", createDisks(model.activity.disks));
   const { latency, now_ms: nowMs } = model.activity;
   drawLatencyChart(document.getElementById("latency"), latency, model.operations ?? [], nowMs);
+}
+
+function fetchResource(path) {
+  return fetch(`v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+}
+
+function sleepMs(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** Fills the element with the resource's name, or shows there why that is impossible. */
+async function pollSection(resource, createChildren) {
+  for (;;) {
+    try {
+      const response = await fetchResource(resource);
+      const body = await response.json();
+      setChildren(resource, response.ok ? createChildren(body) : [createNote(body.message)]);
+    } catch (error) {
+      setChildren(resource, [createNote(`No ${resource}: ${error.message}`)]);
+    }
+    await sleepMs(SURVEY_INTERVAL_MS);
+  }
 }
 
 /** Each resource has its own loop, because operations time out while the catalog has no quorum. */
 async function pollResource(resource, getQuery, applyResponse) {
   for (;;) {
     try {
-      const response = await fetch(`v1/${resource}${getQuery()}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+      const response = await fetchResource(resource + getQuery());
       const body = await response.json();
       if (response.ok) {
         applyResponse(body);
@@ -241,7 +261,7 @@ async function pollResource(resource, getQuery, applyResponse) {
       model.errorsByResource.set(resource, `${location.host} does not answer (${error.message}). This is its last state.`);
     }
     renderPage();
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await sleepMs(POLL_INTERVAL_MS);
   }
 }
 
@@ -263,3 +283,6 @@ document.getElementById("placement").addEventListener("click", (event) => {
 pollResource("status", () => "", (status) => (model.status = status));
 pollResource("operations", () => "", (list) => (model.operations = list.operations));
 pollResource("activity", () => `?since_ms=${sinceMs}`, applyActivity);
+pollSection("problems", (list) => createProblems(list.problems));
+pollSection("consumers", createLags);
+pollSection("clients", createClients);

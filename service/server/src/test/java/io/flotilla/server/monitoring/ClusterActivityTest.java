@@ -40,6 +40,6 @@ class ClusterActivityTest {
   private static NodeActivity createNode(long latencyNanos, int appendCount, IncomingMove move) {
     var history = new LatencyHistory();
     history.recordDurations(5500, latencyNanos, appendCount);
-    return new NodeActivity(history.listSeconds(0), List.of(), List.of(move));
+    return new NodeActivity(history.listSeconds(0), List.of(), List.of(move), null);
   }
 }

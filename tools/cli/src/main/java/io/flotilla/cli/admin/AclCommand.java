@@ -36,7 +36,7 @@ public final class AclCommand {
         arity = "1",
         split = ",",
         paramLabel = "PERMISSION",
-        description = "read, write, manage or describe. Each one implies describe.")
+        description = "read, write, create, manage or describe. Each one implies describe.")
     private List<Permission> permissions = new ArrayList<>();
 
     @Option(

@@ -64,7 +64,7 @@ public final class TopicCommand {
     Map<String, String> settings = settingOptions.collectSettings();
     if (retention.maxAgeMillis == null && retention.maxBytes == null && settings.isEmpty()) {
       throw CommandException.createUsageError(
-          "give --retention, --retention-bytes, --cleanup-policy or --setting");
+          "give --retention, --retention-bytes, --cleanup-policy, --protect, --unprotect or --setting");
     }
     String cleanupPolicy = settings.get(TopicSetting.CLEANUP_POLICY.getKey());
     if (cleanupPolicy != null) {

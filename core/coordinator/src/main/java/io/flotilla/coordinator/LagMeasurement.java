@@ -1,0 +1,233 @@
+package io.flotilla.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.common.consumer.ConsumerGroupService;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.consumer.ConsumerLag;
+import io.flotilla.common.consumer.GroupResult;
+import io.flotilla.common.consumer.LagSource;
+import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.PartitionService;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One comparison of committed offsets with end offsets. It visits one group after the other, and
+ * asks for each partition's end once, so no task of the node thread grows with the group count.
+ */
+public final class LagMeasurement {
+  private static final int PARTITIONS_PER_STEP = 256;
+
+  /** After this, a step's remaining partitions no longer delay the others. */
+  private static final long STEP_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
+  private final Scheduler scheduler;
+  private final ConsumerGroupService groups;
+  private final PartitionService partitions;
+  private final ClusterView view;
+  private final LagSource.Request request;
+  private final Consumer<LagSource.Report> callback;
+  private final Deque<Integer> pendingIndexes = new ArrayDeque<>();
+  private final Deque<String> pendingGroupIds = new ArrayDeque<>();
+  private final Set<PartitionKey> requestedKeys = new HashSet<>();
+  private final Map<PartitionKey, LogService.Offsets> boundsByKey = new HashMap<>();
+  private final PriorityQueue<ConsumerLag> rows =
+      new PriorityQueue<>(ConsumerLag.LARGEST_FIRST.reversed());
+  private boolean complete = true;
+  private boolean finished;
+
+  private LagMeasurement(
+      Scheduler scheduler,
+      ConsumerGroupService groups,
+      PartitionService partitions,
+      ClusterView view,
+      LagSource.Request request,
+      Consumer<LagSource.Report> callback) {
+    this.scheduler = scheduler;
+    this.groups = groups;
+    this.partitions = partitions;
+    this.view = view;
+    this.request = request;
+    this.callback = callback;
+  }
+
+  public static LagSource createSource(
+      Scheduler scheduler,
+      ConsumerGroupService groups,
+      LogService logService,
+      Supplier<ClusterView> clusterViews) {
+    return (request, callback) ->
+        new LagMeasurement(
+                scheduler,
+                groups,
+                logService.createForwardingService(_ -> false),
+                clusterViews.get(),
+                request,
+                callback)
+            .startMeasurement();
+  }
+
+  private void startMeasurement() {
+    if (request.group() == null) {
+      pendingIndexes.addAll(request.partitionIndexes());
+    } else {
+      pendingGroupIds.add(request.group());
+    }
+    scheduler.schedule(request.timeoutNanos(), () -> finishMeasurement(/* isComplete= */ false));
+    measureNextGroup();
+  }
+
+  private void measureNextGroup() {
+    if (finished) {
+      return;
+    }
+    if (!pendingGroupIds.isEmpty()) {
+      String groupId = pendingGroupIds.remove();
+      groups.fetchOffsets(
+          groupId,
+          /* partitions= */ null,
+          skipFailure(
+              offsets ->
+                  fetchBounds(offsets.keySet().iterator(), () -> recordGroup(groupId, offsets))));
+    } else if (!pendingIndexes.isEmpty()) {
+      groups.listGroupIds(
+          pendingIndexes.remove(),
+          skipFailure(
+              groupIds -> {
+                pendingGroupIds.addAll(groupIds);
+                scheduler.execute(this::measureNextGroup);
+              }));
+    } else {
+      finishMeasurement(complete);
+    }
+  }
+
+  private <T> Consumer<GroupResult<T>> skipFailure(Consumer<T> continuation) {
+    return result -> {
+      T value = result.value();
+      if (value != null) {
+        continuation.accept(value);
+      } else {
+        complete = false;
+        scheduler.execute(this::measureNextGroup);
+      }
+    };
+  }
+
+  private void fetchBounds(Iterator<PartitionKey> keys, Runnable continuation) {
+    if (finished) {
+      return;
+    }
+    Set<PartitionKey> awaitedKeys = new HashSet<>();
+    List<PartitionKey> stepKeys = new ArrayList<>();
+    while (keys.hasNext() && stepKeys.size() < PARTITIONS_PER_STEP) {
+      PartitionKey key = keys.next();
+      if (findTopic(key) != null && requestedKeys.add(key)) {
+        stepKeys.add(key);
+      }
+    }
+    if (stepKeys.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    awaitedKeys.addAll(stepKeys);
+    Runnable nextStep =
+        () -> {
+          awaitedKeys.clear();
+          scheduler.execute(() -> fetchBounds(keys, continuation));
+        };
+    Scheduler.Timer timer = scheduler.schedule(STEP_TIMEOUT_NANOS, nextStep);
+    for (PartitionKey key : stepKeys) {
+      partitions.getOffsets(
+          requireNonNull(findTopic(key)).partitionIds()[key.partitionIndex()],
+          LogService.ANY_LEADER_EPOCH,
+          bounds -> {
+            if (bounds.error() == LogError.NONE) {
+              boundsByKey.put(key, bounds);
+            }
+            if (awaitedKeys.remove(key) && awaitedKeys.isEmpty()) {
+              timer.cancel();
+              nextStep.run();
+            }
+          });
+    }
+  }
+
+  /** Returns null if the partition is deleted. */
+  private @Nullable Topic findTopic(PartitionKey key) {
+    Topic topic = view.findTopic(key.topicId());
+    return topic != null && key.partitionIndex() < topic.partitionIds().length ? topic : null;
+  }
+
+  private void recordGroup(String groupId, Map<PartitionKey, CommittedOffset> offsets) {
+    Map<String, ConsumerLag> sumsByTopic = new TreeMap<>();
+    offsets.forEach(
+        (key, committed) -> {
+          Topic topic = findTopic(key);
+          if (topic == null) {
+            return;
+          }
+          LogService.Offsets bounds = boundsByKey.get(key);
+          Long lag =
+              bounds == null
+                  ? null
+                  : Math.max(
+                      0, bounds.endOffset() - Math.max(committed.offset(), bounds.startOffset()));
+          if (request.group() != null) {
+            Long endOffset = bounds == null ? null : bounds.endOffset();
+            rows.add(
+                new ConsumerLag(
+                    groupId,
+                    topic.name(),
+                    key.partitionIndex(),
+                    committed.offset(),
+                    endOffset,
+                    lag));
+          } else {
+            sumsByTopic.merge(
+                topic.name(),
+                new ConsumerLag(groupId, topic.name(), null, null, null, lag),
+                LagMeasurement::addLags);
+          }
+        });
+    for (ConsumerLag sum : sumsByTopic.values()) {
+      rows.add(sum);
+      if (rows.size() > ConsumerLag.MAX_TOPIC_ROW_COUNT) {
+        rows.remove();
+        complete = false;
+      }
+    }
+    scheduler.execute(this::measureNextGroup);
+  }
+
+  private static ConsumerLag addLags(ConsumerLag first, ConsumerLag second) {
+    Long lag = first.lag() == null || second.lag() == null ? null : first.lag() + second.lag();
+    return new ConsumerLag(first.group(), first.topic(), null, null, null, lag);
+  }
+
+  private void finishMeasurement(boolean isComplete) {
+    if (!finished) {
+      finished = true;
+      callback.accept(new LagSource.Report(List.copyOf(rows), isComplete));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.flotilla.kafka.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.flotilla.common.log.TopicService;
+import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.PolicyResult;
+import io.flotilla.common.security.UserEdit;
+import io.flotilla.kafka.api.Backend;
+import io.flotilla.kafka.api.Request;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+
+/** Reads and changes the {@link AccessPolicy} for one request. */
+record PolicyCalls(Backend backend, Request request) {
+  static final ApiError NO_OPERATOR =
+      new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED, "The role 'operator' is required");
+
+  static ApiError createError(Errors error, String message) {
+    return new ApiError(error, TopicChangeBatch.truncateMessage(message));
+  }
+
+  /** {@code continuation} gets a policy that has every change from before the request. */
+  void readPolicy(Consumer<AccessPolicy> continuation, Consumer<ApiError> failureHandler) {
+    request.<Boolean>callNode(
+        backend.topicService()::refreshTopics,
+        isCurrent -> {
+          if (isCurrent) {
+            continuation.accept(
+                requireNonNullElse(backend.getView().findAccessPolicy(), AccessPolicy.EMPTY));
+          } else {
+            failureHandler.accept(
+                createError(Errors.REQUEST_TIMED_OUT, "The catalog did not answer"));
+          }
+        });
+  }
+
+  void editUsers(List<UserEdit> edits, Consumer<ApiError> continuation) {
+    if (edits.isEmpty()) {
+      continuation.accept(ApiError.NONE);
+    } else {
+      changePolicy((service, callback) -> service.editUsers(edits, callback), continuation);
+    }
+  }
+
+  void changePolicy(
+      BiConsumer<TopicService, Consumer<PolicyResult>> change, Consumer<ApiError> continuation) {
+    var sender = request.getConnection().createSender(/* timeoutMillis= */ 0);
+    request.<PolicyResult>callNode(
+        callback -> change.accept(backend.topicService().bindSender(sender), callback),
+        result ->
+            continuation.accept(
+                switch (result.outcome()) {
+                  case APPLIED -> ApiError.NONE;
+                  case REFUSED -> createError(Errors.INVALID_REQUEST, result.message());
+                  case UNAVAILABLE -> createError(Errors.REQUEST_TIMED_OUT, result.message());
+                }));
+  }
+}
