@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -128,17 +130,15 @@ final class AclBindings {
   private static List<Acl> formatGrants(String user, ResourcePattern pattern, List<Grant> grants) {
     ResourceType type = pattern.resourceType();
     String principal = PRINCIPAL_PREFIX + user;
-    if (grants.stream().map(Grant::permission).toList().containsAll(listAllPermissions(type))) {
-      return List.of(
-          new Acl(user, grants, createBindings(pattern, principal, List.of(AclOperation.ALL))));
+    List<Permission> permissions = grants.stream().map(Grant::permission).toList();
+    if (permissions.containsAll(listAllPermissions(type))) {
+      return List.of(new Acl(user, grants, createBindings(pattern, principal, List.of(AclOperation.ALL))));
     }
-    return grants.stream()
-        .map(
-            grant ->
-                new Acl(
-                    user,
-                    List.of(grant),
-                    createBindings(pattern, principal, listOperations(type, grant.permission()))))
+    // The operations of MANAGE include that of CREATE.
+    Function<Grant, Permission> listedPermission =
+        grant -> grant.permission() == Permission.CREATE && permissions.contains(Permission.MANAGE) ? Permission.MANAGE : grant.permission();
+    return grants.stream().collect(groupingBy(listedPermission, TreeMap::new, toList())).entrySet().stream()
+        .map(entry -> new Acl(user, entry.getValue(), createBindings(pattern, principal, listOperations(type, entry.getKey()))))
         .toList();
   }
 
