@@ -132,13 +132,25 @@ final class AclBindings {
     String principal = PRINCIPAL_PREFIX + user;
     List<Permission> permissions = grants.stream().map(Grant::permission).toList();
     if (permissions.containsAll(listAllPermissions(type))) {
-      return List.of(new Acl(user, grants, createBindings(pattern, principal, List.of(AclOperation.ALL))));
+      return List.of(
+          new Acl(user, grants, createBindings(pattern, principal, List.of(AclOperation.ALL))));
     }
     // The operations of MANAGE include that of CREATE.
     Function<Grant, Permission> listedPermission =
-        grant -> grant.permission() == Permission.CREATE && permissions.contains(Permission.MANAGE) ? Permission.MANAGE : grant.permission();
-    return grants.stream().collect(groupingBy(listedPermission, TreeMap::new, toList())).entrySet().stream()
-        .map(entry -> new Acl(user, entry.getValue(), createBindings(pattern, principal, listOperations(type, entry.getKey()))))
+        grant ->
+            grant.permission() == Permission.CREATE && permissions.contains(Permission.MANAGE)
+                ? Permission.MANAGE
+                : grant.permission();
+    return grants.stream()
+        .collect(groupingBy(listedPermission, TreeMap::new, toList()))
+        .entrySet()
+        .stream()
+        .map(
+            entry ->
+                new Acl(
+                    user,
+                    entry.getValue(),
+                    createBindings(pattern, principal, listOperations(type, entry.getKey()))))
         .toList();
   }
 
