@@ -66,6 +66,7 @@ Each entry has the problem, the options with their measurements, and what failed
 ## Consumers
 
 - [Consumer groups: an internal topic, fenced by offset](consumer-groups.md)
+- [Consumer lag is measured on demand, by the coordinators](consumer-lag.md)
 - [Unused consumer groups: when they expire, and what they cost](unused-consumer-groups.md)
 
 ## Backups, old disks and recovery
@@ -86,6 +87,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 ## Security
 
+- [Kafka's ACL and SCRAM APIs over users and grants](kafka-acl-and-scram-apis.md)
 - [Certificates end with their user, or by revocation](revoked-certificates.md)
 - [Security](security.md)
 

@@ -105,7 +105,34 @@ def create_activity():
             }
             for index in range(12)
         ],
+        "disks": [
+            {"node": node_id, "total_bytes": 10**12, "free_bytes": 10**11 + node_id * 10**9}
+            for node_id in range(1, NODE_COUNT + 1)
+        ],
     }
+
+
+def create_problems():
+    problem = {
+        "cause": f"Group 20 has no leader, because nodes 58 and 59 are down. Topic {MARKUP} waits.",
+        "partition_count": 67,
+        "next_command": "flotilla node confirm-disk 58 59",
+    }
+    return {"problems": [problem] * 9}
+
+
+def create_lags():
+    lags = [{"group": MARKUP, "topic": "auth", "lag": lag} for lag in (None, *range(9000, 0, -500))]
+    return {"lags": lags, "complete": True}
+
+
+def create_clients():
+    usage = {
+        "client": {"user": "payments", "client_id": MARKUP, "address": "192.0.2.1"},
+        "produced_bytes_per_second": 3e6,
+        "fetched_bytes_per_second": 0,
+    }
+    return {"clients": [usage] * 20}
 
 
 class RequestHandler(http.server.SimpleHTTPRequestHandler):
@@ -113,6 +140,9 @@ class RequestHandler(http.server.SimpleHTTPRequestHandler):
         "/v1/status": create_status(),
         "/v1/operations": create_operations(),
         "/v1/activity": create_activity(),
+        "/v1/problems": create_problems(),
+        "/v1/consumers": create_lags(),
+        "/v1/clients": create_clients(),
     }
 
     def do_GET(self):

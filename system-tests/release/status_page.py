@@ -65,6 +65,8 @@ def check_large_cluster(browser, url):
     expect_substring(browser, "#warnings li", "No leader: group 20")
     for selector in (".host h4", ".partition", ".operation h3", ".operation-band text"):
         expect_substring(browser, selector, markup)
+    for selector in ("#problems p", "#consumers td", "#clients td"):
+        expect_substring(browser, selector, markup)
     check_condition(not browser.list_texts("b"), f"{markup} became markup")
     size = browser.evaluate_script("[document.body.scrollWidth, document.body.scrollHeight]")
     check_condition(size[0] <= 1920 and size[1] <= 1620, f"The page is too large: size={size}")

@@ -1,5 +1,7 @@
 # Bugs examined for release 0.4
 
+- [The audit failed in CI, and passed elsewhere](audit-failures-in-ci.md)
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
+- [Three faults that appeared when this release's changes met](small-faults-of-integration.md)

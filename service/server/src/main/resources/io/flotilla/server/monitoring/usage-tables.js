@@ -2,7 +2,8 @@
 
 import { createElement, createNote, createTable, formatBytes, formatCount } from "./elements.js";
 
-const ROW_COUNT = 6;
+const ROW_COUNT = 5;
+const PROBLEM_COUNT = 3;
 
 function createName(text) {
   return createElement("span", { class: "partition", title: text }, text);
@@ -13,7 +14,7 @@ function createRanking(headings, rows, emptyText) {
 }
 
 export function createProblems(problems) {
-  const items = problems.slice(0, ROW_COUNT).map((problem) =>
+  const items = problems.slice(0, PROBLEM_COUNT).map((problem) =>
     createElement("li", {},
       createElement("p", {}, problem.cause +
         (problem.partition_count > 0 ? ` (partitions affected: ${formatCount(problem.partition_count)})` : "")),
