@@ -21,6 +21,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Distributing routes and the topology](route-distribution.md)
 - [A new group gets its partitions in waves](slow-start.md)
 - [A catalog that has lost entries stops instead of merging](stopped-catalog.md)
+- [Changing the replication factor through a target voter count](target-voter-counts.md)
 - [Reports that were wrong or revealed too much](true-status.md)
 - [Work beside a stopped group](work-beside-a-stopped-group.md)
 - [Placement keeps its zone spread](zone-spread.md)

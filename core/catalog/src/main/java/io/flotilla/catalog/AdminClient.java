@@ -5,6 +5,7 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.controller.DiskSurvey;
 import io.flotilla.catalog.controller.KnownSurvivors;
 import io.flotilla.catalog.controller.ProblemCollector;
@@ -247,6 +248,8 @@ public final class AdminClient implements TopicService {
         || request instanceof AdminRequest.ListQuotas
         || request instanceof AdminRequest.ListConsumerLag
         || request instanceof AdminRequest.DescribeConsumerLag
+        || (request instanceof AdminRequest.SubmitOperation submit
+            && submit.spec() instanceof OperationSpec.SetReplicationFactor)
         || request instanceof AdminRequest.ChangeAccess(AccessChange.SetQuotas _)
         || request instanceof AdminRequest.ChangeAccess(AccessChange.EditUsers _)
         || (request instanceof AdminRequest.ChangeAccess(AccessChange.AddGrants add)
@@ -501,7 +504,7 @@ public final class AdminClient implements TopicService {
             || request.expectedNodes() > Math.max(founded.nodes().size(), present.nodeCount()))) {
       return new AdminResponse.Failure(
           AdminResponse.FailureKind.REFUSED,
-          "The cluster is already initialized with groups=%d nodes=%d replication_factor=%d, but the request has groups=%d expected_nodes=%d replication_factor=%d. Nothing changed; 'flotilla resize' changes the number of groups"
+          "The cluster is already initialized with groups=%d nodes=%d replication_factor=%d, but the request has groups=%d expected_nodes=%d replication_factor=%d. Nothing changed; 'flotilla resize' changes the number of groups and the replication factor"
               .formatted(
                   present.groupCount(),
                   present.nodeCount(),

@@ -132,6 +132,7 @@ final class FakeGroup {
               (_, learners) ->
                   learners.removeIf(learner -> learner.replicaId() == remove.replicaId()));
       case GroupRequest.ReplaceVoter replace -> replaceVoter(replace);
+      case GroupRequest.RemoveVoter _ -> throw new UnsupportedOperationException();
       case GroupRequest.TransferLeadership transfer -> {
         configuration.voters().stream()
             .filter(v -> v.replicaId() == transfer.replicaId() && isAlive(v))

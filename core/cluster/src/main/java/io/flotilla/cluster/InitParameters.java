@@ -2,6 +2,7 @@ package io.flotilla.cluster;
 
 import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The operator's arguments to init, and the founding record that follows from them. */
 record InitParameters(
     String requestId, int groupCount, int expectedNodeCount, int replicationFactor) {
-  private static final int MAX_CATALOG_VOTER_COUNT = 5;
 
   /** Returns why the parameters are invalid on any nodes, or null. */
   @Nullable String findError() {
@@ -54,7 +54,7 @@ record InitParameters(
     List<NodeInfo> candidates = new ArrayList<>(nodes);
     Map<String, Integer> voterCountsByZone = new HashMap<>();
     List<Member> voters = new ArrayList<>();
-    while (voters.size() < Math.min(replicationFactor, MAX_CATALOG_VOTER_COUNT)) {
+    while (voters.size() < Topology.getCatalogVoterCount(replicationFactor)) {
       NodeInfo chosen =
           Collections.min(
               candidates,

@@ -65,6 +65,29 @@ final class MembershipChanger {
     return result;
   }
 
+  MembershipResult removeVoter(long expectedIndex, Member voter) {
+    Configuration current = context.getConfiguration();
+    MembershipResult result = checkPreconditions(expectedIndex);
+    if (result != MembershipResult.ACCEPTED) {
+      return result;
+    }
+    if (!current.isVoter(voter)) {
+      return MembershipResult.NOT_A_VOTER;
+    }
+    List<Member> remaining = removeMember(current.voters(), voter);
+    long keepingUpCount = remaining.stream().filter(this::isKeepingUp).count();
+    // The removal of a working voter must not leave a failed one with a larger share of the votes.
+    if (keepingUpCount <= remaining.size() / 2
+        || (isKeepingUp(voter) && !remaining.stream().allMatch(this::isAvailable))) {
+      return MembershipResult.VOTER_UNAVAILABLE;
+    }
+    if (context.self().equals(voter)) {
+      return MembershipResult.LEADER_WOULD_BE_DEMOTED;
+    }
+    appendConfiguration(remaining, current.voters(), current.learners());
+    return result;
+  }
+
   /**
    * Finishes committed changes. It depends only on state, so any later leader finishes them too.
    */

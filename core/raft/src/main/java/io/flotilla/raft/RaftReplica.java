@@ -162,6 +162,11 @@ public final class RaftReplica {
         changer -> changer.replaceVoter(expectedConfigurationIndex, voter, learner));
   }
 
+  /** Starts the joint change that demotes {@code voter} to a learner, without a successor. */
+  public MembershipResult removeVoter(long expectedConfigurationIndex, Member voter) {
+    return changeMembership(changer -> changer.removeVoter(expectedConfigurationIndex, voter));
+  }
+
   /**
    * Starts one attempt to make {@code target} the leader, or the most advanced voter if it is null.
    * Returns false if this replica is not the leader, an attempt is running, or the target is not a

@@ -124,6 +124,9 @@ public final class ClusterRun {
     if (!upgraded && random.nextBoolean()) {
       workloads.startWorkload(new LateRequestWorkload(cluster));
     }
+    if (!upgraded && random.nextInt(4) == 0) {
+      operator.enableReplicationFactorChanges();
+    }
     workloads.startClients();
     if (!faultFree && random.nextBoolean()) {
       ClockFaults.startJumps(cluster);

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.admin;
 
+import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 
@@ -13,6 +14,11 @@ public sealed interface OperationSpec {
   /** Changes the number of data groups. {@code retireNodes} end up retired. */
   @Tag(0x91b288d4)
   record Resize(int groups, List<Integer> retireNodes) implements OperationSpec {}
+
+  /** Changes the number of voters of all data groups, and with it that of the catalog. */
+  @Tag(6401)
+  @Since(4)
+  record SetReplicationFactor(int replicationFactor) implements OperationSpec {}
 
   /** Evens out partitions and replicas. */
   @Tag(0x658ab129)

@@ -74,6 +74,7 @@ public final class Controller {
     var replacements = new ReplacementScheduler(context);
     var slowDisks = new SlowDiskDetector(context);
     var membership = new MembershipReconciler(context, replacements, slowDisks);
+    var voterCounts = new VoterCountReconciler(context, membership);
     var starter = new OperationStarter(context);
     reconcilers =
         List.of(
@@ -83,6 +84,7 @@ public final class Controller {
             context.stoppedGroups()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
+            voterCounts::reconcile,
             replacements::reconcile,
             suspendDuringRecovery(new ZoneSpreadRepair(context, replacements)::reconcile),
             suspendDuringRecovery(starter::reconcile),
@@ -92,7 +94,8 @@ public final class Controller {
             new LeaderEvacuator(context)::reconcile,
             new LeaderBalancer(context)::reconcile);
     statusReporter = new StatusReporter(context);
-    var operationReporter = new OperationReporter(context, starter, membership, replacements);
+    var operationReporter =
+        new OperationReporter(context, starter, membership, replacements, voterCounts);
     problemReporter =
         new ProblemReporter(context, statusReporter, operationReporter, environment.messenger());
     recoveryRequests = new RecoveryRequests(context, environment.messenger());

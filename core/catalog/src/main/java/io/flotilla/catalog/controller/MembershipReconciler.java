@@ -156,7 +156,7 @@ final class MembershipReconciler {
       deleteRegressedReplica(group, leader, replacement);
     } else if (nodes.findReplica(groupId, incoming) == null) {
       createLearner(group, replacement);
-    } else if (mayRemoveOnlyCopy(groupId, leader, replacement)) {
+    } else if (!replacement.isAddition() && mayHaveOnlyCopy(groupId, leader, outgoing)) {
       refusals.put(
           replacement,
           "node %d can have the only copy of history from a group that has no leader or is being recovered"
@@ -230,12 +230,9 @@ final class MembershipReconciler {
   }
 
   /** A learner needs no remote history for its promotion, because the holders have it. */
-  private boolean mayRemoveOnlyCopy(
-      int groupId, NodeMonitor.Leader leader, Replacement replacement) {
+  boolean mayHaveOnlyCopy(int groupId, NodeMonitor.Leader leader, Member outgoing) {
     return leader.leadership().remoteBytes() > 0
-        && !replacement.isAddition()
-        && (leader.isResponsive(replacement.outgoing())
-            || mayReturn(leader, groupId, replacement.outgoing()))
+        && (leader.isResponsive(outgoing) || mayReturn(leader, groupId, outgoing))
         && (context.state().getRecovery().isRunning()
             || context.getNodeGroupTable().listDataGroups().stream()
                 .anyMatch(group -> group.isCreated() && nodes.findLeader(group.groupId()) == null));

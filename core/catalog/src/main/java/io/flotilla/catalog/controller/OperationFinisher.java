@@ -98,10 +98,18 @@ final class OperationFinisher {
   private boolean hasFinalMembers(Plan plan) {
     NodeGroupTable nodeGroupTable = context.getNodeGroupTable();
     return !nodeGroupTable.hasMemberOn(plan.retiredNodeIds())
+        && plan.voterChanges().stream().allMatch(this::isComplete)
         && plan.replicaMoves().stream()
             .allMatch(move -> nodeGroupTable.isRemoved(move.groupId(), move.outgoing().replicaId()))
         && plan.newGroups().stream()
             .allMatch(group -> hasAllVoters(nodeGroupTable.getGroup(group.groupId())));
+  }
+
+  private boolean isComplete(Plan.VoterChange change) {
+    CatalogGroup group = context.getNodeGroupTable().findGroup(change.groupId());
+    return group == null
+        || (group.configuration().voters().size() == group.getTargetVoterCount()
+            && group.findSurplusLearner() == null);
   }
 
   private boolean hasAllVoters(CatalogGroup group) {

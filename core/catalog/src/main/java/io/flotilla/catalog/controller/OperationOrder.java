@@ -49,6 +49,7 @@ final class OperationOrder {
     StoppedGroups stopped = context.stoppedGroups();
     PartitionTable partitions = context.getPartitions();
     return plan.droppedGroupIds().stream().anyMatch(stopped::isStopped)
+        || plan.voterChanges().stream().anyMatch(change -> stopped.isStopped(change.groupId()))
         || plan.newGroups().stream().anyMatch(group -> stopped.isStopped(group.groupId()))
         || plan.replicaMoves().stream().anyMatch(move -> stopped.isStopped(move.groupId()))
         || plan.partitionMoves().stream()
@@ -66,11 +67,13 @@ final class OperationOrder {
         ? !context
             .stoppedGroups()
             .isStopped(context.getNodeGroupTable().resolveSubstitute(move.toGroup()))
-        : !(spec instanceof OperationSpec.Resize);
+        : !(spec instanceof OperationSpec.Resize
+            || spec instanceof OperationSpec.SetReplicationFactor);
   }
 
   static boolean movesPartitions(OperationSpec spec) {
     return !(spec instanceof OperationSpec.ReplaceNode
+        || spec instanceof OperationSpec.SetReplicationFactor
         || spec instanceof OperationSpec.RetireNodes);
   }
 

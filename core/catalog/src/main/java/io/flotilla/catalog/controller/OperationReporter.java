@@ -27,6 +27,7 @@ final class OperationReporter {
   private final OperationStarter starter;
   private final MembershipReconciler membership;
   private final ReplacementScheduler scheduler;
+  private final VoterCountReconciler voterCounts;
 
   /** By unfinished operation. Measurements fall back between the rounds of a catch-up. */
   private final Map<Long, Map<Plan.ReplicaMove, Long>> highestBytesCopiedByMove = new TreeMap<>();
@@ -38,7 +39,9 @@ final class OperationReporter {
       ControllerContext context,
       OperationStarter starter,
       MembershipReconciler membership,
-      ReplacementScheduler scheduler) {
+      ReplacementScheduler scheduler,
+      VoterCountReconciler voterCounts) {
+    this.voterCounts = voterCounts;
     this.context = context;
     this.starter = starter;
     this.membership = membership;
@@ -77,6 +80,7 @@ final class OperationReporter {
           bytesByMove.merge(
               move, measureCopiedBytes(move, bytesByMove.getOrDefault(move, 0L) > 0), Math::max);
     }
+    bytesCopied += plan.voterChanges().stream().mapToLong(this::measureAddedBytes).sum();
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       if (handoff != null) {
         GroupResponse.PartitionStatus status =
@@ -94,6 +98,26 @@ final class OperationReporter {
         movedCount,
         plan.getBytesTotal(),
         highestBytesCopied.merge(operation.operationId(), bytesCopied, Math::max));
+  }
+
+  private long measureAddedBytes(Plan.VoterChange change) {
+    CatalogGroup group = context.getNodeGroupTable().findGroup(change.groupId());
+    int addedCount = change.addedNodeIds().size();
+    if (group == null) {
+      return addedCount * change.replicaBytes();
+    }
+    int missingCount =
+        Math.clamp(
+            (long) change.voterCount() - group.configuration().voters().size(), 0, addedCount);
+    long missingBytes = missingCount * change.replicaBytes();
+    for (Replacement replacement : group.replacements()) {
+      if (replacement.isAddition() && missingCount > 0) {
+        missingBytes -=
+            Math.max(
+                0, change.replicaBytes() - context.getMissingBytes(group, replacement.incoming()));
+      }
+    }
+    return addedCount * change.replicaBytes() - missingBytes;
   }
 
   private long measureCopiedBytes(Plan.ReplicaMove move, boolean copyStarted) {
@@ -135,6 +159,7 @@ final class OperationReporter {
     }
     IntSet groupIds = new IntOpenHashSet(plan.droppedGroupIds());
     plan.newGroups().forEach(group -> groupIds.add(group.groupId()));
+    plan.voterChanges().forEach(change -> groupIds.add(change.groupId()));
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       groupIds.add(move.destinationGroupId());
       groupIds.add(context.getPartitions().getOwner(move.partitionId()));
@@ -174,6 +199,10 @@ final class OperationReporter {
           downMembers.contains(replacement.incoming())
               ? "it is down"
               : membership.findRefusal(replacement);
+      if (refusal != null && replacement.isAddition()) {
+        return "node %d cannot become a voter yet: %s"
+            .formatted(replacement.incoming().nodeId(), refusal);
+      }
       if (refusal != null) {
         return "node %d cannot replace node %d yet: %s"
             .formatted(replacement.incoming().nodeId(), replacement.outgoing().nodeId(), refusal);
@@ -184,6 +213,10 @@ final class OperationReporter {
       if (reason != null && plan.replacesVoter(group.groupId(), voter)) {
         return reason;
       }
+    }
+    String countReason = voterCounts.findBlockedReason(group.groupId());
+    if (countReason != null && plan.findVoterChange(group.groupId()) != null) {
+      return countReason;
     }
     boolean copiesHistory = leader.leadership().remoteBytes() > 0;
     boolean needsAllVoters = copiesHistory || plan.createsGroup(group.groupId());

@@ -23,12 +23,12 @@ record PlacementProblems(NodeGroupTable nodeGroupTable, ProblemCollector problem
     if (replicationFactor < MIN_REPLICATION_FACTOR) {
       problems.addProblem(
           ProblemKind.LOW_REPLICATION,
-          "The cluster has replication_factor=%d, so the loss of one node %s. Adding nodes adds no copies: that takes a new cluster"
+          "The cluster has replication_factor=%d, so the loss of one node %s. Adding nodes adds no copies by itself"
               .formatted(
                   replicationFactor,
                   replicationFactor == 1 ? "loses its records" : "stops its groups"),
           _ -> true,
-          "flotilla init --groups G --expected-nodes N --replication-factor 3");
+          "flotilla resize --replication-factor 3 --wait");
       return;
     }
     List<String> zones =

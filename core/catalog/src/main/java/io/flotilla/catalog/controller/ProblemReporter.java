@@ -135,7 +135,7 @@ final class ProblemReporter {
     List<Member> voters = group.configuration().voters();
     NodeReport.Replica replica = context.nodes().findReplica(group.groupId(), voters.getFirst());
     if (voters.size() == 1
-        && group.initialVoters().size() > 1
+        && group.getTargetVoterCount() > 1
         && replica != null
         && replica.remainingCopyBytes() > 0) {
       problems.addProblem(
@@ -281,14 +281,18 @@ final class ProblemReporter {
     String name = NameFormatter.formatGroup(group.groupId());
     IntPredicate partitions = problems.selectPartitionsOfGroup(group.groupId());
     int voterCount = group.configuration().voters().size();
-    if (voterCount < group.initialVoters().size()) {
+    CatalogOperation changer = context.getOperations().findVoterChanger(group.groupId());
+    Plan.VoterChange change =
+        changer == null ? null : changer.getPlanOrEmpty().findVoterChange(group.groupId());
+    if (voterCount < group.getTargetVoterCount()
+        && (change == null || voterCount < change.previousCount())) {
       problems.addProblem(
           AdminResponse.ProblemKind.MISSING_VOTER,
-          "After its recovery, %s has %d of %d voters. %s"
+          "After a recovery or a cancelled resize, %s has %d of %d voters. %s"
               .formatted(
                   name,
                   voterCount,
-                  group.initialVoters().size(),
+                  group.getTargetVoterCount(),
                   group.replacements().isEmpty()
                       ? "Start a node on another host"
                       : "The next one is copying"),

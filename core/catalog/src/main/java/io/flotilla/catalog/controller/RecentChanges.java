@@ -185,7 +185,8 @@ public final class RecentChanges {
       case OperationSpec.Resize resize -> resize.retireNodes();
       case OperationSpec.RetireNodes retire -> retire.nodes();
       case OperationSpec.ReplaceNode replace -> List.of(replace.node());
-      case OperationSpec.Rebalance _, OperationSpec.Move _ -> List.of();
+      case OperationSpec.Rebalance _, OperationSpec.Move _, OperationSpec.SetReplicationFactor _ ->
+          List.of();
     };
   }
 

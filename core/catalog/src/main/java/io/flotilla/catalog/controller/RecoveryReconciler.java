@@ -7,10 +7,8 @@ import io.flotilla.catalog.planner.OwnershipPlanner;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.RecoveryTable;
-import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
-import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.SearchTimeout;
@@ -57,7 +55,7 @@ final class RecoveryReconciler {
         recovery.isRunning() && messenger.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION;
     for (CatalogGroup group : context.getNodeGroupTable().listGroups()) {
       if (context.hasRecordedLeader(group)) {
-        addVoter(group);
+
         if (!recovery.listSurvivorIds(group.groupId()).isEmpty()) {
           steps.propose(new CatalogCommand.RecordSurvivors(group.groupId(), List.of()));
         }
@@ -156,23 +154,6 @@ final class RecoveryReconciler {
         member.nodeId(),
         Recovery.CLOSE,
         new Recovery.CloseReplica(groupId, member.replicaId(), supersededIds));
-  }
-
-  /**
-   * One at a time, so that the second copy exists as early as possible. An abandoned learner can
-   * still be promoted until its removal is recorded.
-   */
-  private void addVoter(CatalogGroup group) {
-    if (group.needsAddition()
-        && group.findSurplusLearner() == null
-        && group.replacements().stream().noneMatch(Replacement::isAddition)) {
-      NodeInfo target = context.createPlacer().findAddition(group);
-      if (target != null) {
-        steps.propose(
-            List.of("replace", group.groupId()),
-            new CatalogCommand.BeginAddition(group.groupId(), target.nodeId()));
-      }
-    }
   }
 
   private void restartGroup(CatalogGroup group) {

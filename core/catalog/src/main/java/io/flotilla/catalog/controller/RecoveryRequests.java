@@ -372,7 +372,7 @@ final class RecoveryRequests {
     }
     if (request.generation() == null
         && Recovery.getGeneration(recorded.index()) > 0
-        && recorded.voters().size() < group.initialVoters().size()) {
+        && recorded.voters().size() < group.getTargetVoterCount()) {
       throw new RefusalException(
           AdminResponse.FailureKind.REFUSED,
           "Group %d has not regained its voters since its last recovery, so this request can be a repetition. Start nodes %s or, if they are lost too, add generation=%d"

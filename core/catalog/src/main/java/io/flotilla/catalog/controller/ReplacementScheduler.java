@@ -329,10 +329,10 @@ final class ReplacementScheduler {
         && (beginOnBestNode(group, voter) || redirectReplacement(group, leader, voter));
   }
 
-  /** Adoption, promotion and the completion of a new group each wait for every voter. */
+  /** Adoption, promotion, removal and the completion of a new group each wait for every voter. */
   private boolean needsAllVoters(
       CatalogGroup group, NodeMonitor.Leader leader, List<CatalogOperation> running) {
-    if (!group.replacements().stream().allMatch(context::isPaused)) {
+    if (!group.replacements().stream().allMatch(context::isPaused) || group.needsRemoval()) {
       return true;
     }
     int groupId = group.groupId();

@@ -95,6 +95,7 @@ final class ZoneSpreadRepair {
     return leader != null
         && group.isCreated()
         && !group.needsAddition()
+        && !group.needsRemoval()
         && group.replacements().isEmpty()
         && group.findSurplusLearner() == null
         && group.configuration().voters().stream()

@@ -120,6 +120,12 @@ public final class HeapLimits {
         nodeIds.replaceAll(id -> id == move.outgoing().nodeId() ? move.targetNodeId() : id);
       }
     }
+    for (Plan.VoterChange change : plan.voterChanges()) {
+      List<Integer> nodeIds = nodeIdsByGroup.get(change.groupId());
+      if (nodeIds != null) {
+        nodeIds.addAll(change.addedNodeIds());
+      }
+    }
     SortedMap<Integer, Long> bytesByNode = new TreeMap<>();
     long clusterBytes = CLUSTER_PARTITION_BYTES * state.getPartitions().getPartitionCount();
     for (CatalogNode node : state.getNodeGroupTable().listNodes()) {

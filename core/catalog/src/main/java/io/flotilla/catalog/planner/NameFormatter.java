@@ -46,6 +46,8 @@ public final class NameFormatter {
               + (resize.retireNodes().isEmpty()
                   ? ""
                   : ", retire nodes " + formatList(resize.retireNodes()));
+      case OperationSpec.SetReplicationFactor(int factor) ->
+          "resize to replication factor " + factor;
       case OperationSpec.Rebalance _ -> "rebalance";
       case OperationSpec.Move move ->
           "move %s to group %d".formatted(formatList(move.partitions()), move.toGroup());

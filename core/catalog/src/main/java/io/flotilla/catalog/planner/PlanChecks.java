@@ -38,6 +38,7 @@ final class PlanChecks {
   private void checkQuorums() throws RefusalException {
     NavigableSet<Integer> groupIds = new TreeSet<>();
     plan.replicaMoves().forEach(move -> groupIds.add(move.groupId()));
+    plan.voterChanges().forEach(change -> groupIds.add(change.groupId()));
     for (Plan.PartitionMove move : plan.partitionMoves()) {
       groupIds.add(state.getPartitions().getOwner(move.partitionId()));
       groupIds.add(move.destinationGroupId());
@@ -133,6 +134,11 @@ final class PlanChecks {
           move.targetNodeId(),
           replicaBytes.applyAsLong(move) + byGroup.getOrDefault(move.groupId(), 0L),
           Long::sum);
+    }
+    for (Plan.VoterChange change : plan.voterChanges()) {
+      change
+          .addedNodeIds()
+          .forEach(nodeId -> byNode.merge(nodeId, change.replicaBytes(), Long::sum));
     }
     return byNode;
   }

@@ -36,6 +36,18 @@ public final class PlanSummary {
                   move.outgoing().nodeId(),
                   move.targetNodeId()));
     }
+    int replicaCount = plan.replicaMoves().size();
+    for (Plan.VoterChange change : plan.voterChanges()) {
+      String name = NameFormatter.formatGroup(change.groupId());
+      change
+          .addedNodeIds()
+          .forEach(nodeId -> steps.add("Add a voter of %s on node %d".formatted(name, nodeId)));
+      change
+          .removedNodeIds()
+          .forEach(
+              nodeId -> steps.add("Remove the voter of %s on node %d".formatted(name, nodeId)));
+      replicaCount += change.addedNodeIds().size();
+    }
     plan.droppedGroupIds().forEach(groupId -> steps.add("Delete group " + groupId));
     plan.retiredNodeIds().forEach(nodeId -> steps.add("Retire node " + nodeId));
     long busiestNodeBytes =
@@ -44,10 +56,6 @@ public final class PlanSummary {
     long estimatedMillis =
         steps.isEmpty() ? 0 : FIXED_MILLIS + busiestNodeBytes / COPY_BYTES_PER_MILLI;
     return new AdminResponse.Plan(
-        plan.partitionMoves().size(),
-        plan.replicaMoves().size(),
-        plan.getBytesTotal(),
-        estimatedMillis,
-        steps);
+        plan.partitionMoves().size(), replicaCount, plan.getBytesTotal(), estimatedMillis, steps);
   }
 }

@@ -59,6 +59,9 @@ public final class Planner {
     Plan plan =
         switch (spec) {
           case OperationSpec.Resize resize -> planner.planResize(resize);
+          case OperationSpec.SetReplicationFactor(int factor) ->
+              VoterCountPlanner.createPlan(
+                  state, measurements, planner.createPlacer(List.of(), List.of()), factor);
           case OperationSpec.Rebalance _ -> planner.planRebalance();
           case OperationSpec.Move move -> planner.planMove(move);
           case OperationSpec.ReplaceNode replace -> planner.planReplacement(replace);

@@ -11,6 +11,8 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaPlacer {
   private static final int MAX_DESCRIBED_NODE_COUNT = 4;
+
+  /** The outgoing voter of an addition. No node has a negative ID, so every member stays. */
+  private static final Member ABSENT_MEMBER = new Member(Long.MAX_VALUE, -1, 0);
 
   /** What one new replica needs. {@code peers} are the nodes of its group's other future voters. */
   private record Constraints(List<NodeInfo> peers, List<String> occupiedHosts, long replicaBytes) {}
@@ -128,6 +133,12 @@ public final class ReplicaPlacer {
     successors.put(outgoing, getNode(targetNodeId));
     if (group.groupId() != CATALOG_GROUP_ID) {
       replicaCounts.addTo(outgoing.nodeId(), -1);
+    }
+    recordAddition(group, targetNodeId);
+  }
+
+  public void recordAddition(CatalogGroup group, int targetNodeId) {
+    if (group.groupId() != CATALOG_GROUP_ID) {
       replicaCounts.addTo(targetNodeId, 1);
       budget.reserveBytes(targetNodeId, budget.getReplicaBytes(group.groupId()));
     }
@@ -141,7 +152,7 @@ public final class ReplicaPlacer {
   /** Returns the nodes for the substitute of {@code group}, which has never had a leader. */
   public List<Integer> placeSubstitute(CatalogGroup group) throws RefusalException {
     return chooseNodes(
-        group.initialVoters().size(), budget.releaseGroup(group), /* checksZones= */ true);
+        group.getTargetVoterCount(), budget.releaseGroup(group), /* checksZones= */ true);
   }
 
   /** Returns the nodes for the new group {@code groupId} of a plan. */
@@ -152,9 +163,58 @@ public final class ReplicaPlacer {
         /* checksZones= */ true);
   }
 
+  /** Returns the nodes for the further voters with which {@code group} has {@code voterCount}. */
+  List<Integer> placeAdditions(CatalogGroup group, int voterCount) throws RefusalException {
+    List<NodeInfo> peers = createConstraints(group, ABSENT_MEMBER).peers;
+    List<Integer> nodeIds =
+        chooseNodes(
+            peers, voterCount, budget.getReplicaBytes(group.groupId()), /* checksZones= */ true);
+    if (group.groupId() == CATALOG_GROUP_ID) {
+      nodeIds.forEach(nodeId -> replicaCounts.addTo(nodeId, -1));
+    }
+    return nodeIds;
+  }
+
+  /** Returns the nodes of the voters without which {@code group} has {@code voterCount}. */
+  List<Integer> planRemovals(CatalogGroup group, int voterCount) {
+    List<Member> voters = new ArrayList<>(group.listFutureVoters());
+    List<Integer> nodeIds = new ArrayList<>();
+    while (voters.size() > voterCount) {
+      Member removed =
+          chooseRemoval(voters, voter -> findExclusion(voter.nodeId()) != null ? 0 : 1);
+      voters.remove(removed);
+      nodeIds.add(removed.nodeId());
+      if (group.groupId() != CATALOG_GROUP_ID) {
+        replicaCounts.addTo(removed.nodeId(), -1);
+      }
+    }
+    return nodeIds;
+  }
+
+  /**
+   * Returns a voter in a zone with the most of {@code voters}: of those with the lowest {@code
+   * rank}, the one on the fullest node.
+   */
+  public Member chooseRemoval(List<Member> voters, ToIntFunction<Member> rank) {
+    List<NodeInfo> nodes = voters.stream().map(voter -> getNode(voter.nodeId())).toList();
+    return Collections.min(
+        voters,
+        Comparator.<Member>comparingInt(voter -> -countInZone(nodes, getNode(voter.nodeId())))
+            .thenComparingInt(rank)
+            .thenComparingInt(voter -> -getReplicaCount(voter.nodeId()))
+            .thenComparingLong(voter -> -voter.replicaId()));
+  }
+
   private List<Integer> chooseNodes(int voterCount, long replicaBytes, boolean checksZones)
       throws RefusalException {
-    List<NodeInfo> chosen = new ArrayList<>();
+    return chooseNodes(List.of(), voterCount, replicaBytes, checksZones);
+  }
+
+  /** Returns the nodes that complete {@code peers} to {@code voterCount} voters. */
+  private List<Integer> chooseNodes(
+      List<NodeInfo> peers, int voterCount, long replicaBytes, boolean checksZones)
+      throws RefusalException {
+    List<NodeInfo> chosen = new ArrayList<>(peers);
     while (chosen.size() < voterCount) {
       var constraints =
           new Constraints(chosen, chosen.stream().map(NodeInfo::host).toList(), replicaBytes);
@@ -172,7 +232,7 @@ public final class ReplicaPlacer {
       replicaCounts.addTo(node.nodeId(), 1);
       budget.reserveBytes(node.nodeId(), replicaBytes);
     }
-    return chosen.stream().map(NodeInfo::nodeId).sorted().toList();
+    return chosen.stream().skip(peers.size()).map(NodeInfo::nodeId).sorted().toList();
   }
 
   /** Returns the best other node to succeed {@code outgoing}, or null if none is eligible. */
@@ -200,13 +260,38 @@ public final class ReplicaPlacer {
    * eligible. A former member reuses its segments, so a node without room is the last resort.
    */
   public @Nullable NodeInfo findAddition(CatalogGroup group) {
-    // No node has a negative ID, so every member stays.
-    var absent = new Member(Long.MAX_VALUE, -1, 0);
-    Constraints constraints = createConstraints(group, absent);
+    Constraints constraints = createConstraints(group, ABSENT_MEMBER);
     NodeInfo node = findBestNode(constraints, _ -> true);
     return node != null
         ? node
         : findBestNode(new Constraints(constraints.peers, constraints.occupiedHosts, 0), _ -> true);
+  }
+
+  /**
+   * Returns an eligible node for a further voter of {@code group}, or null. It is one of {@code
+   * plannedNodeIds} unless another node is in a zone with fewer voters.
+   */
+  public @Nullable NodeInfo findPlannedAddition(CatalogGroup group, List<Integer> plannedNodeIds) {
+    Constraints constraints = createConstraints(group, ABSENT_MEMBER);
+    NodeInfo best = findBestNode(constraints, _ -> true);
+    NodeInfo planned = findBestNode(constraints, node -> plannedNodeIds.contains(node.nodeId()));
+    if (planned != null
+        && best != null
+        && countInZone(constraints.peers, planned) <= countInZone(constraints.peers, best)) {
+      return planned;
+    }
+    if (best == null) {
+      return null;
+    }
+    // A zone whose nodes are merely absent must not leave the group dependent on another one.
+    return findZoneExclusions(constraints, best, group.getTargetVoterCount()).isEmpty()
+        ? best
+        : null;
+  }
+
+  /** Returns why the nodes on free hosts cannot become voters, as a message's suffix. */
+  public String describeAdditionExclusions(CatalogGroup group) {
+    return describeExclusions(group, ABSENT_MEMBER);
   }
 
   /** Returns why {@code nodeId} can take no replica of any group, or null. */
@@ -312,22 +397,25 @@ public final class ReplicaPlacer {
 
   /** Refuses a dependency on the zone of {@code target} that an excluded node would avoid. */
   void checkZone(CatalogGroup group, Member outgoing, NodeInfo target) throws RefusalException {
-    checkZone(createConstraints(group, outgoing), target, group.initialVoters().size());
+    checkZone(createConstraints(group, outgoing), target, group.getTargetVoterCount());
   }
 
   private void checkZone(Constraints constraints, NodeInfo target, int voterCount)
       throws RefusalException {
-    int peerCount = countInZone(constraints.peers, target);
-    if (!dependsOnZone(constraints.peers, target, voterCount)) {
-      return;
-    }
-    String exclusions =
-        describeExclusions(constraints, node -> countInZone(constraints.peers, node) < peerCount);
+    String exclusions = findZoneExclusions(constraints, target, voterCount);
     if (!exclusions.isEmpty()) {
       throw new RefusalException(
           "The operation would make a group depend on zone '%s', because no node of another zone can take its replica%s; add a node there, or restore or retire those nodes"
               .formatted(target.zone(), exclusions));
     }
+  }
+
+  /** Describes the excluded nodes that would avoid a dependency on the zone of {@code target}. */
+  private String findZoneExclusions(Constraints constraints, NodeInfo target, int voterCount) {
+    int peerCount = countInZone(constraints.peers, target);
+    return dependsOnZone(constraints.peers, target, voterCount)
+        ? describeExclusions(constraints, node -> countInZone(constraints.peers, node) < peerCount)
+        : "";
   }
 
   /**

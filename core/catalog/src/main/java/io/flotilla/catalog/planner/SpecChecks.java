@@ -41,6 +41,9 @@ public final class SpecChecks {
     checkNodes(state, listNamedNodes(spec));
     switch (spec) {
       case OperationSpec.Resize resize -> checkGroupCount(resize.groups());
+      case OperationSpec.SetReplicationFactor(int factor) ->
+          checkArgument(
+              factor >= 1, "replication_factor must be at least 1: replication_factor=" + factor);
       case OperationSpec.Rebalance _ -> {}
       case OperationSpec.Move move -> {
         checkArgument(
@@ -79,7 +82,8 @@ public final class SpecChecks {
   public static List<Integer> listNamedNodes(OperationSpec spec) {
     return switch (spec) {
       case OperationSpec.Resize resize -> resize.retireNodes();
-      case OperationSpec.Rebalance _, OperationSpec.Move _ -> List.of();
+      case OperationSpec.Rebalance _, OperationSpec.Move _, OperationSpec.SetReplicationFactor _ ->
+          List.of();
       case OperationSpec.ReplaceNode replace -> List.of(replace.node(), replace.withNode());
       case OperationSpec.RetireNodes retire -> retire.nodes();
     };
@@ -101,7 +105,10 @@ public final class SpecChecks {
         }
         yield new OperationSpec.Move(List.copyOf(namesById.values()), move.toGroup());
       }
-      case OperationSpec.Rebalance _, OperationSpec.ReplaceNode _ -> spec;
+      case OperationSpec.Rebalance _,
+          OperationSpec.ReplaceNode _,
+          OperationSpec.SetReplicationFactor _ ->
+          spec;
     };
   }
 

@@ -278,7 +278,7 @@ public sealed interface CatalogCommand {
   @Tag(0xaae69ef6)
   record ResumePartitions(List<Integer> partitionIds) implements CatalogCommand {}
 
-  /** Gives a recovered group one of the voters that it lacks. */
+  /** Gives a group one of the voters that it lacks. */
   @Tag(0x11270ea5)
   record BeginAddition(int groupId, int targetNodeId) implements CatalogCommand {}
 }

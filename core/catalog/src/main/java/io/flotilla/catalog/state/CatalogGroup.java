@@ -2,6 +2,7 @@ package io.flotilla.catalog.state;
 
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
+import io.flotilla.schema.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * A Raft group as the catalog knows it. The group's own log is authoritative.
  *
  * @param configuration the latest recorded one: committed in the group, and never joint
+ * @param changedVoterCount the number of voters that the group is to have, or 0 for that of init
  */
 public record CatalogGroup(
     int groupId,
     List<Member> initialVoters,
     Configuration configuration,
-    List<Replacement> replacements) {
+    List<Replacement> replacements,
+    @Since(4) int changedVoterCount) {
   private static final long UNRECORDED_INDEX = -1;
 
   static CatalogGroup create(int groupId, List<Member> voters) {
@@ -25,7 +28,13 @@ public record CatalogGroup(
         groupId,
         voters,
         new Configuration(UNRECORDED_INDEX, voters, List.of(), List.of()),
-        List.of());
+        List.of(),
+        0);
+  }
+
+  /** Returns the number of voters towards which the controller adds or removes voters. */
+  public int getTargetVoterCount() {
+    return changedVoterCount > 0 ? changedVoterCount : initialVoters.size();
   }
 
   /** Returns whether the group has had a leader. Before that it gets no partitions. */
@@ -54,11 +63,13 @@ public record CatalogGroup(
     return voters;
   }
 
-  /**
-   * Returns whether a recovery has left the group with too few voters, counting the incoming ones.
-   */
+  /** Returns whether the group has too few voters, counting the incoming ones. */
   public boolean needsAddition() {
-    return listFutureVoters().size() < initialVoters.size();
+    return listFutureVoters().size() < getTargetVoterCount();
+  }
+
+  public boolean needsRemoval() {
+    return configuration.voters().size() > getTargetVoterCount();
   }
 
   public @Nullable Replacement findReplacement(long outgoingReplicaId) {
@@ -80,8 +91,21 @@ public record CatalogGroup(
     return null;
   }
 
+  CatalogGroup withChangedVoterCount(int voterCount) {
+    return new CatalogGroup(groupId, initialVoters, configuration, replacements, voterCount);
+  }
+
+  /** Voters that lost entries of the catalog have added raise the target, and so are kept. */
   CatalogGroup withConfiguration(Configuration recorded) {
-    return new CatalogGroup(groupId, initialVoters, recorded, replacements)
+    int voterCount = recorded.voters().size();
+    boolean hasUnknownAdditions =
+        voterCount > Math.max(getTargetVoterCount(), listMembers().size());
+    return new CatalogGroup(
+            groupId,
+            initialVoters,
+            recorded,
+            replacements,
+            hasUnknownAdditions ? voterCount : changedVoterCount)
         .withoutReplacements(
             r ->
                 (!r.isAddition() && !recorded.isVoter(r.outgoing()))
@@ -93,7 +117,8 @@ public record CatalogGroup(
         groupId,
         initialVoters,
         configuration,
-        Stream.concat(replacements.stream(), Stream.of(added)).toList());
+        Stream.concat(replacements.stream(), Stream.of(added)).toList(),
+        changedVoterCount);
   }
 
   CatalogGroup withoutReplacements(Predicate<Replacement> removed) {
@@ -101,6 +126,7 @@ public record CatalogGroup(
         groupId,
         initialVoters,
         configuration,
-        replacements.stream().filter(removed.negate()).toList());
+        replacements.stream().filter(removed.negate()).toList(),
+        changedVoterCount);
   }
 }

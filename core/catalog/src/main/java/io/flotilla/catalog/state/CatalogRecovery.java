@@ -89,6 +89,8 @@ final class CatalogRecovery {
       if (known == null) {
         restoreGroup(nodeGroupTable, group, replicationFactor);
       } else {
+        known = known.withChangedVoterCount(group.targetVoterCount());
+        nodeGroupTable.putGroup(known);
         adoptVoters(nodeGroupTable, known, group.voterNodeIds());
       }
     }
@@ -128,6 +130,7 @@ final class CatalogRecovery {
             Collections.nCopies(
                 replicationFactor, nodeGroupTable.createMember(voters.getFirst().nodeId())),
             new Configuration(0, voters, List.of(), List.of()),
-            List.of()));
+            List.of(),
+            group.targetVoterCount()));
   }
 }

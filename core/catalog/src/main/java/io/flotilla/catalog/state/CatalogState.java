@@ -231,7 +231,8 @@ public final class CatalogState {
                     new Topology.Group(
                         group.groupId(),
                         listNodeIds(group.configuration().voters()),
-                        listNodeIds(group.configuration().learners())))
+                        listNodeIds(group.configuration().learners()),
+                        group.changedVoterCount()))
             .toList(),
         nodeGroupTable.getNextGroupId(),
         partitions.getIdLimit(),

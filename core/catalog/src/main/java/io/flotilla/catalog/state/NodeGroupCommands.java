@@ -89,7 +89,8 @@ final class NodeGroupCommands {
         .noneMatch(member -> nodeGroupTable.getNode(member.nodeId()).info().host().equals(host))) {
       Member incoming = nodeGroupTable.createMember(command.targetNodeId());
       nodeGroupTable.putGroup(
-          group.withReplacement(new Replacement(incoming, incoming, Replacement.REPAIR)));
+          group.withReplacement(
+              new Replacement(incoming, incoming, operations.getAdditionOwnerId(group))));
     }
   }
 
@@ -110,9 +111,9 @@ final class NodeGroupCommands {
         || !command.nodeIds().stream().allMatch(this::acceptsReplicas)) {
       return;
     }
-    nodeGroupTable.removeGroup(group.groupId());
     Plan.NewGroup substitute =
         new Plan.NewGroup(nodeGroupTable.addGroup(command.nodeIds()), command.nodeIds());
+    nodeGroupTable.removeGroup(group.groupId());
     nodeGroupTable.recordSubstitute(
         group.groupId(), substitute.groupId(), command.persistsSubstitute());
     for (CatalogOperation operation : operations.listUnfinished()) {

@@ -8,6 +8,7 @@ import io.flotilla.schema.Since;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class NodeGroupTable {
   }
 
   private final SortedMap<Integer, CatalogNode> nodes = new TreeMap<>();
-  private final SortedMap<Integer, CatalogGroup> groups = new TreeMap<>();
+  private final NavigableMap<Integer, CatalogGroup> groups = new TreeMap<>();
 
   /** A snapshot can lack entries, so only planning may read it, and no command. */
   private final Map<Integer, Integer> substituteIdsByGroup = new HashMap<>();
@@ -106,7 +107,10 @@ public final class NodeGroupTable {
   }
 
   public int getReplicationFactor() {
-    return listDataGroups().getFirst().initialVoters().size();
+    return listDataGroups().stream()
+        .mapToInt(CatalogGroup::getTargetVoterCount)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns whether the node of {@code member} has lost the directory that held the replica. */
@@ -164,7 +168,11 @@ public final class NodeGroupTable {
 
   /** Adds a data group and returns its ID. */
   int addGroup(List<Integer> nodeIds) {
-    putGroup(CatalogGroup.create(nextGroupId, nodeIds.stream().map(this::createMember).toList()));
+    Map.Entry<Integer, CatalogGroup> first = groups.higherEntry(CATALOG_GROUP_ID);
+    boolean countChanged = first != null && first.getValue().changedVoterCount() > 0;
+    putGroup(
+        CatalogGroup.create(nextGroupId, nodeIds.stream().map(this::createMember).toList())
+            .withChangedVoterCount(countChanged ? nodeIds.size() : 0));
     return nextGroupId++;
   }
 

@@ -33,6 +33,7 @@ final class OperationCommands {
       return;
     }
     plan.newGroups().forEach(group -> nodeGroupTable.addGroup(group.nodeIds()));
+    plan.voterChanges().forEach(change -> setVoterCount(change.groupId(), change.voterCount()));
     operations.listUnfinished().forEach(earlier -> supersedeMoves(earlier, plan));
     operations.putOperation(operation.withPlan(addMissingMoves(plan)));
   }
@@ -73,6 +74,13 @@ final class OperationCommands {
             .map(Plan.PartitionMove::destinationGroupId)
             .distinct()
             .allMatch(groupId -> isKept(groupId) || plan.createsGroup(groupId));
+  }
+
+  private void setVoterCount(int groupId, int voterCount) {
+    CatalogGroup group = nodeGroupTable.findGroup(groupId);
+    if (group != null) {
+      nodeGroupTable.putGroup(group.withChangedVoterCount(voterCount));
+    }
   }
 
   private boolean isKept(int groupId) {
@@ -144,6 +152,11 @@ final class OperationCommands {
       for (int nodeId : operation.getPlanOrEmpty().retiredNodeIds()) {
         nodeGroupTable.putNode(new CatalogNode(nodeGroupTable.getNode(nodeId).info(), true));
       }
+    } else {
+      operation
+          .getPlanOrEmpty()
+          .voterChanges()
+          .forEach(change -> setVoterCount(change.groupId(), change.previousCount()));
     }
     for (CatalogGroup group : nodeGroupTable.listGroups()) {
       nodeGroupTable.putGroup(

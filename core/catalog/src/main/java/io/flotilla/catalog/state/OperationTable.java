@@ -77,6 +77,28 @@ public final class OperationTable {
         .anyMatch(o -> o.getPlanOrEmpty().droppedGroupIds().contains(groupId));
   }
 
+  /** Returns the operation that has changed the target voter count of {@code groupId}, or null. */
+  public @Nullable CatalogOperation findVoterChanger(int groupId) {
+    return unfinished.values().stream()
+        .filter(operation -> operation.getPlanOrEmpty().findVoterChange(groupId) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the operation that pauses and cancels the next addition to {@code group}. Up to the
+   * voter count before that operation, an addition is a {@link Replacement#REPAIR}.
+   */
+  public long getAdditionOwnerId(CatalogGroup group) {
+    for (CatalogOperation operation : unfinished.values()) {
+      Plan.VoterChange change = operation.getPlanOrEmpty().findVoterChange(group.groupId());
+      if (change != null && group.listFutureVoters().size() >= change.previousCount()) {
+        return operation.operationId();
+      }
+    }
+    return Replacement.REPAIR;
+  }
+
   void skipIds(long idCount) {
     nextId += idCount;
   }

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.state;
 
 import io.flotilla.raft.Member;
+import io.flotilla.schema.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,25 @@ import org.jspecify.annotations.Nullable;
  * @param newGroups their IDs are consecutive and start at the catalog's next group ID
  * @param droppedGroupIds they get no new partitions, and are deleted when drained
  * @param retiredNodeIds they get no new replicas, and lose theirs even without a replica move
+ * @param voterChanges at most one for each group
  */
 public record Plan(
     List<NewGroup> newGroups,
     List<Integer> droppedGroupIds,
     List<Integer> retiredNodeIds,
     List<PartitionMove> partitionMoves,
-    List<ReplicaMove> replicaMoves) {
+    List<ReplicaMove> replicaMoves,
+    @Since(4) List<VoterChange> voterChanges) {
   public static final Plan EMPTY = new Plan(List.of(), List.of(), List.of(), List.of(), List.of());
+
+  public Plan(
+      List<NewGroup> newGroups,
+      List<Integer> droppedGroupIds,
+      List<Integer> retiredNodeIds,
+      List<PartitionMove> partitionMoves,
+      List<ReplicaMove> replicaMoves) {
+    this(newGroups, droppedGroupIds, retiredNodeIds, partitionMoves, replicaMoves, List.of());
+  }
 
   /** A group to create. */
   public record NewGroup(int groupId, List<Integer> nodeIds) {}
@@ -28,9 +40,31 @@ public record Plan(
   /** Another node takes the place of {@code targetNodeId} if that node becomes ineligible. */
   public record ReplicaMove(int groupId, Member outgoing, int targetNodeId, long sizeBytes) {}
 
+  /**
+   * A new target voter count. The start of the operation sets it, and a cancellation restores
+   * {@code previousCount}. Other nodes stand in for the listed ones if those become unsuitable.
+   *
+   * @param replicaBytes the size of one replica at planning time
+   */
+  public record VoterChange(
+      int groupId,
+      int previousCount,
+      int voterCount,
+      List<Integer> addedNodeIds,
+      List<Integer> removedNodeIds,
+      long replicaBytes) {}
+
+  public @Nullable VoterChange findVoterChange(int groupId) {
+    return voterChanges.stream()
+        .filter(change -> change.groupId() == groupId)
+        .findFirst()
+        .orElse(null);
+  }
+
   public long getBytesTotal() {
     return partitionMoves.stream().mapToLong(PartitionMove::sizeBytes).sum()
-        + replicaMoves.stream().mapToLong(ReplicaMove::sizeBytes).sum();
+        + replicaMoves.stream().mapToLong(ReplicaMove::sizeBytes).sum()
+        + voterChanges.stream().mapToLong(c -> c.addedNodeIds().size() * c.replicaBytes()).sum();
   }
 
   public boolean createsGroup(int groupId) {
@@ -51,7 +85,7 @@ public record Plan(
   }
 
   public Plan withPartitionMoves(List<PartitionMove> moves) {
-    return new Plan(newGroups, droppedGroupIds, retiredNodeIds, moves, replicaMoves);
+    return new Plan(newGroups, droppedGroupIds, retiredNodeIds, moves, replicaMoves, voterChanges);
   }
 
   /** Returns the plan with {@code substitute} in the role of the new group {@code groupId}. */
@@ -67,6 +101,7 @@ public record Plan(
                         ? new PartitionMove(m.partitionId(), substitute.groupId(), m.sizeBytes())
                         : m)
             .toList(),
-        replicaMoves);
+        replicaMoves,
+        voterChanges);
   }
 }

@@ -143,7 +143,12 @@ public final class RecoveryTable {
   /** {@code configuration} has one voter. */
   void beginGeneration(CatalogGroup group, Configuration configuration) {
     nodeGroupTable.putGroup(
-        new CatalogGroup(group.groupId(), group.initialVoters(), configuration, List.of()));
+        new CatalogGroup(
+            group.groupId(),
+            group.initialVoters(),
+            configuration,
+            List.of(),
+            group.changedVoterCount()));
     groupIds.add(group.groupId());
     fenceEpoch = Math.max(getMinNextFenceEpoch(), partitions.getHighestEpoch() + EPOCH_MARGIN);
   }

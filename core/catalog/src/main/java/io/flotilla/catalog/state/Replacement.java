@@ -10,9 +10,7 @@ import io.flotilla.raft.Member;
 public record Replacement(Member outgoing, Member incoming, long operationId) {
   public static final long REPAIR = 0;
 
-  /**
-   * A recovered group gains voters without losing one. {@code outgoing} is {@code incoming} then.
-   */
+  /** Returns whether no voter leaves. {@code outgoing} is {@code incoming} then. */
   public boolean isAddition() {
     return outgoing.equals(incoming);
   }

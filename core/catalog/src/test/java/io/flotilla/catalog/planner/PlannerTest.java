@@ -10,8 +10,10 @@ import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.StateBuilder;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -131,6 +133,37 @@ class PlannerTest {
       assertThatThrownBy(() -> createPlan(builder, spec))
           .hasMessageContainingAll("depend on zone", "node 6 is in maintenance");
     }
+  }
+
+  @Test
+  void replicationFactorChangesKeepZonesAndEvenNodes() throws RefusalException {
+    List<NodeInfo> nodes = StateBuilder.createNodes(15, 1, 3);
+    var builder = new StateBuilder(nodes, 15);
+    for (int factor : List.of(5, 3)) {
+      Plan plan = createPlan(builder, new OperationSpec.SetReplicationFactor(factor));
+      builder.completeVoterChanges(plan);
+      assertThat(listZonesAfter(builder, Plan.EMPTY))
+          .allMatch(
+              zones ->
+                  zones.length() == factor * "zone0".length()
+                      && zones.matches("(zone0){1,2}(zone1){1,2}(zone2){1,2}"));
+      int[] replicaCounts = new int[nodes.size()];
+      builder.state.getNodeGroupTable().listDataGroups().stream()
+          .flatMap(group -> group.configuration().voters().stream())
+          .forEach(voter -> replicaCounts[voter.nodeId() - 1]++);
+      assertThat(Arrays.stream(replicaCounts).max().orElseThrow()).isLessThanOrEqualTo(factor + 1);
+    }
+  }
+
+  @Test
+  void keepsVotersThatLostCatalogEntriesHaveAdded() {
+    var builder = new StateBuilder(StateBuilder.createNodes(5, 1, 1), 1);
+    List<Member> voters =
+        IntStream.rangeClosed(1, 5).mapToObj(id -> new Member(100 + id, id, id)).toList();
+    builder.apply(
+        new CatalogCommand.RecordConfiguration(
+            1, new Configuration(9, voters, List.of(), List.of())));
+    assertThat(builder.state.getNodeGroupTable().getGroup(1).needsRemoval()).isFalse();
   }
 
   @Test

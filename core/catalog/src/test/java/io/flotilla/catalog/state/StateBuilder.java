@@ -1,6 +1,7 @@
 package io.flotilla.catalog.state;
 
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.Planner;
 import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.NodeInfo;
@@ -64,6 +65,29 @@ public final class StateBuilder {
     for (int groupId : state.listOpenGroupIds()) {
       apply(new CatalogCommand.ConfirmPartitions(groupId, state.findTopic(name).partitionIds()));
     }
+  }
+
+  /** Records the voters that the groups have after {@code plan}, and finishes its operation. */
+  public void completeVoterChanges(Plan plan) {
+    long operationId = startOperation(plan);
+    for (Plan.VoterChange change : plan.voterChanges()) {
+      change
+          .addedNodeIds()
+          .forEach(nodeId -> apply(new CatalogCommand.BeginAddition(change.groupId(), nodeId)));
+      List<Member> voters =
+          state.getNodeGroupTable().getGroup(change.groupId()).listFutureVoters().stream()
+              .filter(voter -> !change.removedNodeIds().contains(voter.nodeId()))
+              .toList();
+      apply(
+          new CatalogCommand.RecordConfiguration(
+              change.groupId(),
+              new Configuration(state.getAppliedIndex(), voters, List.of(), List.of())));
+    }
+    apply(new CatalogCommand.RecordHandoff(operationId, 0));
+    apply(
+        new CatalogCommand.FinishOperation(
+            operationId,
+            new CatalogOperation.Outcome(OperationState.SUCCEEDED, 0, Progress.NONE, null)));
   }
 
   /** Starts an operation with {@code plan}, and returns its ID. */

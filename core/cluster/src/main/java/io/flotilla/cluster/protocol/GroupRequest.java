@@ -53,6 +53,15 @@ public sealed interface GroupRequest {
       int groupId, long configurationIndex, long learnerReplicaId, long outgoingReplicaId)
       implements MembershipRequest {}
 
+  /**
+   * Starts the joint change that demotes a voter to learner, without a successor. A leader that is
+   * itself that voter starts a leadership transfer and refuses.
+   */
+  @Tag(6400)
+  @Since(4)
+  record RemoveVoter(int groupId, long configurationIndex, long replicaId)
+      implements MembershipRequest {}
+
   /** Starts a leadership transfer, which can still fail. */
   @Tag(0x13b81930)
   record TransferLeadership(int groupId, long replicaId) implements MembershipRequest {}

@@ -31,6 +31,12 @@ public record Topology(
     @Since(3) List<ChangeId> versionVector) {
   public static final int CATALOG_GROUP_ID = 0;
 
+  private static final int MAX_CATALOG_VOTER_COUNT = 5;
+
+  public static int getCatalogVoterCount(int replicationFactor) {
+    return Math.min(replicationFactor, MAX_CATALOG_VOTER_COUNT);
+  }
+
   /** Creates a topology with an empty version vector. */
   public Topology(
       long version,
@@ -55,6 +61,18 @@ public record Topology(
         List.of());
   }
 
-  /** The nodes of a group as the catalog last recorded them. The group's log is authoritative. */
-  public record Group(int groupId, List<Integer> voterNodeIds, List<Integer> learnerNodeIds) {}
+  /**
+   * The nodes of a group as the catalog last recorded them. The group's log is authoritative.
+   *
+   * @param targetVoterCount the number of voters that the group is to have, or 0 for that of init
+   */
+  public record Group(
+      int groupId,
+      List<Integer> voterNodeIds,
+      List<Integer> learnerNodeIds,
+      @Since(4) int targetVoterCount) {
+    public Group(int groupId, List<Integer> voterNodeIds, List<Integer> learnerNodeIds) {
+      this(groupId, voterNodeIds, learnerNodeIds, 0);
+    }
+  }
 }

@@ -78,6 +78,7 @@ public final class MembershipHandler {
                     : raft.removeLearner(remove.configurationIndex(), learner)));
       }
       case GroupRequest.ReplaceVoter replace -> replaceVoter(replica, replace, responder);
+      case GroupRequest.RemoveVoter remove -> responder.accept(removeVoter(replica, remove));
       case GroupRequest.TransferLeadership transfer -> {
         Member target = replica.getAppliedConfiguration().findMember(transfer.replicaId());
         responder.accept(
@@ -88,6 +89,19 @@ public final class MembershipHandler {
       }
     }
     replica.requestFlush();
+  }
+
+  private static GroupResponse removeVoter(Replica replica, GroupRequest.RemoveVoter request) {
+    RaftReplica raft = replica.getRaft();
+    Member voter = raft.getConfiguration().findMember(request.replicaId());
+    MembershipResult result =
+        voter == null
+            ? MembershipResult.NOT_A_VOTER
+            : raft.removeVoter(request.configurationIndex(), voter);
+    if (result == MembershipResult.LEADER_WOULD_BE_DEMOTED) {
+      resignLeadership(replica);
+    }
+    return convertResult(replica, result);
   }
 
   private static void reportReadiness(

@@ -287,10 +287,18 @@ public final class RebuildMonitor {
       int groupId, int voterCount, List<Integer> memberNodeIds) {
     BootstrapRecord bootstrapRecord = cluster.findBootstrapRecord();
     return bootstrapRecord != null
-        && voterCount
-            >= (groupId == Topology.CATALOG_GROUP_ID
-                ? bootstrapRecord.catalogVoters().size()
-                : bootstrapRecord.replicationFactor())
+        && voterCount >= getTargetVoterCount(groupId, bootstrapRecord)
         && !memberNodeIds.contains(context.getNodeId());
+  }
+
+  private int getTargetVoterCount(int groupId, BootstrapRecord bootstrapRecord) {
+    for (Topology.Group group : cluster.getTopology().groups()) {
+      if (group.groupId() == groupId && group.targetVoterCount() > 0) {
+        return group.targetVoterCount();
+      }
+    }
+    return groupId == Topology.CATALOG_GROUP_ID
+        ? bootstrapRecord.catalogVoters().size()
+        : bootstrapRecord.replicationFactor();
   }
 }

@@ -32,6 +32,9 @@ public final class AdminJson {
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
   @JsonSubTypes({
     @JsonSubTypes.Type(value = OperationSpec.Resize.class, name = "resize"),
+    @JsonSubTypes.Type(
+        value = OperationSpec.SetReplicationFactor.class,
+        name = "set_replication_factor"),
     @JsonSubTypes.Type(value = OperationSpec.Rebalance.class, name = "rebalance"),
     @JsonSubTypes.Type(value = OperationSpec.Move.class, name = "move"),
     @JsonSubTypes.Type(value = OperationSpec.ReplaceNode.class, name = "replace_node"),

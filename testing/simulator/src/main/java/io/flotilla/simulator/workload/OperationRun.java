@@ -46,6 +46,10 @@ public final class OperationRun {
     return finished;
   }
 
+  boolean hasSucceeded() {
+    return latest != null && latest.state() == OperationState.SUCCEEDED;
+  }
+
   /** Notes a concurrent operation, which can make the goal unreachable. */
   void markOverlapped(OperationRun other) {
     overlappingSpecs.add(other.spec);

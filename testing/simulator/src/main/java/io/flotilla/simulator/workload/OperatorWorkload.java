@@ -16,13 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Grows, shrinks and rebalances the cluster, replaces and retires nodes, and moves partitions. A
- * third of the moves return to an earlier owner. Operations can overlap.
+ * third of the moves return to an earlier owner. Operations can overlap. Some runs also change the
+ * replication factor, and restore it at their end.
  */
 public final class OperatorWorkload implements Workload {
   private static final int MAX_GROUP_COUNT = 4;
   private static final int MIN_NODE_COUNT = 4;
   private static final int MAX_NODE_COUNT = 8;
   private static final int MAX_CONCURRENT_OPERATIONS = 2;
+
+  /** The fault model presumes that every group tolerates the loss of one voter. */
+  private static final int MIN_REPLICATION_FACTOR = 3;
+
+  private static final int MAX_REPLICATION_FACTOR = 5;
 
   private final SimulatedCluster cluster;
   private final AdminCaller admin;
@@ -37,12 +43,22 @@ public final class OperatorWorkload implements Workload {
   private final boolean movesToLearners;
 
   private boolean stopping;
+  private boolean changesReplicationFactor;
+
+  /** The operation that restores the replication factor at the end. */
+  private @Nullable OperationRun restoration;
 
   public OperatorWorkload(SimulatedCluster cluster, Topic topic) {
     this.cluster = cluster;
     this.admin = new AdminCaller(cluster);
     this.topic = topic;
     this.movesToLearners = cluster.getRandom().nextBoolean();
+  }
+
+  /** Needs the latest format version. */
+  public void enableReplicationFactorChanges() {
+    changesReplicationFactor = true;
+    cluster.addNodes(Math.max(0, MAX_REPLICATION_FACTOR + 1 - cluster.listNodes().size()));
   }
 
   @Override
@@ -59,6 +75,12 @@ public final class OperatorWorkload implements Workload {
   @Override
   public @Nullable String findPendingWork() {
     runs.removeIf(OperationRun::isFinished);
+    if (runs.isEmpty()
+        && changesReplicationFactor
+        && (restoration == null || !restoration.hasSucceeded())) {
+      startOperation(new OperationSpec.SetReplicationFactor(MIN_REPLICATION_FACTOR));
+      restoration = runs.getLast();
+    }
     return runs.isEmpty() ? null : runs.toString();
   }
 
@@ -67,7 +89,8 @@ public final class OperatorWorkload implements Workload {
       case OperationSpec.Resize resize -> resize.retireNodes();
       case OperationSpec.ReplaceNode replace -> List.of(replace.node());
       case OperationSpec.RetireNodes retire -> retire.nodes();
-      case OperationSpec.Move _, OperationSpec.Rebalance _ -> List.of();
+      case OperationSpec.Move _, OperationSpec.Rebalance _, OperationSpec.SetReplicationFactor _ ->
+          List.of();
     };
   }
 
@@ -143,7 +166,12 @@ public final class OperatorWorkload implements Workload {
         return drawReplacement(status, nodeIds, node.id());
       }
     }
-    boolean canRetire = nodeIds.size() > MIN_NODE_COUNT;
+    if (changesReplicationFactor && random.nextInt(3) == 0) {
+      return new OperationSpec.SetReplicationFactor(
+          random.nextInt(MIN_REPLICATION_FACTOR, MAX_REPLICATION_FACTOR + 1));
+    }
+    boolean canRetire =
+        nodeIds.size() > (changesReplicationFactor ? MAX_REPLICATION_FACTOR + 1 : MIN_NODE_COUNT);
     int nodeId = cluster.pickElement(nodeIds);
     return switch (random.nextInt(10)) {
       case 0, 1 ->

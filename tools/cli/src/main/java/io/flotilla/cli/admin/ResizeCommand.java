@@ -6,22 +6,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code flotilla resize}. */
-@Command(
-    name = "resize",
-    description = "Change the number of groups: grow onto the emptiest nodes, or shrink.")
+@Command(name = "resize", description = "Change the number of groups, or the replication factor.")
 public final class ResizeCommand implements Callable<Integer> {
+  @Option(names = "--groups", paramLabel = "G", description = "The new number of data groups.")
+  private @Nullable Integer groupCount;
+
   @Option(
-      names = "--groups",
-      paramLabel = "G",
-      required = true,
-      description = "The new number of data groups.")
-  private int groupCount;
+      names = "--replication-factor",
+      paramLabel = "N",
+      description = "The new number of voters of each group.")
+  private @Nullable Integer replicationFactor;
 
   @Option(
       names = "--retire-nodes",
@@ -35,8 +36,20 @@ public final class ResizeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandException.checkRange("--groups", groupCount, 1, Integer.MAX_VALUE);
-    submission.submitOperation(new OperationSpec.Resize(groupCount, retiredNodeIds));
+    submission.submitOperation(createSpec());
     return ExitCode.OK;
+  }
+
+  private OperationSpec createSpec() {
+    if (groupCount != null && replicationFactor == null) {
+      CommandException.checkRange("--groups", groupCount, 1, Integer.MAX_VALUE);
+      return new OperationSpec.Resize(groupCount, retiredNodeIds);
+    }
+    if (replicationFactor != null && groupCount == null && retiredNodeIds.isEmpty()) {
+      CommandException.checkRange("--replication-factor", replicationFactor, 1, Integer.MAX_VALUE);
+      return new OperationSpec.SetReplicationFactor(replicationFactor);
+    }
+    throw CommandException.createUsageError(
+        "Give either --groups, optionally with --retire-nodes, or --replication-factor");
   }
 }

@@ -38,7 +38,7 @@ final class SubmissionOptions {
     }
     if (confirmation.isRequired() && removesCapacity(connection, spec)) {
       ConfirmationOptions.requestConfirmation(
-          formatPlan(fetchPlan(connection, spec)) + "\nThis removes groups or nodes.");
+          formatPlan(fetchPlan(connection, spec)) + "\nThis removes groups, nodes or copies.");
     }
     if (waitUntilFinished) {
       Operations.discoverNodes(connection);
@@ -62,6 +62,9 @@ final class SubmissionOptions {
           !resize.retireNodes().isEmpty()
               || resize.groups()
                   < connection.execute(new AdminRequest.GetStatus(), Status.class).groups().size();
+      case OperationSpec.SetReplicationFactor(int factor) ->
+          connection.execute(new AdminRequest.GetStatus(), Status.class).groups().stream()
+              .anyMatch(group -> group.voters().size() > factor);
       case OperationSpec.RetireNodes _, OperationSpec.ReplaceNode _ -> true;
       case OperationSpec.Rebalance _, OperationSpec.Move _ -> false;
     };
