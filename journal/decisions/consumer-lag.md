@@ -13,3 +13,10 @@
 only its own partitions' lag unknown. An unknown lag is reported as that, never as 0.
 
 **Cost.** One read round per committed partition, coordinator and scrape. A scrape waits for it up to 1 s.
+
+**Measured** once, on six nodes with 256 MiB, on a machine with a load of 67. The command took 1.1 to 1.2 s there without any group.
+
+| Groups, each with 4,000 partitions | `consumer lag` | A coordinator's scrape | Another node's scrape |
+| --- | --- | --- | --- |
+| 1 | 1.6, 1.4 s | 166 ms | 65 to 76 ms |
+| 100, later and with compiled code | 1.5, 1.4 s | 116, 129 ms | 12 to 20 ms |

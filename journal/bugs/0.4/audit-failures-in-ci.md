@@ -12,7 +12,7 @@ A passing run takes 515 to 612 s. CI's summary had only the exit status, so the 
 | A node that is killed during a replay leaves padding in front of older bytes, which `segment-copies` compared | The node catches up before the comparison |
 | `delete_segment_files` stopped a leader, whose stop took 20 s, so the first stopped voter was replaced | The second node is a follower |
 
-**Attempts to reproduce it.** Eight runs of the failed commit, four at a time on 8 CPUs each, on a machine with a load of 35 to 120, all passed. In four of them the longest delay
+**Attempts to reproduce it.** Twelve runs of the failed commit, up to four at a time on 8 CPUs each, on a machine with a load of 35 to 155, all passed. In four of them the longest delay
 without a fault, whose bound is 2 s, was 0.55, 0.60, 0.57 and 1.69 s.
 
 **Cause (inferred, not shown).** The 1.69 s is close to the bound, and the same check [has failed in CI before](../0.2/audit-beside-other-suites.md), beside other suites.

@@ -114,7 +114,7 @@ public final class LagMeasurement {
           skipFailure(
               groupIds -> {
                 pendingGroupIds.addAll(groupIds);
-                scheduler.execute(this::measureNextGroup);
+                scheduler.schedule(0, this::measureNextGroup);
               }));
     } else {
       finishMeasurement(complete);
@@ -128,7 +128,7 @@ public final class LagMeasurement {
         continuation.accept(value);
       } else {
         complete = false;
-        scheduler.execute(this::measureNextGroup);
+        scheduler.schedule(0, this::measureNextGroup);
       }
     };
   }
@@ -153,7 +153,7 @@ public final class LagMeasurement {
     Runnable nextStep =
         () -> {
           awaitedKeys.clear();
-          scheduler.execute(() -> fetchBounds(keys, continuation));
+          scheduler.schedule(0, () -> fetchBounds(keys, continuation));
         };
     Scheduler.Timer timer = scheduler.schedule(STEP_TIMEOUT_NANOS, nextStep);
     for (PartitionKey key : stepKeys) {
@@ -216,7 +216,7 @@ public final class LagMeasurement {
         complete = false;
       }
     }
-    scheduler.execute(this::measureNextGroup);
+    scheduler.schedule(0, this::measureNextGroup);
   }
 
   private static ConsumerLag addLags(ConsumerLag first, ConsumerLag second) {

@@ -16,7 +16,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flotilla.bench.load.StockCredentials;
 import io.flotilla.client.Credentials;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -67,13 +73,7 @@ final class OperatorToolsIT {
     cluster = new TestCluster(directory);
     cluster.runLocal("start --secure --nodes 3 --groups 2 --base-port " + cluster.basePort);
     caFile = directory.resolve("cluster/tls/ca.crt");
-    operator =
-        Admin.create(
-            createSettings(
-                Credentials.createForCertificate(
-                    caFile,
-                    caFile.resolveSibling("admin.crt"),
-                    caFile.resolveSibling("admin.key"))));
+    operator = Admin.create(createSettings(createOperatorCredentials()));
   }
 
   @AfterAll
@@ -215,12 +215,37 @@ final class OperatorToolsIT {
                         row.get("end_offset"),
                         row.get("lag")))
         .containsExactly("0 10 10 0", "1 10 20 5");
+    assertThat(scrapeNodes())
+        .contains("flotilla_consumer_lag_records{consumer_group=\"" + group + "\"} 12.0")
+        .containsPattern("flotilla_client_connections [1-9]")
+        .containsPattern("flotilla_certificate_expiry_time_seconds [1-9]");
     assertThat(
             cluster
                 .startCommand("consumer lag absent/+%" + OPERATOR)
                 .assertExitCode(1)
                 .readErrors())
         .contains("'absent/+%' has no committed offsets");
+  }
+
+  private static String scrapeNodes() throws Exception {
+    var context = (JdkSslContext) createOperatorCredentials().createSslContext(SslProvider.JDK);
+    var text = new StringBuilder();
+    try (HttpClient client = HttpClient.newBuilder().sslContext(context.context()).build()) {
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        var uri =
+            URI.create(
+                "https://%s/metrics"
+                    .formatted(cluster.openCluster().getNode(nodeId).getAdminAddress()));
+        text.append(
+            client.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString()).body());
+      }
+    }
+    return text.toString();
+  }
+
+  private static Credentials createOperatorCredentials() {
+    return Credentials.createForCertificate(
+        caFile, caFile.resolveSibling("admin.crt"), caFile.resolveSibling("admin.key"));
   }
 
   private static List<AclBinding> createAcls(
