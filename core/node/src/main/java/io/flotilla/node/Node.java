@@ -224,6 +224,7 @@ public final class Node {
    */
   public void shutDown(Runnable onComplete) {
     reporter.reportStopping();
+    forwarder.getDrain().recordShutdown();
     long startNanos = context.getNanoTime();
     resignLeaderships(
         startNanos + SHUTDOWN_TIMEOUT_NANOS,

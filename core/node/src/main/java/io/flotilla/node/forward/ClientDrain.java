@@ -10,6 +10,7 @@ public final class ClientDrain {
   private final LongSupplier clock;
   private Consumer<Boolean> listener = _ -> {};
   private boolean draining;
+  private boolean stopping;
   private long drainStartNanos;
   private long idleDeadlineNanos;
 
@@ -29,6 +30,15 @@ public final class ClientDrain {
       drainStartNanos = clock.getAsLong();
       listener.accept(draining);
     }
+  }
+
+  public void recordShutdown() {
+    stopping = true;
+  }
+
+  /** Returns whether the node can be switched off as soon as its clients have left. */
+  boolean isLeaving() {
+    return draining || stopping;
   }
 
   void recordAppend() {

@@ -33,14 +33,15 @@ public final class Forwarder {
     version3 = new Version3Forwarding(context, resources, processId);
     lookups = new LookupForwarder(context);
     polls = new PollClient(context);
+    drain = new ClientDrain(context::getNanoTime);
     migration =
         new MigrationContext(
             context,
             Handovers.create(context.router(), context::getNanoTime),
+            drain,
             fence,
             resources,
             this::sendAttempt);
-    drain = new ClientDrain(context::getNanoTime);
     AppendServer.start(context, resources);
     ReadServer.start(context, resources);
     context

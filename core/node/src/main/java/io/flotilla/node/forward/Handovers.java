@@ -13,6 +13,13 @@ final class Handovers {
   /** Every client has been told the new leader by then, if it has sent a request. */
   static final long MIGRATION_NANOS = SECONDS.toNanos(20);
 
+  private static final long MIN_MIGRATION_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Without permits, a source redirects ten clients per second, or all within the longest period.
+   */
+  private static final long CLIENT_INTERVAL_NANOS = SECONDS.toNanos(1) / 10;
+
   /** From this age on, no request is forwarded. */
   static final long RETENTION_NANOS = SECONDS.toNanos(24);
 
@@ -27,6 +34,11 @@ final class Handovers {
   private boolean requestReceived;
   private long idleDeadlineNanos;
 
+  /** A migration consists of the handovers until no client is migrating. */
+  private long migrationIndex;
+
+  private long clientCount;
+
   private Handovers(LongSupplier clock) {
     this.clock = clock;
     idleDeadlineNanos = clock.getAsLong();
@@ -40,13 +52,17 @@ final class Handovers {
 
   private void recordHandover(int partitionId) {
     long nowNanos = clock.getAsLong();
+    if (!hasMigratingClients()) {
+      migrationIndex++;
+      clientCount = 0;
+    }
     handoverNanos.putLast(partitionId, nowNanos);
     while (nowNanos - handoverNanos.firstEntry().getValue() >= RETENTION_NANOS) {
       handoverNanos.pollFirstEntry();
     }
     if (requestReceived) {
       requestReceived = false;
-      recordForwardedRequest();
+      idleDeadlineNanos = nowNanos + IDLE_NANOS;
     }
   }
 
@@ -61,8 +77,21 @@ final class Handovers {
     requestReceived = true;
   }
 
-  void recordForwardedRequest() {
+  /**
+   * Records a request of a client that does not know of a handover yet. Returns the {@code
+   * previousIndex} for its next call, which is -1 for the first one.
+   */
+  long recordMigratingClient(long previousIndex) {
     idleDeadlineNanos = clock.getAsLong() + IDLE_NANOS;
+    if (previousIndex != migrationIndex) {
+      clientCount++;
+    }
+    return migrationIndex;
+  }
+
+  /** Returns the time after a handover by which each client is due, also without a permit. */
+  long getPeriodNanos() {
+    return Math.clamp(clientCount * CLIENT_INTERVAL_NANOS, MIN_MIGRATION_NANOS, MIGRATION_NANOS);
   }
 
   boolean hasMigratingClients() {

@@ -44,12 +44,18 @@ final class MigratingAppender {
 
   private @Nullable RedirectSchedule schedule;
 
+  private final long creationNanos;
+
+  /** See {@link Handovers#recordMigratingClient}. */
+  private long migrationIndex = -1;
+
   MigratingAppender(MigrationContext migration, MigratingClient client) {
     this.migration = migration;
     this.client = client;
     context = migration.forwarding();
     gaps = new GapRetrier(context);
-    switchNanos = context.getNanoTime() - Handovers.RETENTION_NANOS;
+    creationNanos = context.getNanoTime();
+    switchNanos = creationNanos - Handovers.RETENTION_NANOS;
   }
 
   void append(int partitionId, byte[] batch, LogService.AppendCallback callback) {
@@ -158,7 +164,13 @@ final class MigratingAppender {
     }
 
     private void forwardAppend(LocalAppend append) {
-      migration.handovers().recordForwardedRequest();
+      Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
+      // A client that connects after the handover, or returns after its redirect, delays no stop.
+      if (handoverNanos != null
+          && handoverNanos - creationNanos >= 0
+          && !getSchedule().hasRedirected(handoverNanos)) {
+        migrationIndex = migration.handovers().recordMigratingClient(migrationIndex);
+      }
       if (pipeline == null) {
         pipeline = new AppendPipeline(context, migration.fence(), this, this, partitionId);
       }
@@ -175,24 +187,23 @@ final class MigratingAppender {
       if (schedule == null) {
         schedule =
             new RedirectSchedule(
+                migration,
                 idempotent ? producerId : context.random().nextLong(),
                 idempotent && client.followsHints(),
-                idempotent ? 0 : MIN_FORWARDING_NANOS,
-                context.getNanoTime());
+                idempotent ? 0 : MIN_FORWARDING_NANOS);
       }
       return schedule;
     }
 
     private boolean isDue() {
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos == null || getSchedule().isDue(handoverNanos, context.getNanoTime());
+      return handoverNanos == null || getSchedule().isDue(handoverNanos);
     }
 
     @Override
     public boolean shouldRedirect(int partitionId) {
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos == null
-          || getSchedule().shouldRedirect(handoverNanos, context.getNanoTime());
+      return handoverNanos == null || getSchedule().shouldRedirect(handoverNanos);
     }
 
     @Override
@@ -203,8 +214,7 @@ final class MigratingAppender {
     @Override
     public AppendAttempt.Purpose getPurpose() {
       Long handoverNanos = migration.handovers().findHandoverNanos(partitionId);
-      return handoverNanos != null
-              && getSchedule().needsPermit(handoverNanos, context.getNanoTime())
+      return handoverNanos != null && getSchedule().needsPermit(handoverNanos)
           ? AppendAttempt.Purpose.PERMIT_REQUEST
           : AppendAttempt.Purpose.MIGRATION;
     }
@@ -266,15 +276,17 @@ final class MigratingAppender {
         switch (error) {
           case NONE -> {
             if (route != null) {
-              getSchedule().recordPermit(context.getNanoTime());
+              getSchedule().recordPermit();
             }
             reportedRoute = findHint();
           }
-          case NOT_LEADER, FENCED_LEADER_EPOCH, OUTCOME_UNKNOWN ->
-              getSchedule().recordFailure(context.getNanoTime());
+          case NOT_LEADER, FENCED_LEADER_EPOCH, OUTCOME_UNKNOWN -> getSchedule().endForwarding();
           default -> {}
         }
         if (reportedRoute != null) {
+          if (error != LogError.NONE) {
+            getSchedule().recordRedirect();
+          }
           context.metrics().recordMigrationRedirect();
         }
         callback.completeAppend(error, baseOffset, startOffset, reportedRoute);

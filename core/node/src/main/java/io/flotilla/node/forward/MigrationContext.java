@@ -4,6 +4,7 @@ package io.flotilla.node.forward;
 record MigrationContext(
     ForwardingContext forwarding,
     Handovers handovers,
+    ClientDrain drain,
     SwitchFence fence,
     ServerResources resources,
     AttemptSender sender) {

@@ -1,5 +1,7 @@
 package io.flotilla.node.forward;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -11,6 +13,10 @@ final class RedirectSchedule {
   /** A client that follows hints gets an error only for a partition that it has not used since. */
   private static final long MIN_HINT_PERIOD_NANOS = Handovers.RETENTION_NANOS / 2;
 
+  /** Replaces that on a node that is about to be switched off, and counts from the first hint. */
+  private static final long LEAVING_HINT_PERIOD_NANOS = SECONDS.toNanos(1);
+
+  private final MigrationContext migration;
   private final boolean followsHints;
   private final long minForwardingNanos;
 
@@ -18,46 +24,70 @@ final class RedirectSchedule {
   private final double phase;
 
   /** These cover all earlier handovers, since a redirected client refreshes all its routes. */
-  private long permitNanos;
+  private long dueNanos;
 
-  private long failureNanos;
+  private long forwardingEndNanos;
+  private long redirectNanos;
 
   /**
-   * Nodes that use the same {@code seed} for a client redirect it at the same time, so the rate at
-   * a destination does not grow with the number of sources.
+   * Nodes that use the same {@code seed} and period for a client redirect it at the same time, so
+   * the rate at a destination does not grow with the number of sources.
    */
-  RedirectSchedule(long seed, boolean followsHints, long minForwardingNanos, long nowNanos) {
+  RedirectSchedule(
+      MigrationContext migration, long seed, boolean followsHints, long minForwardingNanos) {
+    this.migration = migration;
     this.minForwardingNanos = minForwardingNanos;
     this.followsHints = followsHints;
     // The hash of 0 is 0, which would redirect the first producer at once.
     phase = Math.scalb((double) (HashCommon.murmurHash3(~seed) >>> 11), -53);
-    permitNanos = nowNanos - 2 * Handovers.RETENTION_NANOS;
-    failureNanos = permitNanos;
+    dueNanos = getNanoTime() - 2 * Handovers.RETENTION_NANOS;
+    forwardingEndNanos = dueNanos;
+    redirectNanos = dueNanos;
   }
 
-  void recordPermit(long nowNanos) {
-    permitNanos = nowNanos;
+  void recordPermit() {
+    dueNanos = getNanoTime();
   }
 
   /** After a failed forwarding, the client may reach the leader better by itself. */
-  void recordFailure(long nowNanos) {
-    failureNanos = nowNanos;
+  void endForwarding() {
+    forwardingEndNanos = getNanoTime();
+  }
+
+  void recordRedirect() {
+    redirectNanos = getNanoTime();
+  }
+
+  boolean hasRedirected(long handoverNanos) {
+    return redirectNanos - handoverNanos >= 0;
   }
 
   /** Returns whether the client may connect to the new leader now. */
-  boolean isDue(long handoverNanos, long nowNanos) {
-    return permitNanos - handoverNanos >= 0
-        || nowNanos - handoverNanos >= (long) (phase * Handovers.MIGRATION_NANOS);
+  boolean isDue(long handoverNanos) {
+    long nowNanos = getNanoTime();
+    // The period grows with the number of clients, so the decision is stored.
+    if (dueNanos - handoverNanos < 0
+        && nowNanos - handoverNanos >= (long) (phase * migration.handovers().getPeriodNanos())) {
+      dueNanos = nowNanos;
+    }
+    return dueNanos - handoverNanos >= 0;
   }
 
   /** Permits that are not used at once would make their clients connect together. */
-  boolean needsPermit(long handoverNanos, long nowNanos) {
-    return nowNanos - handoverNanos >= minForwardingNanos && !isDue(handoverNanos, nowNanos);
+  boolean needsPermit(long handoverNanos) {
+    return getNanoTime() - handoverNanos >= minForwardingNanos && !isDue(handoverNanos);
   }
 
   /** Returns whether a request gets an error instead of being forwarded. */
-  boolean shouldRedirect(long handoverNanos, long nowNanos) {
-    if (failureNanos - handoverNanos >= 0) {
+  boolean shouldRedirect(long handoverNanos) {
+    long nowNanos = getNanoTime();
+    if (followsHints
+        && migration.drain().isLeaving()
+        && isDue(handoverNanos)
+        && nowNanos - dueNanos >= LEAVING_HINT_PERIOD_NANOS) {
+      endForwarding();
+    }
+    if (forwardingEndNanos - handoverNanos >= 0) {
       return true;
     }
     if (nowNanos - handoverNanos < minForwardingNanos) {
@@ -66,6 +96,10 @@ final class RedirectSchedule {
     return followsHints
         ? nowNanos - handoverNanos - MIN_HINT_PERIOD_NANOS
             >= (long) (phase * (Handovers.RETENTION_NANOS - MIN_HINT_PERIOD_NANOS))
-        : isDue(handoverNanos, nowNanos);
+        : isDue(handoverNanos);
+  }
+
+  private long getNanoTime() {
+    return migration.forwarding().getNanoTime();
   }
 }

@@ -14,6 +14,7 @@ import io.flotilla.simulator.cluster.SimulatedNode;
 import io.flotilla.simulator.scenario.ScenarioClient.AppendResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -147,6 +148,79 @@ final class MigrationScenarioTest extends ScenarioBase {
     oldLeader.findNode().shutDown(() -> redirectCount.complete(redirectNanos.size()));
 
     assertThat(cluster.waitForResult(redirectCount)).isEqualTo(400);
+  }
+
+  @Test
+  void fewClientsLeaveQuicklyWithoutPermits() {
+    startClients(other, oldLeader, newLeader, 10);
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+
+    Duration duration =
+        measureShutdown(() -> voters.forEach(voter -> connectClients(voter, /* count= */ 3)));
+
+    assertThat(redirectNanos).hasSize(10);
+    assertThat(duration).isLessThan(ofSeconds(3));
+  }
+
+  @Test
+  void clientThatIgnoresRedirectsDoesNotDelayShutdown() {
+    PartitionService service = connect(oldLeader, CLIENT_KEY, false);
+
+    assertThat(measureShutdown(() -> sendFiller(service))).isLessThan(ofSeconds(3));
+  }
+
+  @Test
+  void clientWithConnectionPerRequestDoesNotDelayShutdown() {
+    assertThat(measureShutdown(() -> sendFiller(connect(oldLeader, CLIENT_KEY, false))))
+        .isLessThan(ofSeconds(3));
+  }
+
+  /** Such a client uses another partition with each append, so that no hint ends its migration. */
+  @Test
+  void clientWithHintsIsRedirectedSoonAfterItsFirstHintInShutdown() {
+    PartitionService service = connect(oldLeader, CLIENT_KEY, true);
+    Iterator<ScenarioClient> partitions =
+        selectClients(cluster.createTopic("wide", 1500), SOURCE).iterator();
+    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+
+    Duration duration =
+        measureShutdown(
+            () -> {
+              if (partitions.hasNext()) {
+                ScenarioClient partition = partitions.next();
+                results.add(
+                    partition.sendAppend(oldLeader, service::append, partition.createBatch()));
+              }
+            });
+
+    assertThat(duration).isLessThan(ofSeconds(3));
+    assertThat(results.stream().map(result -> cluster.waitForResult(result).error()))
+        .startsWith(LogError.NONE)
+        .endsWith(LogError.NOT_LEADER);
+  }
+
+  /** Runs {@code load} every 10 ms, from 600 ms before the shutdown of the leader until its end. */
+  private Duration measureShutdown(Runnable load) {
+    for (int step = 0; step < 60; step++) {
+      load.run();
+      cluster.runFor(ofMillis(10));
+    }
+    long startNanos = cluster.getSimulation().getNanoTime();
+    var completion = new CompletableFuture<Boolean>();
+    oldLeader.findNode().shutDown(() -> completion.complete(true));
+    while (!completion.isDone()) {
+      load.run();
+      cluster.runFor(ofMillis(10));
+    }
+    return Duration.ofNanos(cluster.getSimulation().getNanoTime() - startNanos);
+  }
+
+  private void sendFiller(PartitionService service) {
+    var _ = send(oldLeader, service, other.createFillerBatch());
+  }
+
+  private static void connectClients(SimulatedNode node, int count) {
+    IntStream.range(0, count).forEach(_ -> connect(node, 0, false));
   }
 
   @Test
