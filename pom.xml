@@ -33,6 +33,7 @@
     <module>tools/client</module>
     <module>tools/bench</module>
     <module>tools/backup</module>
+    <module>tools/mirror</module>
     <module>tools/cli</module>
     <module>testing/simulated-runtime</module>
     <module>testing/simulator</module>

@@ -47,7 +47,7 @@ install_test_tools() {
       "${python_packages[@]}"
   [[ -d $cache_directory/node_modules/kafkajs ]] ||
     npm install --prefix "$cache_directory" --no-audit --no-fund --ignore-scripts kafkajs@2.2.4
-  for profile in tools java-3 java-4 frameworks; do
+  for profile in tools java-3 java-4 frameworks broker; do
     resolve_class_path $profile
   done
   # A test cannot install these, because its namespace has no route to a package registry.
@@ -66,7 +66,8 @@ require_test_tools() {
   JAVA_3_CLASS_PATH=$(<"$class_path_directory/java-3")
   JAVA_4_CLASS_PATH=$(<"$class_path_directory/java-4")
   FRAMEWORK_CLASS_PATH=$(<"$class_path_directory/frameworks")
+  BROKER_CLASS_PATH=$(<"$class_path_directory/broker")
   export KAFKA_CLASS_PATH JAVA_3_CLASS_PATH JAVA_4_CLASS_PATH FRAMEWORK_CLASS_PATH \
-    NODE_PATH=$cache_directory/node_modules KAFKAJS_NO_PARTITIONER_WARNING=1 \
+    BROKER_CLASS_PATH NODE_PATH=$cache_directory/node_modules KAFKAJS_NO_PARTITIONER_WARNING=1 \
     PYTHONDONTWRITEBYTECODE=1
 }

@@ -14,6 +14,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Joint consensus and learner promotion](joint-consensus-and-learner-promotion.md)
 - [The launcher and local clusters](launcher.md)
 - [In-sync replicas and lost leaders in Metadata](metadata-health.md)
+- [Mirror by conditional imports, and fence in the data group's log](mirror.md)
 - [Metrics, the status page and the archive](monitoring-and-packaging.md)
 - [Peer transport](peer-transport.md)
 - [A follower relays the log to a learner](relayed-learners.md)

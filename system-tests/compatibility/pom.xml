@@ -57,6 +57,16 @@
       </dependencies>
     </profile>
     <profile>
+      <id>broker</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.kafka</groupId>
+          <artifactId>kafka_2.13</artifactId>
+          <version>4.4.0</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
       <id>frameworks</id>
       <dependencies>
         <dependency>

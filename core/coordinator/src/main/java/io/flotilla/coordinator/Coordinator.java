@@ -235,6 +235,19 @@ public final class Coordinator implements ConsumerGroupService {
         groupId, partition -> partition.offsets().importOffsets(groupId, offsets), callback);
   }
 
+  @Override
+  public void mirrorOffsets(
+      String groupId,
+      Map<PartitionKey, CommittedOffset> expectedOffsets,
+      Map<PartitionKey, CommittedOffset> offsets,
+      Consumer<GroupResult<Map<PartitionKey, CommittedOffset>>> callback) {
+    executeRequest(
+        groupId,
+        (partition, responder) ->
+            responder.accept(partition.offsets().mirrorOffsets(groupId, expectedOffsets, offsets)),
+        callback);
+  }
+
   /** Lets this node and its peers list the groups of the partitions that they have handed over. */
   public void connectPeers(Messenger messenger) {
     listing.connectPeers(messenger);

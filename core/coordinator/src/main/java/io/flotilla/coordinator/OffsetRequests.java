@@ -11,6 +11,7 @@ import io.flotilla.common.consumer.GroupError;
 import io.flotilla.common.consumer.GroupPhase;
 import io.flotilla.common.consumer.GroupResult;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -75,6 +76,36 @@ final class OffsetRequests {
         : storeOffsets(group, absentOffsets, group.isEmpty());
   }
 
+  /** See {@link ConsumerGroupService#mirrorOffsets}. */
+  GroupResult<Map<PartitionKey, CommittedOffset>> mirrorOffsets(
+      String groupId,
+      Map<PartitionKey, CommittedOffset> expectedOffsets,
+      Map<PartitionKey, CommittedOffset> offsets) {
+    StoredGroup group = requireNonNullElse(table.findGroup(groupId), new StoredGroup(groupId));
+    ClusterView view = context.clusterViews().get();
+    Map<PartitionKey, CommittedOffset> accepted = new LinkedHashMap<>();
+    offsets.forEach(
+        (key, offset) -> {
+          Topic topic = view.findTopic(key.topicId());
+          CommittedOffset stored = group.getOffsets().findOffset(key);
+          if (topic != null
+              && topic.isMirrored()
+              && (stored == null
+                  || (isMirrored(stored) && stored.equals(expectedOffsets.get(key))))) {
+            accepted.put(key, offset.withLeaderEpoch(ConsumerGroupService.MIRRORED_LEADER_EPOCH));
+          }
+        });
+    GroupError error =
+        accepted.isEmpty() ? GroupError.NONE : storeOffsets(group, accepted, group.isEmpty());
+    return error == GroupError.NONE
+        ? GroupResult.createSuccess(findStoredOffsets(groupId, List.copyOf(offsets.keySet())))
+        : GroupResult.createFailure(error);
+  }
+
+  private static boolean isMirrored(CommittedOffset offset) {
+    return offset.leaderEpoch() == ConsumerGroupService.MIRRORED_LEADER_EPOCH;
+  }
+
   private GroupError storeOffsets(
       StoredGroup group, Map<PartitionKey, CommittedOffset> offsets, boolean withoutMembership) {
     String groupId = group.getSummary().groupId();
@@ -121,9 +152,19 @@ final class OffsetRequests {
 
   Map<PartitionKey, CommittedOffset> fetchOffsets(
       String groupId, @Nullable List<PartitionKey> partitions) {
+    Map<PartitionKey, CommittedOffset> offsets = findStoredOffsets(groupId, partitions);
+    offsets.replaceAll(
+        (_, offset) ->
+            isMirrored(offset) ? offset.withLeaderEpoch(LogService.ANY_LEADER_EPOCH) : offset);
+    return offsets;
+  }
+
+  /** Returns a modifiable copy. */
+  private Map<PartitionKey, CommittedOffset> findStoredOffsets(
+      String groupId, @Nullable List<PartitionKey> partitions) {
     StoredGroup group = table.findGroup(groupId);
     if (group == null) {
-      return Map.of();
+      return new LinkedHashMap<>();
     }
     if (partitions == null) {
       return group.getOffsets().copyOffsets();

@@ -309,10 +309,9 @@ public final class GroupState {
         && !recovery.isReadOnly(partition.getPartitionId());
   }
 
-  /** A move, an import and a recovery each rely on a list of segments. */
+  /** A move and a recovery each rely on a list of segments. */
   public boolean acceptsCleaning(OwnedPartition partition) {
     return partition.getRemoteHistory().isEmpty()
-        && !partition.isImporting()
         && !recovery.isSuspended()
         && !recovery.isReadOnly(partition.getPartitionId());
   }
@@ -323,7 +322,7 @@ public final class GroupState {
     for (BatchImport batchImport : command.imports()) {
       OwnedPartition partition = partitions.get(batchImport.partitionId());
       if (partition != null && acceptsImports(partition)) {
-        partition.importBatches(batchImport, context);
+        moveTable.undeliveredReleases.addAll(partition.importBatches(batchImport, context));
       }
     }
   }

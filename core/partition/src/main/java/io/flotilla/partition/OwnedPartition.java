@@ -516,10 +516,13 @@ public final class OwnedPartition {
     context.listener().handleAppend(batchIndex, LogError.NONE, baseOffset, this);
   }
 
-  /** Has no effect unless the partition ends at the import's expected offset. */
-  void importBatches(BatchImport batchImport, AppendContext context) {
+  /**
+   * Has no effect unless the partition ends at the import's expected offset. Returns the copies of
+   * other groups that have expired entirely.
+   */
+  List<Release> importBatches(BatchImport batchImport, AppendContext context) {
     if (endOffset != batchImport.expectedEndOffset()) {
-      return;
+      return List.of();
     }
     if (endOffset == 0) {
       startOffset = batchImport.startOffset();
@@ -533,29 +536,45 @@ public final class OwnedPartition {
       storeBatch(batchCopy, context);
       position += sizeBytes;
     }
-    leaveGapBelow(batchImport.endOffset(), context.store());
+    skipImportedOffsets(batchImport.endOffset(), context.store());
+    long newStartOffset = Math.min(batchImport.startOffset(), endOffset);
+    return newStartOffset > startOffset
+        ? expireSegments(
+            new GroupCommand.Expiry(ownership, newStartOffset, /* closeActiveSegment= */ false),
+            context.store())
+        : List.of();
   }
 
   /**
-   * A compacted source lacks offsets before most batches, so those gaps stay inside one segment.
+   * A compacted or transactional source lacks offsets between most batches, so the segment after a
+   * short gap is sparse, and takes the later gaps too.
    */
   private void skipToImportedBatch(long offset, SegmentStore store) {
-    if (offset <= endOffset
-        || (endOffset == 0 && offset <= startOffset)
-        || offset - endOffset > Integer.MAX_VALUE) {
-      leaveGapBelow(offset, store);
-      return;
-    }
-    if (activeSegment == null || !activeSegment.getId().isSparse()) {
-      closeActiveSegment(store);
+    long previousEndOffset =
+        activeSegment != null || closedSegments.isEmpty()
+            ? Math.max(endOffset, startOffset)
+            : closedSegments.getLast().endOffset();
+    skipImportedOffsets(offset, store);
+    if (activeSegment == null
+        && offset > previousEndOffset
+        && offset - previousEndOffset <= Integer.MAX_VALUE) {
       activeSegment = new ActiveSegment(getNextSegmentId().toSparse());
     }
-    endOffset = offset;
   }
 
-  /** Leaves a gap up to {@code offset}, if that is above the end offset. */
-  private void leaveGapBelow(long offset, SegmentStore store) {
-    if (offset > endOffset) {
+  /**
+   * Leaves a gap up to {@code offset}, if that is above the end offset. A sparse segment stays open
+   * across a short one, and so can end below the partition until the imports end.
+   */
+  private void skipImportedOffsets(long offset, SegmentStore store) {
+    if (offset <= endOffset) {
+      return;
+    }
+    if (activeSegment != null
+        && activeSegment.getId().isSparse()
+        && offset - activeSegment.getEndOffset() <= Integer.MAX_VALUE) {
+      endOffset = offset;
+    } else {
       skipToOffset(offset, store);
     }
   }

@@ -388,7 +388,7 @@ final class InMemoryCluster implements TopicService {
   /** Returns null for a deleted topic. */
   private Topic applyAction(Topic topic, TopicChange.Action action) {
     return switch (action) {
-      case TopicChange.Publish _, TopicChange.EndImports _ ->
+      case TopicChange.Publish _, TopicChange.EndImports _, TopicChange.Mirror _ ->
           throw new UnsupportedOperationException();
       case TopicChange.Delete _ -> null;
       case TopicChange.Extend(int count) -> {

@@ -4,13 +4,19 @@ import io.flotilla.backup.store.BackupException;
 import io.flotilla.client.EnvelopeClient;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.Topic;
+import io.flotilla.common.log.TopicService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +39,21 @@ public final class ClusterClient {
     /** Throws {@link IOException} if the node at the Kafka {@code address} does not answer. */
     BackupResponse sendRequest(String address, BackupRequest request)
         throws IOException, InterruptedException;
+  }
+
+  /** The results of one request, and why those that are UNAVAILABLE or DISK_FULL have failed. */
+  public record ImportAttempt(
+      List<BatchImport> imports, List<BatchImport.Result> results, String failureCause) {
+    /** Removes the imports that were answered with OPEN. */
+    public void removeImportsFrom(List<BatchImport> pending) {
+      Set<BatchImport> committed = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (int index = 0; index < imports.size(); index++) {
+        if (results.get(index).outcome() == BatchImport.Outcome.OPEN) {
+          committed.add(imports.get(index));
+        }
+      }
+      pending.removeIf(committed::contains);
+    }
   }
 
   private final NodeTransport transport;
@@ -58,13 +79,59 @@ public final class ClusterClient {
   private static Duration getServerWait(BackupRequest request) {
     return switch (request) {
       case BackupRequest.ListRoutes _, BackupRequest.ReadCatalog _ -> Duration.ofSeconds(1);
-      case BackupRequest.CreateTopics _, BackupRequest.PublishTopics _ -> Duration.ofSeconds(30);
+      case BackupRequest _ when request.changesCatalog() -> Duration.ofSeconds(30);
       default -> Duration.ofSeconds(8);
     };
   }
 
-  BackupResponse.Catalog readCatalog() throws BackupException, InterruptedException {
+  public BackupResponse.Catalog readCatalog() throws BackupException, InterruptedException {
     return callAnyNode(new BackupRequest.ReadCatalog(), BackupResponse.Catalog.class);
+  }
+
+  /** Returns the topic that stores the consumer groups, after creating it if it is missing. */
+  public Topic createOffsetsTopic() throws BackupException, InterruptedException {
+    callAnyNode(
+        new BackupRequest.CreateTopics(
+            List.of(new TopicService.NewTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT))),
+        BackupResponse.Completed.class);
+    return readCatalog().topics().stream()
+        .filter(topic -> topic.name().equals(OffsetsTopic.NAME))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Sends the first of {@code pending}, and as many others of its leader as a request takes. */
+  public ImportAttempt tryImports(List<BatchImport> pending)
+      throws BackupException, InterruptedException {
+    // Each leader is looked up once, so that a request omits no earlier import of a partition.
+    Map<Integer, String> leaders = new HashMap<>();
+    String leader =
+        leaders.computeIfAbsent(pending.getFirst().partitionId(), this::getLeaderAddress);
+    List<BatchImport> imports = new ArrayList<>();
+    long sizeBytes = 0;
+    for (BatchImport candidate : pending) {
+      if (leader.equals(leaders.computeIfAbsent(candidate.partitionId(), this::getLeaderAddress))) {
+        sizeBytes += candidate.batches().length;
+        if (imports.size() == BackupRequest.MAX_PARTITION_COUNT
+            || (sizeBytes > BackupRequest.MAX_BATCH_BYTES && !imports.isEmpty())) {
+          break;
+        }
+        imports.add(candidate);
+      }
+    }
+    BackupResponse response = tryAddress(leader, new BackupRequest.ImportBatches(imports));
+    if (response instanceof BackupResponse.Failure failure) {
+      var unavailable = BatchImport.Result.createFailure(BatchImport.Outcome.UNAVAILABLE);
+      return new ImportAttempt(
+          imports, Collections.nCopies(imports.size(), unavailable), failure.message());
+    }
+    List<BatchImport.Result> results = ((BackupResponse.Imported) response).results();
+    return new ImportAttempt(
+        imports,
+        results,
+        results.stream().anyMatch(result -> result.outcome() == BatchImport.Outcome.DISK_FULL)
+            ? "the disks of its group are full"
+            : leader + " does not serve it");
   }
 
   /**
@@ -84,7 +151,7 @@ public final class ClusterClient {
     return deletedIds;
   }
 
-  <T extends BackupResponse> T callAnyNode(BackupRequest request, Class<T> responseType)
+  public <T extends BackupResponse> T callAnyNode(BackupRequest request, Class<T> responseType)
       throws BackupException, InterruptedException {
     var timer = new RetryTimer();
     while (true) {
@@ -111,21 +178,25 @@ public final class ClusterClient {
   }
 
   /** Makes one attempt. A returned failure is retriable. */
-  BackupResponse tryLeader(int partitionId, BackupRequest request)
+  public BackupResponse tryLeader(int partitionId, BackupRequest request)
       throws BackupException, InterruptedException {
-    String address = getLeaderAddress(partitionId);
+    return tryAddress(getLeaderAddress(partitionId), request);
+  }
+
+  private BackupResponse tryAddress(String address, BackupRequest request)
+      throws BackupException, InterruptedException {
     return address.isEmpty()
         ? new BackupResponse.Failure(/* retriable= */ true, "no leader is known")
         : tryRequest(address, request);
   }
 
   /** Returns an empty string if no leader is known. */
-  String getLeaderAddress(int partitionId) {
+  public String getLeaderAddress(int partitionId) {
     return leaderAddresses.getOrDefault(partitionId, "");
   }
 
   /** Asks another node each time, because one can have outdated routes. */
-  synchronized void refreshRoutes() throws BackupException, InterruptedException {
+  public synchronized void refreshRoutes() throws BackupException, InterruptedException {
     if (System.nanoTime() - nextRefreshNanos >= 0) {
       loadRoutes();
     }

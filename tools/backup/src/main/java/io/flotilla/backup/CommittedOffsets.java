@@ -9,7 +9,6 @@ import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
-import io.flotilla.common.log.TopicService;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +22,6 @@ import java.util.stream.IntStream;
 
 /** Copies the committed offsets of consumer groups out of a cluster, and into one. */
 record CommittedOffsets(ClusterClient cluster) {
-  /** With the longest metadata, a request stays below the lowest default limit. */
-  private static final int MAX_OFFSETS_PER_REQUEST = 256;
-
   /**
    * Asks each partition of the offsets topic, because a listing by node can miss groups that move.
    */
@@ -33,7 +29,7 @@ record CommittedOffsets(ClusterClient cluster) {
       throws IOException, InterruptedException {
     Map<String, Map<PartitionKey, CommittedOffset>> offsetsByGroup = new ConcurrentSkipListMap<>();
     runForEachPartition(
-        catalog,
+        catalog.topics(),
         (index, partitionId) ->
             () -> {
               for (String groupId :
@@ -65,7 +61,7 @@ record CommittedOffsets(ClusterClient cluster) {
         (groupId, offsets) ->
             offsets.entrySet().stream()
                 .filter(entry -> newTopicIds.containsKey(entry.getKey().topicId()))
-                .gather(Gatherers.windowFixed(MAX_OFFSETS_PER_REQUEST))
+                .gather(Gatherers.windowFixed(BackupRequest.MAX_OFFSET_COUNT))
                 .forEach(
                     entries ->
                         requests.add(
@@ -74,12 +70,8 @@ record CommittedOffsets(ClusterClient cluster) {
     if (requests.isEmpty()) {
       return;
     }
-    cluster.callAnyNode(
-        new BackupRequest.CreateTopics(
-            List.of(new TopicService.NewTopic(OffsetsTopic.NAME, OffsetsTopic.PARTITION_COUNT))),
-        BackupResponse.Completed.class);
     runForEachPartition(
-        cluster.readCatalog(),
+        List.of(cluster.createOffsetsTopic()),
         (index, partitionId) ->
             () -> {
               for (BackupRequest.ImportOffsets request : requests) {
@@ -112,9 +104,9 @@ record CommittedOffsets(ClusterClient cluster) {
 
   /** {@code createTask} takes the index and the ID of a partition of the offsets topic. */
   private static void runForEachPartition(
-      BackupResponse.Catalog catalog, BiFunction<Integer, Integer, Workers.Task> createTask)
+      List<Topic> topics, BiFunction<Integer, Integer, Workers.Task> createTask)
       throws IOException, InterruptedException {
-    for (Topic topic : catalog.topics()) {
+    for (Topic topic : topics) {
       if (topic.name().equals(OffsetsTopic.NAME)) {
         Workers.runTasks(
             IntStream.range(0, topic.partitionIds().length)

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.common.backup.BackupRequest;
-import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
 /** Commits the imports of a worker's partitions in order, through elections and moves. */
@@ -50,7 +47,7 @@ final class PartitionImporter {
     while (!pendingImports.isEmpty()) {
       PartitionRestore first = getPartition(pendingImports.getFirst());
       int previousCount = pendingImports.size();
-      String failure = sendImports(first.getPartitionId());
+      String failure = sendImports();
       if (pendingImports.size() < previousCount) {
         timer.recordSuccess();
         continue;
@@ -67,42 +64,23 @@ final class PartitionImporter {
     pendingBytes = 0;
   }
 
-  /** Makes one attempt at the leader of {@code partitionId}, and returns why imports can remain. */
-  private String sendImports(int partitionId) throws BackupException, InterruptedException {
-    // Each leader is looked up once, so that a request has all or none of a partition's imports.
-    Map<Integer, String> leaders = new HashMap<>();
-    pendingImports.forEach(
-        pending -> leaders.computeIfAbsent(pending.partitionId(), cluster::getLeaderAddress));
-    String leader = requireNonNull(leaders.get(partitionId));
-    List<BatchImport> imports =
-        pendingImports.stream()
-            .filter(pending -> leader.equals(leaders.get(pending.partitionId())))
-            .toList();
-    BackupResponse response =
-        cluster.tryLeader(partitionId, new BackupRequest.ImportBatches(imports));
-    if (response instanceof BackupResponse.Failure failure) {
-      return failure.message();
-    }
-    String cause = leader + " does not serve it";
-    Set<Integer> committedIds = new HashSet<>();
-    for (int index = 0; index < imports.size(); index++) {
-      PartitionRestore partition = getPartition(imports.get(index));
-      BatchImport.Result result = ((BackupResponse.Imported) response).results().get(index);
+  /** Makes one attempt at the leader of the first import, and returns why imports can remain. */
+  private String sendImports() throws BackupException, InterruptedException {
+    ClusterClient.ImportAttempt attempt = cluster.tryImports(pendingImports);
+    for (int index = 0; index < attempt.imports().size(); index++) {
+      PartitionRestore partition = getPartition(attempt.imports().get(index));
+      BatchImport.Result result = attempt.results().get(index);
       switch (result.outcome()) {
-        case OPEN -> {
-          partition.confirmImport(imports.get(index), result.endOffset());
-          committedIds.add(partition.getPartitionId());
-        }
+        case OPEN -> partition.confirmImport(attempt.imports().get(index), result.endOffset());
         case CLOSED ->
             throw new BackupException(
                 "partition %s was resumed or recovered during the restore; if it is incomplete, delete the topic, and restore it again"
                     .formatted(partition.getName()));
-        case DISK_FULL -> cause = "the disks of its group are full";
-        case UNAVAILABLE -> {}
+        case DISK_FULL, UNAVAILABLE -> {}
       }
     }
-    pendingImports.removeIf(pending -> committedIds.contains(pending.partitionId()));
-    return cause;
+    attempt.removeImportsFrom(pendingImports);
+    return attempt.failureCause();
   }
 
   private PartitionRestore getPartition(BatchImport batchImport) {

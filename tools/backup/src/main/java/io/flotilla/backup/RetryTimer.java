@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Delays the attempts of one thread, and ends them when none has succeeded for too long. */
-final class RetryTimer {
+public final class RetryTimer {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_DELAY_MILLIS = 10;
@@ -14,6 +14,13 @@ final class RetryTimer {
 
   /** An attempt counts for at most this long, because the process can be paused during it. */
   private static final long MAX_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The cluster has refused nothing, so a later attempt can succeed. */
+  public static final class TimeoutException extends BackupException {
+    private TimeoutException(String message) {
+      super(message);
+    }
+  }
 
   private final LongSupplier nanoClock;
   private long lastFailureNanos;
@@ -40,7 +47,7 @@ final class RetryTimer {
     }
     lastFailureNanos = nowNanos;
     if (failingNanos > TIMEOUT.toNanos()) {
-      throw new BackupException(
+      throw new TimeoutException(
           "no progress for %d s: %s. Check 'flotilla status --problems', and run the command again to continue"
               .formatted(TIMEOUT.toSeconds(), cause));
     }

@@ -10,6 +10,7 @@ import io.flotilla.cli.admin.ConfigCommand;
 import io.flotilla.cli.admin.ConsumerCommand;
 import io.flotilla.cli.admin.GroupCommand;
 import io.flotilla.cli.admin.InitCommand;
+import io.flotilla.cli.admin.MirrorCommand;
 import io.flotilla.cli.admin.MoveCommand;
 import io.flotilla.cli.admin.NodeCommand;
 import io.flotilla.cli.admin.OperationCommand;
@@ -76,6 +77,7 @@ public final class Main {
           GroupCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          MirrorCommand.class,
           ConfigCommand.class,
           UpgradeCommand.class,
           UserCommand.class,

@@ -57,6 +57,7 @@ final class ArchitectureTest {
           "client",
           "bench",
           "backup",
+          "mirror",
           "cli");
 
   private static final JavaClasses CLASSES =

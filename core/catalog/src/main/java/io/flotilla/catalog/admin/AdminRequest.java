@@ -223,6 +223,14 @@ public sealed interface AdminRequest {
   @Tag(0xaae69ef6)
   record ResumePartitions(List<String> partitions, boolean all) implements MaintenanceRequest {}
 
+  /**
+   * Fences the mirror of these topics, or without names of all, and makes them writable. Answered
+   * with {@link AdminResponse.TopicList}.
+   */
+  @Tag(6200)
+  @Since(4)
+  record PromoteTopics(List<String> names) implements MaintenanceRequest {}
+
   /** Answered with {@link AdminResponse.SettingList}. */
   @Tag(0x9fe7a701)
   record ListSettings() implements MaintenanceRequest {}

@@ -14,33 +14,93 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 
 /** Makes imported partitions writable, and reports those that are not. */
 record ImportRequests(ControllerContext context) {
-  IntSet collectUnpublishedIds() {
+  private IntSet collectUnpublishedIds() {
     return TopicImports.collectPartitionIds(
         context.state().listTopics(), topic -> !topic.isPublished());
   }
 
-  IntSet collectImportingIds() {
-    return TopicImports.collectPartitionIds(context.state().listTopics(), _ -> true);
+  IntSet collectRestoredIds() {
+    return TopicImports.collectPartitionIds(context.state().listTopics(), TopicImports::isRestored);
+  }
+
+  /** Returns the partitions that only the end of their restore, or a promotion, makes writable. */
+  IntSet collectUnresumableIds() {
+    return TopicImports.collectPartitionIds(
+        context.state().listTopics(), topic -> !topic.isPublished() || topic.isMirrored());
   }
 
   private IntSet collectPublishedIds() {
     return TopicImports.collectPartitionIds(context.state().listTopics(), Topic::isPublished);
   }
 
-  void checkPublished(IntSet partitionIds) throws RefusalException {
+  void checkResumable(IntSet partitionIds) throws RefusalException {
     for (Topic topic : context.state().listTopics()) {
-      if (!topic.isPublished()
-          && Arrays.stream(topic.partitionIds()).anyMatch(partitionIds::contains)) {
+      if (Arrays.stream(topic.partitionIds()).noneMatch(partitionIds::contains)) {
+        continue;
+      }
+      if (!topic.isPublished()) {
         throw new RefusalException(
             AdminResponse.FailureKind.REFUSED,
             "The restore of topic '%s' is not complete; run 'flotilla restore' again, or delete the topic"
                 .formatted(topic.name()));
       }
+      if (topic.isMirrored()) {
+        throw new RefusalException(
+            AdminResponse.FailureKind.REFUSED,
+            "Topic '%s' is mirrored; 'flotilla mirror promote' makes it writable"
+                .formatted(topic.name()));
+      }
+    }
+  }
+
+  /** Promotes the topics with {@code names}, or without names all that a mirror has created. */
+  void promoteTopics(List<String> names, Messenger.Callback<AdminResponse> callback)
+      throws RefusalException {
+    Set<String> missingNames = new TreeSet<>(names);
+    Set<UUID> topicIds = new HashSet<>();
+    for (Topic topic : context.state().listTopics()) {
+      if ((topic.isMirrored() || topic.isPromoted())
+          && (names.isEmpty() || missingNames.remove(topic.name()))) {
+        topicIds.add(topic.topicId());
+      }
+    }
+    if (topicIds.isEmpty() || !missingNames.isEmpty()) {
+      throw new RefusalException(
+          AdminResponse.FailureKind.REFUSED,
+          names.isEmpty()
+              ? "This cluster has no mirrored topic; --admin must name the target of 'flotilla mirror'"
+              : "This cluster has no mirrored topic '%.255s'; nothing was promoted"
+                  .formatted(missingNames.iterator().next()));
+    }
+    finishPromotion(topicIds, callback);
+  }
+
+  /** A mirror can add partitions to a topic until its last one is promoted. */
+  private void finishPromotion(Set<UUID> topicIds, Messenger.Callback<AdminResponse> callback) {
+    List<Topic> topics =
+        context.state().listTopics().stream()
+            .filter(topic -> topicIds.contains(topic.topicId()))
+            .toList();
+    IntSet pendingIds = TopicImports.collectPartitionIds(topics, _ -> true);
+    if (pendingIds.isEmpty()) {
+      callback.handleResponse(
+          new AdminResponse.TopicList(
+              topics.stream()
+                  .map(
+                      topic ->
+                          new AdminResponse.TopicSummary(topic.name(), topic.partitionIds().length))
+                  .toList()));
+    } else {
+      endImports(pendingIds::contains, callback, () -> finishPromotion(topicIds, callback));
     }
   }
 
@@ -107,7 +167,8 @@ record ImportRequests(ControllerContext context) {
           unpublishedIds::contains,
           "flotilla restore TARGET");
     }
-    IntSet publishedIds = collectPublishedIds();
+    IntSet publishedIds = collectRestoredIds();
+    publishedIds.removeAll(unpublishedIds);
     if (!publishedIds.isEmpty()) {
       problems.addProblem(
           AdminResponse.ProblemKind.READ_ONLY,

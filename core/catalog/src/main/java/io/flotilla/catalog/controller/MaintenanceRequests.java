@@ -61,6 +61,14 @@ final class MaintenanceRequests {
           callback.handleResponse(null);
         }
       }
+      case AdminRequest.PromoteTopics(List<String> names) -> {
+        // The groups end their imports before the catalog records it.
+        if (context.steps().tryAdmitCommand(new CatalogCommand.ChangeTopics(List.of()))) {
+          new ImportRequests(context).promoteTopics(names, callback);
+        } else {
+          callback.handleResponse(null);
+        }
+      }
       case AdminRequest.ListSettings _ -> callback.handleResponse(listSettings());
       case AdminRequest.SetSetting change -> setSetting(change, callback);
     }

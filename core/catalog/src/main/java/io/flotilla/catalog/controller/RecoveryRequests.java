@@ -219,10 +219,10 @@ final class RecoveryRequests {
     }
     PartitionTable partitions = context.getPartitions();
     var imports = new ImportRequests(context);
-    imports.checkPublished(namedIds);
-    IntSet unpublishedIds = imports.collectUnpublishedIds();
+    imports.checkResumable(namedIds);
+    IntSet unresumableIds = imports.collectUnresumableIds();
     IntPredicate isSelected =
-        id -> request.all() ? !unpublishedIds.contains(id) : namedIds.contains(id);
+        id -> request.all() ? !unresumableIds.contains(id) : namedIds.contains(id);
     imports.endImports(
         isSelected,
         callback,
@@ -242,7 +242,7 @@ final class RecoveryRequests {
       SortedMap<Integer, List<Integer>> idsByOwner, Messenger.Callback<AdminResponse> callback) {
     Map.Entry<Integer, List<Integer>> next = idsByOwner.pollFirstEntry();
     if (next == null) {
-      IntSet importingIds = new ImportRequests(context).collectImportingIds();
+      IntSet importingIds = new ImportRequests(context).collectRestoredIds();
       callback.handleResponse(
           createStatus(listNames(id -> recovery.isReadOnly(id) || importingIds.contains(id))));
       return;

@@ -53,11 +53,11 @@ public final class TopicChanges {
       if (topic == null || state.getTopics().findActionError(topic, change.action()) != null) {
         continue;
       }
-      if (!(change.action() instanceof TopicChange.Extend(int count))) {
+      int newCount = change.action().getMinPartitionCount() - topic.partitionIds().length;
+      if (newCount <= 0) {
         pending.add(change);
         continue;
       }
-      int newCount = count - topic.partitionIds().length;
       String heapError = limit.findError(addedCount + newCount);
       if (heapError != null) {
         heapErrors.put(change, heapError);
@@ -113,9 +113,7 @@ public final class TopicChanges {
     if (error != null) {
       return new Result(Outcome.INVALID_VALUE, error);
     }
-    if (!validateOnly
-        && change.action() instanceof TopicChange.Extend(int count)
-        && topic.partitionIds().length < count) {
+    if (!validateOnly && topic.partitionIds().length < change.action().getMinPartitionCount()) {
       return new Result(Outcome.UNAVAILABLE, TopicCreation.NO_OPEN_GROUP);
     }
     return Result.APPLIED;

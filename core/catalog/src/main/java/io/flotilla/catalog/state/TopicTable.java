@@ -83,7 +83,15 @@ public final class TopicTable {
           "Topic '%s' is protected against deletion; run 'flotilla topic alter %s --unprotect' first"
               .formatted(topic.name(), topic.name());
       case TopicChange.Delete _, TopicChange.Publish _, TopicChange.EndImports _ -> null;
-      case TopicChange.Extend _ when topic.importState() != null ->
+      case TopicChange.Mirror _ when topic.isPublished() && !topic.isMirrored() ->
+          "Topic '%s' is not mirrored, or was promoted".formatted(topic.name());
+      case TopicChange.Mirror(int count, TopicChange.SetRetention configuration) -> {
+        String error = findActionError(topic, configuration);
+        yield error != null || count <= currentCount
+            ? error
+            : TopicRules.findCountError(count - currentCount, partitions.getPartitionCount());
+      }
+      case TopicChange.Extend _ when TopicImports.isRestored(topic) ->
           "Topic '%s' has read-only partitions from a restore; finish it, and run 'flotilla partition resume' first"
               .formatted(topic.name());
       case TopicChange.Extend(int count) when count < currentCount ->
@@ -141,6 +149,13 @@ public final class TopicTable {
       }
       case TopicChange.Extend(int count) ->
           putTopic(groupIds.isEmpty() ? topic : addPartitions(topic, count, groupIds));
+      case TopicChange.Mirror(int count, TopicChange.SetRetention configuration) -> {
+        Topic mirrored = TopicImports.beginMirror(configuration.applyTo(topic));
+        putTopic(
+            groupIds.isEmpty() || count <= topic.partitionIds().length
+                ? mirrored
+                : addPartitions(mirrored, count, groupIds));
+      }
       case TopicChange.Publish _ -> putTopic(TopicImports.publishTopic(topic));
       case TopicChange.EndImports end ->
           putTopic(TopicImports.endImports(topic, end.partitionIds()));
@@ -291,7 +306,7 @@ public final class TopicTable {
       partitionIds[i] =
           partitions.addPartition(groupIds.get(partitions.getPartitionCount() % groupIds.size()));
     }
-    return topic.withPartitionIds(partitionIds);
+    return TopicImports.extendTopic(topic, partitionIds);
   }
 
   private void putTopic(Topic topic) {

@@ -1,9 +1,11 @@
 package io.flotilla.common.backup;
 
 import io.flotilla.common.codec.Codec;
+import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
@@ -12,7 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * A request of a backup or a restore. Each is idempotent, and can be answered with {@link
+ * A request of a backup, a restore or a mirror. Each is idempotent, and can be answered with {@link
  * BackupResponse.Failure}. They name partitions and topics by ID, so none reaches the successor of
  * a deleted topic.
  */
@@ -27,6 +29,9 @@ public sealed interface BackupRequest {
 
   /** The most partitions in a request for bounds, batches or imports. */
   int MAX_PARTITION_COUNT = 1024;
+
+  /** With the longest metadata, this many offsets stay below the lowest default request limit. */
+  int MAX_OFFSET_COUNT = 256;
 
   /** Answered with a {@link BackupResponse.Catalog} that the catalog's quorum has confirmed. */
   @Tag(4400)
@@ -89,4 +94,28 @@ public sealed interface BackupRequest {
   @Since(4)
   record PublishTopics(Map<String, UUID> topicIdsByName, long maxEndOffset)
       implements BackupRequest {}
+
+  /** Applies {@link TopicChange.Mirror} actions. Answered with {@link BackupResponse.Completed}. */
+  @Tag(6200)
+  @Since(4)
+  record MirrorTopics(List<TopicChange> changes) implements BackupRequest {}
+
+  /**
+   * For the coordinator; see {@link ConsumerGroupService#mirrorOffsets}. Answered with {@link
+   * BackupResponse.Offsets}.
+   */
+  @Tag(6201)
+  @Since(4)
+  record MirrorOffsets(
+      String groupId,
+      Map<PartitionKey, CommittedOffset> expectedOffsets,
+      Map<PartitionKey, CommittedOffset> offsets)
+      implements BackupRequest {}
+
+  /** Returns whether the request waits for a change of the catalog. */
+  default boolean changesCatalog() {
+    return this instanceof CreateTopics
+        || this instanceof PublishTopics
+        || this instanceof MirrorTopics;
+  }
 }

@@ -15,6 +15,7 @@ import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicImport;
 import io.flotilla.common.log.TopicService;
+import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.security.AccessPolicy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +77,13 @@ public record BackupService(
                           ? new BackupResponse.Completed()
                           : convertError(outcome)));
       case BackupRequest.PublishTopics publish -> publishTopics(publish, callback);
+      case BackupRequest.MirrorTopics mirror -> changeTopics(mirror.changes(), callback);
+      case BackupRequest.MirrorOffsets mirror ->
+          groups.mirrorOffsets(
+              mirror.groupId(),
+              mirror.expectedOffsets(),
+              mirror.offsets(),
+              result -> callback.accept(convertResult(result, BackupResponse.Offsets::new)));
     }
   }
 
@@ -90,13 +98,25 @@ public record BackupService(
           findRangeError("importCount", batches.imports().size(), maxCount);
       case BackupRequest.ListGroups list ->
           findRangeError("partitionIndex", list.partitionIndex(), OffsetsTopic.PARTITION_COUNT - 1);
-      case BackupRequest.CreateTopics _, BackupRequest.PublishTopics _ ->
-          topics.supportsImports()
-              ? null
-              : "a restore needs format version %d; run 'flotilla upgrade finish' first"
-                  .formatted(TopicImport.MIN_FORMAT_VERSION);
+      case BackupRequest _ when request.changesCatalog() && !topics.supportsImports() ->
+          "a restore or a mirror needs format version %d; run 'flotilla upgrade finish' first"
+              .formatted(TopicImport.MIN_FORMAT_VERSION);
+      case BackupRequest.MirrorTopics mirror -> findMirrorError(mirror.changes());
       default -> null;
     };
+  }
+
+  private static @Nullable String findMirrorError(List<TopicChange> changes) {
+    for (TopicChange change : changes) {
+      String error =
+          change.topicId() != null && change.action() instanceof TopicChange.Mirror mirror
+              ? TopicSetting.findError(mirror.configuration().settings())
+              : "a mirror cannot request " + change;
+      if (error != null) {
+        return error;
+      }
+    }
+    return null;
   }
 
   private static @Nullable String findRangeError(String name, int value, int maxValue) {
@@ -202,6 +222,10 @@ public record BackupService(
     request
         .topicIdsByName()
         .forEach((name, topicId) -> changes.add(new TopicChange(name, topicId, action)));
+    changeTopics(changes, callback);
+  }
+
+  private void changeTopics(List<TopicChange> changes, Consumer<BackupResponse> callback) {
     topics.changeTopics(
         changes,
         /* validateOnly= */ false,

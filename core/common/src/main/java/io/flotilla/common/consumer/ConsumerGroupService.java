@@ -76,7 +76,14 @@ public interface ConsumerGroupService {
   /** Has the topic's ID, so that a new topic with the name of a deleted one inherits no offsets. */
   record PartitionKey(UUID topicId, int partitionIndex) {}
 
-  record CommittedOffset(long offset, int leaderEpoch, String metadata) {}
+  record CommittedOffset(long offset, int leaderEpoch, String metadata) {
+    public CommittedOffset withLeaderEpoch(int newLeaderEpoch) {
+      return new CommittedOffset(offset, newLeaderEpoch, metadata);
+    }
+  }
+
+  /** Marks a stored offset that a mirror has committed. Consumers see no leader epoch instead. */
+  int MIRRORED_LEADER_EPOCH = Integer.MIN_VALUE;
 
   /** Creates {@link OffsetsTopic} unless it exists. The caller then checks the cluster view. */
   void createOffsetsTopic(Runnable callback);
@@ -139,4 +146,16 @@ public interface ConsumerGroupService {
   /** Commits those of {@code offsets} that the group lacks, even if it has members. */
   void importOffsets(
       String groupId, Map<PartitionKey, CommittedOffset> offsets, Consumer<GroupError> callback);
+
+  /**
+   * Commits those of {@code offsets} whose topic is mirrored, and which the group lacks or has as
+   * in {@code expectedOffsets} from a mirror. So neither a delayed request nor a second mirror
+   * replaces a later offset, and no mirror replaces a consumer's own commit. Reports what the group
+   * then has for these partitions, with {@link #MIRRORED_LEADER_EPOCH} if it came from a mirror.
+   */
+  void mirrorOffsets(
+      String groupId,
+      Map<PartitionKey, CommittedOffset> expectedOffsets,
+      Map<PartitionKey, CommittedOffset> offsets,
+      Consumer<GroupResult<Map<PartitionKey, CommittedOffset>>> callback);
 }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * {@code expectedEndOffset}, so a repeated or delayed import has no effect. Offsets that no batch
  * covers become gaps.
  *
- * @param startOffset the partition's start offset if it still ends at 0, and otherwise ignored. It
- *     can be inside the first batch
+ * @param startOffset the offset below which the partition deletes its records, as far as it has
+ *     them afterwards. If the partition still ends at 0, it can be inside the first batch
  * @param endOffset the partition's end offset afterwards
  * @param batches whole batches without a producer, in offset order, between those offsets
  */

@@ -156,6 +156,15 @@ public final class RecordBatches {
     INT.set(batch, CRC_POSITION, computeCrc(batch, 0, batch.length));
   }
 
+  /** Also removes the marks of a transaction and of Kafka's cleaner. The codec stays. */
+  public static void clearFlagsAndProducer(byte[] batch) {
+    SHORT.set(
+        batch,
+        ATTRIBUTES_POSITION,
+        (short) ((short) SHORT.get(batch, ATTRIBUTES_POSITION) & CODEC_MASK));
+    clearProducer(batch);
+  }
+
   /** Returns whether a whole batch with a correct CRC starts at {@code position}. */
   public static boolean isIntact(byte[] bytes, int position, int limit) {
     if (limit - position < HEADER_BYTES || bytes[position + MAGIC_POSITION] != 2) {

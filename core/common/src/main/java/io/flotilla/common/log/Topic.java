@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A topic.
  *
  * @param partitionIds the cluster-wide partition ID of each partition index
- * @param importState null if all partitions take appends
+ * @param importState null if all partitions take appends, unless the topic was mirrored
  * @param settings the given values, by the key of their {@link TopicSetting}
  */
 public record Topic(
@@ -55,6 +55,15 @@ public record Topic(
     }
     return withConfiguration(
         getEffectiveRetention().selectLongerLimits(other.getEffectiveRetention()), newSettings);
+  }
+
+  /** Returns whether a mirror has created the topic, and its promotion is not complete. */
+  public boolean isMirrored() {
+    return importState != null && importState.mirrored() && !importState.isPromoted();
+  }
+
+  public boolean isPromoted() {
+    return importState != null && importState.isPromoted();
   }
 
   public Topic withImportState(@Nullable TopicImport newImportState) {

@@ -21,7 +21,16 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   public static final String UNKNOWN_NAME = "";
 
   /** What to do. Each action has no effect when it is repeated. */
-  public sealed interface Action {}
+  public sealed interface Action {
+    /** Returns the number of partitions that a topic has at least after the action. */
+    default int getMinPartitionCount() {
+      return switch (this) {
+        case Extend extend -> extend.partitionCount();
+        case Mirror mirror -> mirror.partitionCount();
+        default -> 0;
+      };
+    }
+  }
 
   /** Deletes the topic and its records. */
   @Tag(0x79cb71cb)
@@ -67,6 +76,14 @@ public record TopicChange(String name, @Nullable UUID topicId, Action action) {
   @Tag(4401)
   @Since(4)
   public record EndImports(List<Integer> partitionIds) implements Action {}
+
+  /**
+   * Makes an imported topic a visible mirror with this configuration, and with at least {@code
+   * partitionCount} partitions. It has no effect after the promotion.
+   */
+  @Tag(6200)
+  @Since(4)
+  public record Mirror(int partitionCount, SetRetention configuration) implements Action {}
 
   /** The outcome of one change. */
   public enum Outcome {

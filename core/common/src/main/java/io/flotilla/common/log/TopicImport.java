@@ -8,8 +8,19 @@ import java.util.UUID;
  *
  * @param importId names the source, so that an importer recognizes the topics that it has created
  * @param published whether clients see the topic
- * @param partitionIds the partitions that are not resumed yet
+ * @param partitionIds the partitions that are not resumed or promoted yet
+ * @param mirrored whether the importer is a mirror. Such a topic keeps this state after its
+ *     promotion, so that a restarted mirror recognizes it
  */
-public record TopicImport(UUID importId, boolean published, List<Integer> partitionIds) {
+public record TopicImport(
+    UUID importId, boolean published, List<Integer> partitionIds, boolean mirrored) {
   public static final int MIN_FORMAT_VERSION = 4;
+
+  public TopicImport(UUID importId, boolean published, List<Integer> partitionIds) {
+    this(importId, published, partitionIds, /* mirrored= */ false);
+  }
+
+  public boolean isPromoted() {
+    return mirrored && partitionIds.isEmpty();
+  }
 }

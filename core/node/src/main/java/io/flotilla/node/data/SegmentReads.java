@@ -44,7 +44,7 @@ public final class SegmentReads {
   public static long findRecordOffset(OwnedPartition partition, long offset) {
     return findActiveSegment(partition, offset) != null
         ? offset
-        : Math.max(offset, getBaseOffset(partition, findLocation(partition, offset)));
+        : Math.max(offset, getBaseOffset(partition, findLocation(partition, offset), offset));
   }
 
   /**
@@ -60,7 +60,7 @@ public final class SegmentReads {
       Consumer<ReadResult> callback) {
     ActiveSegment active = findActiveSegment(partition, offset);
     Location location = active == null ? findLocation(partition, offset) : null;
-    long recordOffset = getBaseOffset(partition, location);
+    long recordOffset = getBaseOffset(partition, location, offset);
     if (recordOffset > offset) {
       callback.accept(
           new ReadResult(
@@ -114,16 +114,24 @@ public final class SegmentReads {
 
   private static @Nullable ActiveSegment findActiveSegment(OwnedPartition partition, long offset) {
     ActiveSegment active = partition.getActiveSegment();
-    return active != null && offset >= active.getId().baseOffset() ? active : null;
+    return active != null && offset >= active.getId().baseOffset() && offset < active.getEndOffset()
+        ? active
+        : null;
   }
 
-  /** Without a {@code location}, returns the offset at which the closed segments and gaps end. */
-  private static long getBaseOffset(OwnedPartition partition, @Nullable Location location) {
+  /**
+   * Returns the base offset of the segment that serves {@code offset}, which is the active one
+   * without a {@code location}, or else the end offset.
+   */
+  private static long getBaseOffset(
+      OwnedPartition partition, @Nullable Location location, long offset) {
     if (location != null) {
       return location.segment.id().baseOffset();
     }
     ActiveSegment active = partition.getActiveSegment();
-    return active == null ? partition.getEndOffset() : active.getId().baseOffset();
+    return active == null || offset >= active.getEndOffset()
+        ? partition.getEndOffset()
+        : active.getId().baseOffset();
   }
 
   /**

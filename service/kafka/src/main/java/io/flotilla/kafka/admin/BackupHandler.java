@@ -31,7 +31,7 @@ public record BackupHandler(Backend backend, Executor validationExecutor) implem
       sendResponse(
           request,
           new BackupResponse.Failure(
-              /* retriable= */ false, "backups and restores need the role 'operator'"));
+              /* retriable= */ false, "backups, restores and mirrors need the role 'operator'"));
       return;
     }
     BackupRequest body =
@@ -41,9 +41,8 @@ public record BackupHandler(Backend backend, Executor validationExecutor) implem
     switch (body) {
       case BackupRequest.ImportBatches batches ->
           validationExecutor.execute(() -> validateImports(request, batches));
-      case BackupRequest.ReadCatalog _,
-          BackupRequest.CreateTopics _,
-          BackupRequest.PublishTopics _ -> {
+      case BackupRequest _
+          when body instanceof BackupRequest.ReadCatalog || body.changesCatalog() -> {
         var _ = request.isOperatorCallAllowed(body.toString());
         submitRequest(request, body);
       }
@@ -75,9 +74,7 @@ public record BackupHandler(Backend backend, Executor validationExecutor) implem
   private void submitRequest(Request request, BackupRequest body) {
     ConsumerGroupService groups = backend.requireConsumerGroups();
     RequestSender sender =
-        body instanceof BackupRequest.CreateTopics || body instanceof BackupRequest.PublishTopics
-            ? request.getConnection().createSender(CATALOG_TIMEOUT_MILLIS)
-            : null;
+        body.changesCatalog() ? request.getConnection().createSender(CATALOG_TIMEOUT_MILLIS) : null;
     request.<BackupResponse>callNode(
         callback ->
             new BackupService(

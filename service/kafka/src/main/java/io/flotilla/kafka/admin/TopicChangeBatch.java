@@ -106,7 +106,10 @@ final class TopicChangeBatch {
       case UNKNOWN_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       case UNCHANGED, INVALID_VALUE ->
           switch (action) {
-            case TopicChange.Delete _, TopicChange.Publish _, TopicChange.EndImports _ ->
+            case TopicChange.Delete _,
+                TopicChange.Publish _,
+                TopicChange.EndImports _,
+                TopicChange.Mirror _ ->
                 Errors.INVALID_REQUEST;
             case TopicChange.Extend _ -> Errors.INVALID_PARTITIONS;
             case TopicChange.SetRetention _ -> Errors.INVALID_CONFIG;

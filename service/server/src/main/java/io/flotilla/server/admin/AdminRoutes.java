@@ -75,6 +75,8 @@ final class AdminRoutes {
           createCommand("/v1/partitions/resume", AdminRequest.ResumePartitions.class)
               .withDefault("partitions", List.of())
               .withDefault("all", false),
+          createCommand("/v1/topics/promote", AdminRequest.PromoteTopics.class)
+              .withDefault("names", List.of()),
 
           // Operations
           createQuery("/v1/operations", AdminRequest.ListOperations.class)

@@ -3,7 +3,7 @@ package io.flotilla.backup.store;
 import java.io.IOException;
 
 /** A failure that a retry would only repeat. The message names the cause and the remedy. */
-public final class BackupException extends IOException {
+public class BackupException extends IOException {
   public BackupException(String message) {
     super(message);
   }

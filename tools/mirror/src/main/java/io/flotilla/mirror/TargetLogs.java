@@ -1,0 +1,109 @@
+package io.flotilla.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flotilla.backup.ClusterClient;
+import io.flotilla.common.backup.BackupRequest;
+import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.log.BatchImport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Single attempts at the logs of the target. The caller repeats what fails. */
+record TargetLogs(ClusterClient cluster, ProblemLog problems) {
+  /** The end of a partition, and its last record if it has any. */
+  record LogEnd(long endOffset, TailSearch.@Nullable Tail tail) {}
+
+  /**
+   * Passes each import that a leader has answered to {@code listener}, with the partition's end
+   * offset afterwards. Returns the IDs of the partitions with other imports.
+   */
+  Set<Integer> commitImports(List<BatchImport> imports, ObjLongConsumer<BatchImport> listener)
+      throws IOException, InterruptedException {
+    List<BatchImport> pending = new ArrayList<>(imports);
+    Set<Integer> failedIds = new HashSet<>();
+    while (!pending.isEmpty()) {
+      ClusterClient.ImportAttempt attempt = cluster.tryImports(pending);
+      for (int index = 0; index < attempt.imports().size(); index++) {
+        BatchImport batchImport = attempt.imports().get(index);
+        BatchImport.Result result = attempt.results().get(index);
+        if (result.outcome() == BatchImport.Outcome.OPEN) {
+          listener.accept(batchImport, result.endOffset());
+        } else if (failedIds.add(batchImport.partitionId())) {
+          problems.recordProblem(
+              result.outcome() == BatchImport.Outcome.CLOSED
+                  ? "a partition of the target was promoted or recovered; finish the promotion of its topic, or delete the topic to copy it again"
+                  : "cannot import into the target (%s)".formatted(attempt.failureCause()));
+        }
+      }
+      attempt.removeImportsFrom(pending);
+      pending.removeIf(batchImport -> failedIds.contains(batchImport.partitionId()));
+    }
+    if (!failedIds.isEmpty()) {
+      cluster.refreshRoutes();
+    }
+    return failedIds;
+  }
+
+  /** Omits the partitions that are unavailable. */
+  Map<Integer, LogEnd> readLogEnds(List<Integer> partitionIds)
+      throws IOException, InterruptedException {
+    Map<Integer, Long> endOffsets = new HashMap<>();
+    var _ =
+        commitImports(
+            partitionIds.stream().map(BatchImport::createQuery).toList(),
+            (query, endOffset) -> endOffsets.put(query.partitionId(), endOffset));
+    Map<Integer, TailSearch> searches = new HashMap<>();
+    endOffsets.forEach((id, endOffset) -> searches.put(id, new TailSearch(id, endOffset)));
+    for (List<TailSearch> ledSearches :
+        searches.values().stream()
+            .collect(
+                Collectors.groupingBy(
+                    search -> cluster.getLeaderAddress(search.getPosition().partitionId())))
+            .values()) {
+      runSearches(ledSearches, searches);
+    }
+    Map<Integer, LogEnd> logEnds = new HashMap<>();
+    endOffsets.forEach(
+        (id, endOffset) -> {
+          TailSearch search = requireNonNull(searches.get(id));
+          if (search.isComplete()) {
+            logEnds.put(id, new LogEnd(endOffset, search.findTail()));
+          }
+        });
+    return logEnds;
+  }
+
+  /** Continues the searches of one leader while any of them advances. */
+  private void runSearches(List<TailSearch> searches, Map<Integer, TailSearch> searchesById)
+      throws IOException, InterruptedException {
+    for (boolean advanced = true; advanced; ) {
+      List<BackupRequest.Position> positions =
+          searches.stream()
+              .filter(search -> !search.isComplete())
+              .limit(BackupRequest.MAX_PARTITION_COUNT)
+              .map(TailSearch::getPosition)
+              .toList();
+      if (positions.isEmpty()) {
+        return;
+      }
+      advanced = false;
+      if (cluster.tryLeader(
+              positions.getFirst().partitionId(), new BackupRequest.ReadBatches(positions))
+          instanceof BackupResponse.Partitions(List<BackupResponse.PartitionData> results)) {
+        for (BackupResponse.PartitionData data : results) {
+          advanced |= requireNonNull(searchesById.get(data.partitionId())).handleData(data);
+        }
+      }
+    }
+    problems.recordProblem("cannot read the last mirrored records in the target");
+  }
+}

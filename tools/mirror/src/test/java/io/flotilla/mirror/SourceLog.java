@@ -1,0 +1,82 @@
+package io.flotilla.mirror;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+
+/** Builds the response of a fetch. The value of each record is its offset, unless one is given. */
+final class SourceLog {
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final List<AbortedTransaction> aborts = new ArrayList<>();
+  private long endOffset;
+
+  SourceLog addRecords(long... offsets) {
+    return addBatch(Compression.NONE, TimestampType.CREATE_TIME, -1, null, offsets);
+  }
+
+  SourceLog addTransactionalRecords(long producerId, long... offsets) {
+    return addBatch(
+        Compression.gzip().build(), TimestampType.CREATE_TIME, producerId, null, offsets);
+  }
+
+  SourceLog addBatch(
+      Compression codec, TimestampType type, long producerId, byte[] value, long... offsets) {
+    MemoryRecordsBuilder builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(100),
+            RecordBatch.MAGIC_VALUE_V2,
+            codec,
+            type,
+            offsets[0],
+            /* logAppendTime= */ 777,
+            producerId,
+            /* producerEpoch= */ (short) 0,
+            /* baseSequence= */ 0,
+            /* isTransactional= */ producerId >= 0,
+            /* partitionLeaderEpoch= */ 0);
+    for (long offset : offsets) {
+      builder.appendWithOffset(offset, 1, null, value == null ? new byte[] {(byte) offset} : value);
+    }
+    return addBytes(builder.build());
+  }
+
+  SourceLog addCommit(long producerId) {
+    return addMarker(producerId, ControlRecordType.COMMIT);
+  }
+
+  SourceLog addAbort(long producerId, long firstOffset) {
+    aborts.add(new AbortedTransaction().setProducerId(producerId).setFirstOffset(firstOffset));
+    return addMarker(producerId, ControlRecordType.ABORT);
+  }
+
+  FetchResponseData.PartitionData createResponse() {
+    return new FetchResponseData.PartitionData()
+        .setLogStartOffset(0)
+        .setLastStableOffset(endOffset)
+        .setAbortedTransactions(aborts)
+        .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes.toByteArray())));
+  }
+
+  private SourceLog addMarker(long producerId, ControlRecordType type) {
+    return addBytes(
+        MemoryRecords.withEndTransactionMarker(
+            endOffset, 1, 0, producerId, (short) 0, new EndTransactionMarker(type, 0)));
+  }
+
+  private SourceLog addBytes(MemoryRecords records) {
+    bytes.writeBytes(Utils.toArray(records.buffer()));
+    endOffset = records.firstBatch().nextOffset();
+    return this;
+  }
+}
