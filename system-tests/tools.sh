@@ -36,15 +36,19 @@ resolve_class_path() {
     -Dmdep.regenerateFile=true "-Dmdep.outputFile=$file"
 }
 
+install_python_packages() {
+  [[ -x $python_prefix/bin/pytest ]] ||
+    micromamba create --yes --quiet --prefix "$python_prefix" --channel conda-forge \
+      "${python_packages[@]}"
+}
+
 install_test_tools() {
   local format_version profile packages=(kcat nftables iproute2 strace gcc libc6-dev libfuse3-dev
     fuse3 python3-kafka golang-go golang-github-shopify-sarama-dev chromium openssl e2fsprogs
     prometheus)
   command -v npm >/dev/null || packages+=(nodejs npm)
   install_debian_packages "${packages[@]}"
-  [[ -x $python_prefix/bin/pytest ]] ||
-    micromamba create --yes --quiet --prefix "$python_prefix" --channel conda-forge \
-      "${python_packages[@]}"
+  install_python_packages
   [[ -d $cache_directory/node_modules/kafkajs ]] ||
     npm install --prefix "$cache_directory" --no-audit --no-fund --ignore-scripts kafkajs@2.2.4
   for profile in tools java-3 java-4 frameworks broker; do
