@@ -27,6 +27,9 @@ def replace_leader_under_load(cluster, rate, delay_seconds):
     cluster.enable_tls()
     cluster.initialize(3, 1)
     cluster.add_nodes([4])
+    cluster.run_command("user create admin --generate-password")
+    for permission in ("read", "write"):
+        cluster.run_command(f"acl grant admin {permission} --topic *")
     assign_cpus(cluster)
     if not cluster.is_control:
         delay_packets(NODE_IDS, delay_seconds, STALL_RANGE_SECONDS)

@@ -61,6 +61,9 @@ public final class GroupState {
   private long nextProducerNumber;
   private int firstLeaderEpoch;
 
+  /** The capture that may still read this state. */
+  private @Nullable GroupCapture pendingCapture;
+
   /** Restores a snapshot, or creates the state of a new group if {@code snapshot} is empty. */
   public GroupState(int groupId, SegmentStore store, byte[] snapshot) {
     this.groupId = groupId;
@@ -161,6 +164,7 @@ public final class GroupState {
       applyAppends(payload, term, listener);
       return;
     }
+    completePendingCapture();
     switch (GroupCommand.decode(payload)) {
       case GroupCommand.CreatePartitions create -> {
         IntSet importingIds = new IntOpenHashSet(create.importingIds());
@@ -257,21 +261,43 @@ public final class GroupState {
 
   /** Fixes the current state without copying producers. The supplier can run on any thread. */
   public Supplier<byte[]> captureSnapshot() {
-    List<Supplier<OwnedPartition.State>> states =
-        partitions.values().stream().map(OwnedPartition::captureState).toList();
-    MoveTable.State moveTableState = moveTable.captureState();
+    StateCapture capture = beginCapture(/* withSnapshot= */ true);
+    completePendingCapture();
+    return capture::encodeSnapshot;
+  }
+
+  /** Fixes the current state without visiting its partitions. */
+  public StateCapture beginCapture(boolean withSnapshot) {
+    completePendingCapture();
+    pendingCapture =
+        new GroupCapture(
+            List.copyOf(partitions.values()),
+            moveTable,
+            withSnapshot ? createEncoder() : null,
+            () -> pendingCapture = null);
+    return pendingCapture;
+  }
+
+  /** Must precede each change of the state other than an append. */
+  void completePendingCapture() {
+    if (pendingCapture != null) {
+      pendingCapture.completeCapture();
+    }
+  }
+
+  private GroupCapture.Encoder createEncoder() {
     GroupRecoveryState.State recoveryState = recovery.captureState();
     long clock = clockMillis;
     long wallClock = lastWallClockMillis;
     long producerNumber = nextProducerNumber;
     int leaderEpoch = firstLeaderEpoch;
-    return () ->
+    return (partitionStates, moveTableState) ->
         SNAPSHOT_CODEC.encode(
             new Snapshot(
                 clock,
                 wallClock,
                 producerNumber,
-                states.stream().map(Supplier::get).toList(),
+                partitionStates,
                 moveTableState,
                 recoveryState,
                 leaderEpoch));
@@ -297,6 +323,9 @@ public final class GroupState {
       } else if (partition.isImporting() || recovery.isReadOnly(partition.getPartitionId())) {
         listener.handleAppend(batchIndex, LogError.UNAVAILABLE, -1, partition);
       } else {
+        if (pendingCapture != null) {
+          pendingCapture.capturePartition(partition);
+        }
         partition.appendBatch(batchCopy, context, batchIndex);
       }
     }

@@ -58,8 +58,9 @@ public final class OwnedPartition {
 
   // In offset order: remote history, closed segments, the active segment. The lists are immutable.
   private List<HistoryRange> remoteHistory;
-  private List<SegmentInfo> closedSegments;
+  private List<SegmentInfo> closedSegments = List.of();
   private @Nullable ActiveSegment activeSegment;
+  private long closedBytes;
   private long activeFirstTimestamp;
   private @Nullable AppendAges ages;
   private @Nullable Long unvalidatedEndOffset;
@@ -84,7 +85,7 @@ public final class OwnedPartition {
     startOffset = state.startOffset;
     endOffset = state.endOffset;
     remoteHistory = state.remoteHistory;
-    closedSegments = state.closedSegments;
+    setClosedSegments(state.closedSegments);
     activeSegment = state.activeSegment == null ? null : new ActiveSegment(state.activeSegment);
     activeFirstTimestamp = state.activeFirstTimestamp;
     ages = state.ages;
@@ -233,7 +234,7 @@ public final class OwnedPartition {
       }
       case CleaningStep.Replace replace -> {
         List<SegmentInfo> segments = pass.replaceInputs(closedSegments, replace.endOffset(), store);
-        closedSegments = segments == null ? closedSegments : dropExpired(segments);
+        setClosedSegments(segments == null ? closedSegments : dropExpired(segments));
         return segments != null;
       }
       case CleaningStep.Finish finish ->
@@ -365,7 +366,7 @@ public final class OwnedPartition {
   }
 
   public long getLocalBytes() {
-    return sumSizes(closedSegments) + (activeSegment == null ? 0 : activeSegment.getSizeBytes());
+    return closedBytes + (activeSegment == null ? 0 : activeSegment.getSizeBytes());
   }
 
   public long getRemoteBytes() {
@@ -664,8 +665,8 @@ public final class OwnedPartition {
             .map(SegmentInfo::id)
             .filter(id -> id.baseOffset() >= offset)
             .toList());
-    closedSegments =
-        closedSegments.stream().filter(segment -> segment.id().baseOffset() < offset).toList();
+    setClosedSegments(
+        closedSegments.stream().filter(segment -> segment.id().baseOffset() < offset).toList());
   }
 
   /** Returns the ID of the segment that the next batch extends or begins. */
@@ -681,11 +682,11 @@ public final class OwnedPartition {
    */
   void extendLog(List<SegmentInfo> segments) {
     long baseOffset = segments.getFirst().id().baseOffset();
-    closedSegments =
+    setClosedSegments(
         Stream.concat(
                 closedSegments.stream().filter(segment -> segment.id().baseOffset() < baseOffset),
                 dropExpired(segments).stream())
-            .toList();
+            .toList());
     endOffset = segments.getLast().endOffset();
   }
 
@@ -706,7 +707,7 @@ public final class OwnedPartition {
       releases.add(createRelease(range));
     }
     segments.addAll(closedSegments);
-    closedSegments = List.copyOf(segments);
+    setClosedSegments(List.copyOf(segments));
     remoteHistory = List.of();
     return releases;
   }
@@ -718,7 +719,7 @@ public final class OwnedPartition {
                 remoteHistory.stream(),
                 Stream.of(new HistoryRange(groupId, ownership.epoch() - 1, closedSegments)))
             .toList();
-    closedSegments = List.of();
+    setClosedSegments(List.of());
   }
 
   /** Returns the copies of other groups that have expired entirely. */
@@ -727,13 +728,21 @@ public final class OwnedPartition {
       closeActiveSegment(store);
     }
     startOffset = Math.max(startOffset, expiry.startOffset());
-    closedSegments = dropExpired(closedSegments);
+    setClosedSegments(dropExpired(closedSegments));
     Set<Release> releases = new LinkedHashSet<>();
     remoteHistory.forEach(range -> releases.add(createRelease(range)));
     remoteHistory = dropExpiredRanges(remoteHistory);
     // After a recovery, several ranges can name one copy.
     remoteHistory.forEach(range -> releases.remove(createRelease(range)));
     return List.copyOf(releases);
+  }
+
+  public PartitionSegments captureSegments() {
+    return new PartitionSegments(
+        remoteHistory,
+        closedSegments,
+        activeSegment == null ? null : activeSegment.capture(),
+        findCleanerOutput());
   }
 
   /** Fixes the current state. The supplier can run on any thread. */
@@ -802,8 +811,13 @@ public final class OwnedPartition {
     }
   }
 
+  private void setClosedSegments(List<SegmentInfo> segments) {
+    closedSegments = segments;
+    closedBytes = sumSizes(segments);
+  }
+
   private void addClosedSegment(SegmentInfo segment) {
-    closedSegments = Stream.concat(closedSegments.stream(), Stream.of(segment)).toList();
+    setClosedSegments(Stream.concat(closedSegments.stream(), Stream.of(segment)).toList());
     activeSegment = null;
   }
 }

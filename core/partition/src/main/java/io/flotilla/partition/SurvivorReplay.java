@@ -80,6 +80,7 @@ public final class SurvivorReplay {
       int fenceEpoch,
       List<SegmentInfo> intactPrefixes) {
 
+    state.completePendingCapture();
     long branchId = getBranchId(fenceEpoch, groupId);
     var replay = new SurvivorReplay(state, store, groupId, fenceEpoch, intactPrefixes);
     // An interrupted attempt can have replayed another log.

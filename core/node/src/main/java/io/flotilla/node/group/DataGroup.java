@@ -27,6 +27,7 @@ import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupListener;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.StateCapture;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
@@ -153,6 +154,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     if (!GroupCommand.hasRecords(command)) {
       copier.handleStateChange();
       if (drivers != null) {
+        drivers.adoption.handleStateChange();
         announceOwnershipChanges();
         activationSender.deliverSeals();
         answerMoveRequests();
@@ -196,10 +198,25 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   }
 
   @Override
+  public StateCapture beginCapture(boolean withSnapshot) {
+    return state.beginCapture(withSnapshot);
+  }
+
+  @Override
   public void restoreSnapshot(byte[] snapshot) {
+    prepareRestoration(snapshot).run();
+  }
+
+  @Override
+  public Runnable prepareRestoration(byte[] snapshot) {
+    var restoredState = new GroupState(replica.getGroupId(), context.getStore(), snapshot);
+    return () -> replaceState(restoredState);
+  }
+
+  private void replaceState(GroupState restoredState) {
     appends.abandonProposals();
     GroupState formerState = state;
-    state = new GroupState(replica.getGroupId(), context.getStore(), snapshot);
+    state = restoredState;
     for (OwnedPartition former : formerState.getPartitions()) {
       OwnedPartition partition = state.findPartition(former.getPartitionId());
       if (partition != null && !former.getRemoteHistory().isEmpty()) {
@@ -249,6 +266,11 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   @Override
   public List<SegmentExtent> listStoredSegments() {
     return StateSegments.listStoredSegments(state);
+  }
+
+  @Override
+  public boolean refersToSegment(SegmentId id) {
+    return StateSegments.refersToSegment(state, id);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adopts remote history once every voter has it, then has the former holders release their copies.
@@ -43,7 +44,10 @@ public final class AdoptionDriver {
   private List<Member> reportVoters;
   private long lastAdoptionIndex;
   private long lastHistoryReplacementIndex;
-  private long scannedIndex;
+
+  /** The partitions with remote history, or null after a change of the state. */
+  private @Nullable List<OwnedPartition> unadoptedPartitions;
+
   private boolean stopped;
 
   public AdoptionDriver(NodeContext context, Replica replica, GroupState state) {
@@ -87,6 +91,11 @@ public final class AdoptionDriver {
     }
   }
 
+  /** Called after each command other than an append. */
+  public void handleStateChange() {
+    unadoptedPartitions = null;
+  }
+
   public void stop() {
     stopped = true;
   }
@@ -94,11 +103,9 @@ public final class AdoptionDriver {
   public void advanceAdoption() {
 
     deliverReleases();
-    if (scannedIndex == replica.getAppliedIndex()) {
-      return;
-    }
+
     if (listUnadopted().isEmpty()) {
-      scannedIndex = replica.getAppliedIndex();
+
       return;
     }
     if (reportConfiguration.index() != replica.getAppliedConfiguration().index()) {
@@ -159,9 +166,13 @@ public final class AdoptionDriver {
   }
 
   private List<OwnedPartition> listUnadopted() {
-    return state.getPartitions().stream()
-        .filter(partition -> !partition.getRemoteHistory().isEmpty())
-        .toList();
+    if (unadoptedPartitions == null) {
+      unadoptedPartitions =
+          state.getPartitions().stream()
+              .filter(partition -> !partition.getRemoteHistory().isEmpty())
+              .toList();
+    }
+    return unadoptedPartitions;
   }
 
   private void queryVoter(Member voter) {

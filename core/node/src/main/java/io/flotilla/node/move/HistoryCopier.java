@@ -1,5 +1,6 @@
 package io.flotilla.node.move;
 
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
@@ -85,7 +86,7 @@ public final class HistoryCopier {
   /** Starts and cancels downloads to match {@code state}. */
   public void reconcileDownloads(GroupState state) {
     planReconciliation(state);
-    reconciliation.runAtOnce();
+    reconciliation.runInSlices();
   }
 
   /** A change of the state between two slices causes another reconciliation. */
@@ -104,10 +105,9 @@ public final class HistoryCopier {
           }
         });
     var scan = new Scan();
-    reconciliation.addLoop(state.getPartitions(), scan::visitPartition);
-    reconciliation.addLoop(
-        state.getMoveTable().getHeldCopies().values(),
-        segments -> segments.forEach(scan::visitLocalSegment));
+    reconciliation.addNestedLoop(state.getPartitions(), scan::visitPartition);
+    reconciliation.addNestedLoop(
+        state.getMoveTable().getHeldCopies().values(), scan::visitLocalSegments);
     if (!suspended) {
       copiesById.forEach((copyId, copy) -> planCopyCheck(copyId, copy, scan));
       reconciliation.addStep(
@@ -150,8 +150,7 @@ public final class HistoryCopier {
   public void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
     if (reconciliation.isFinished() && (stateChanged || suspended != context.isDiskFull())) {
-      planReconciliation(state);
-      reconciliation.runInSlices();
+      reconcileDownloads(state);
     }
   }
 
@@ -185,7 +184,9 @@ public final class HistoryCopier {
     /** Collected only if there is a copy to check. */
     final Set<SegmentInfo> referencedSegments = new HashSet<>();
 
-    void visitPartition(OwnedPartition partition) {
+    /** Returns the number of segments. */
+    int visitPartition(OwnedPartition partition) {
+      int segmentCount = 0;
       if (hasRemoteHistory(partition)) {
         var _ = getStartSequence(partition);
       }
@@ -193,13 +194,17 @@ public final class HistoryCopier {
         for (SegmentInfo segment : range.segments()) {
           visitSegment(
               segment, context.getStore().getDurableLength(segment.id()), range.holderGroupId());
+          segmentCount++;
         }
       }
-      partition.getClosedSegments().forEach(this::visitLocalSegment);
+      return segmentCount + visitLocalSegments(partition.getClosedSegments());
     }
 
-    void visitLocalSegment(SegmentInfo segment) {
-      visitSegment(segment, context.getStore().getLength(segment.id()), NO_HOLDER);
+    int visitLocalSegments(List<SegmentInfo> segments) {
+      for (SegmentInfo segment : segments) {
+        visitSegment(segment, context.getStore().getLength(segment.id()), NO_HOLDER);
+      }
+      return segments.size();
     }
 
     private void visitSegment(SegmentInfo segment, long storedBytes, int holderGroupId) {

@@ -9,18 +9,22 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.ProducerBudget;
+import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.EntryId;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +66,22 @@ final class CatchUp {
       byte @Nullable [] snapshot,
       @Since(2) List<EntryId> termEnds) {}
 
+  private record DecodedCapture(Capture capture, List<SegmentExtent> segments, Set<SegmentId> ids) {
+    static DecodedCapture decodeBlob(byte[] blob) {
+      Capture capture = CAPTURE_CODEC.decode(blob);
+      Set<SegmentId> ids = new LinkedHashSet<>();
+      capture.segments.forEach(segment -> ids.add(segment.id()));
+      return new DecodedCapture(capture, List.copyOf(capture.segments), ids);
+    }
+  }
+
   private final NodeContext context;
   private final ReplicaHost host;
   private final Replica replica;
   private final Runnable endCallback;
   private final QuorumWaitMonitor quorumWait;
   private final LiveRateMonitor liveRate;
+  private final SlicedWork roundPreparation;
   private @Nullable Download download;
   private @Nullable Download segmentDownload;
   private List<SegmentExtent> segments = List.of();
@@ -86,6 +100,7 @@ final class CatchUp {
     this.endCallback = endCallback;
     quorumWait = new QuorumWaitMonitor(context, replica);
     liveRate = new LiveRateMonitor(context, replica);
+    roundPreparation = new SlicedWork(context.getScheduler());
   }
 
   static void serveCaptures(NodeContext context, ReplicaHost host) {
@@ -125,27 +140,29 @@ final class CatchUp {
             : _ -> {};
     // The size is known only after the encoding.
     extendLogTail.accept(0);
+    StateCapture state = source.getGroup().beginCapture(request.withSnapshot);
     return new SnapshotOffers.PendingOffer(
-        captureState(source, request.withSnapshot),
+        callback -> state.completeInSlices(context.getScheduler(), callback),
+        captureState(source, state, request.withSnapshot),
         (blobId, sizeBytes) -> {
           extendLogTail.accept(sizeBytes);
           responder.accept(new CaptureOffer(blobId, sizeBytes, rate, producerRowCount));
         });
   }
 
-  private static IoExecutor.IoTask<byte[]> captureState(Replica source, boolean withSnapshot) {
+  private static IoExecutor.IoTask<byte[]> captureState(
+      Replica source, StateCapture state, boolean withSnapshot) {
     EntryId lastEntry = source.getAppliedEntry();
     List<EntryId> termEnds = source.getCommits().listTermEnds();
     Configuration configuration = source.getAppliedConfiguration();
-    List<SegmentExtent> segments = source.getGroup().listStoredSegments();
-    Supplier<byte[]> snapshot = withSnapshot ? source.getGroup().captureSnapshot() : null;
+
     return () ->
         CAPTURE_CODEC.encode(
             new Capture(
                 lastEntry,
                 configuration,
-                segments,
-                snapshot == null ? null : snapshot.get(),
+                state.listStoredSegments(),
+                withSnapshot ? state.encodeSnapshot() : null,
                 termEnds));
   }
 
@@ -273,18 +290,11 @@ final class CatchUp {
 
   void cancel() {
     ended = true;
+    roundPreparation.cancel();
     context.getProducerBudget().endReservation(replica.getGroupId());
     if (download != null) {
       download.cancel();
     }
-  }
-
-  private long getMissingBytes() {
-    return segments.stream()
-        .mapToLong(
-            segment ->
-                Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id())))
-        .sum();
   }
 
   private void setDownload(Download started) {
@@ -300,7 +310,7 @@ final class CatchUp {
     }
     host.getSnapshotExecutor()
         .submit(
-            () -> CAPTURE_CODEC.decode(blob),
+            () -> DecodedCapture.decodeBlob(blob),
             capture -> {
               if (!ended) {
                 copySegments(leaderNodeId, capture);
@@ -308,20 +318,31 @@ final class CatchUp {
             });
   }
 
-  private void copySegments(int leaderNodeId, Capture capture) {
+  private void copySegments(int leaderNodeId, DecodedCapture decoded) {
+    Capture capture = decoded.capture;
     // Before any download, which would extend the local segments with bytes of another history.
     if (replica.stopIfContradicted(new TermHistory(capture.termEnds, capture.lastEntry))) {
       end();
       return;
     }
-    host.getCheckpointer().getReferences(replica).keepCopies(capture.segments, capture.lastEntry);
+    host.getCheckpointer().getReferences(replica).keepCopies(decoded.ids, capture.lastEntry);
     if (Recovery.getGeneration(capture.lastEntry.index()) > 0 && replica.getAppliedIndex() == 0) {
       new OrphanSegmentCleaner(context.getStore(), host, replica)
           .deleteExcessCopies(
               capture.segments, new TermHistory(capture.termEnds, capture.lastEntry));
     }
-    segments = capture.segments;
-    long missingBytes = getMissingBytes();
+    segments = decoded.segments;
+    long[] missingBytes = {0};
+    roundPreparation.addLoop(
+        segments,
+        segment ->
+            missingBytes[0] +=
+                Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id())));
+    roundPreparation.addStep(() -> startDownload(leaderNodeId, capture, missingBytes[0]));
+    roundPreparation.runInSlices();
+  }
+
+  private void startDownload(int leaderNodeId, Capture capture, long missingBytes) {
     LOGGER.info(
         "Catching up: member={} groupId={} missingBytes={} finalRound={}",
         replica.getMember(),
@@ -336,7 +357,7 @@ final class CatchUp {
         context
             .getTransfer()
             .fetch(
-                capture.segments,
+                segments,
                 replica::listPeerNodes,
                 getPriority(replica),
                 () -> finishRound(leaderNodeId, capture));
@@ -344,10 +365,20 @@ final class CatchUp {
   }
 
   private void finishRound(int leaderNodeId, Capture capture) {
-    if (capture.snapshot == null) {
+    byte[] snapshot = capture.snapshot;
+    if (snapshot == null) {
       startNextRound(leaderNodeId);
-    } else if (replica.installSnapshot(
-        capture.lastEntry, capture.configuration, capture.snapshot)) {
+    } else {
+      HostedGroup group = replica.getGroup();
+      host.getSnapshotExecutor()
+          .submit(
+              () -> group.prepareRestoration(snapshot),
+              restoration -> installSnapshot(capture, restoration));
+    }
+  }
+
+  private void installSnapshot(Capture capture, Runnable restoration) {
+    if (!ended && replica.installSnapshot(capture.lastEntry, capture.configuration, restoration)) {
       LOGGER.info(
           "Installed a snapshot: member={} lastEntry={}", replica.getMember(), capture.lastEntry);
       replica.getCommits().setTermEnds(capture.termEnds);

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.replica.SegmentReferences.Capture;
+import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.wal.WalPurger;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,7 @@ final class Checkpointer {
   private final Map<Integer, Set<SegmentId>> pinnedIdsByGroup = new LinkedHashMap<>();
   private final CheckpointSchedule schedule;
   private final WalPurger purger;
+  private final SlicedWork sweep;
   private Registry registry;
   private int pendingCheckpointCount;
   private boolean roundEscalated;
@@ -58,6 +62,7 @@ final class Checkpointer {
     this.files = files;
     this.registry = registry;
     executor = context.getRuntime().createIoExecutor("manifest");
+    sweep = new SlicedWork(context.getScheduler());
     schedule = new CheckpointSchedule(context, log.getWal().getRetainedBytes());
     purger =
         log.getWal().createPurger(context.getTuning().checkpointIntervalNanos(), log::writePadding);
@@ -226,10 +231,24 @@ final class Checkpointer {
       roundEscalated = true;
       context.getStore().syncUrgently(context.getStore().listSegments(), () -> {});
     }
-    if (sweepNeeded) {
+    if (sweepNeeded && sweep.isFinished()) {
       sweepNeeded = false;
-      deleteSegments(listUnreferencedSegments());
+      startSweep();
     }
+  }
+
+  /** A segment can gain a reference between two slices, so the last one checks again. */
+  private void startSweep() {
+    List<SegmentId> candidateIds = new ArrayList<>();
+    sweep.addLoop(
+        context.getStore().listSegments(),
+        id -> {
+          if (!isReferenced(id)) {
+            candidateIds.add(id);
+          }
+        });
+    sweep.addStep(() -> deleteSegments(selectUnreferencedSegments(candidateIds, registry)));
+    sweep.runInSlices();
   }
 
   private void deleteSegments(List<SegmentId> ids) {
@@ -274,35 +293,62 @@ final class Checkpointer {
   private void startCheckpoint(
       Replica replica, BiConsumer<List<SegmentId>, Runnable> sync, Runnable callback) {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
-    Capture capture = tracked.references.addCapture(log.getWal().getNextSequence());
+    StateCapture state = replica.getGroup().beginCapture(/* withSnapshot= */ true);
+    ManifestCapture capture = tracked.references.addCapture(log.getWal().getNextSequence(), state);
     tracked.lastCapturedIndex = replica.getAppliedIndex();
     RaftState raftState = replica.getRaft().captureState();
-    Supplier<byte[]> snapshot = replica.getGroup().captureSnapshot();
+
     long commitIndex = replica.getCommits().getRecordedIndex();
     List<EntryId> termEnds = replica.getCommits().listTermEnds();
     List<Integer> supersededPartitionIds = replica.getSupersededPartitionIds();
-    Supplier<Manifest> manifest =
-        () ->
+    Function<Map<SegmentId, Long>, Manifest> manifest =
+        openSegmentBytes ->
             new Manifest(
                 replica.getGroupId(),
                 replica.getMember(),
                 raftState,
-                capture.walSequence(),
-                capture.openSegmentBytes(),
-                snapshot.get(),
+                capture.walSequence,
+                openSegmentBytes,
+                state.encodeSnapshot(),
                 commitIndex,
                 termEnds,
                 supersededPartitionIds);
-    sync.accept(
-        capture.segmentIds(),
-        () -> log.awaitDurable(() -> writeManifest(tracked, capture, manifest, callback)));
+    collectSegments(
+        state,
+        (segments, ids) -> {
+          capture.supplySegments(segments);
+          Runnable write =
+              () ->
+                  writeManifest(
+                      tracked,
+                      capture,
+                      () -> manifest.apply(segments.openSegmentBytes()),
+                      callback);
+          sync.accept(ids, () -> log.awaitDurable(write));
+        });
+  }
+
+  private void collectSegments(
+      StateCapture state, BiConsumer<ManifestCapture.Segments, List<SegmentId>> callback) {
+    state.completeInSlices(
+        context.getScheduler(),
+        () ->
+            executor.submit(
+                () -> {
+                  var segments = ManifestCapture.Segments.collectSegments(state);
+                  return Map.entry(segments, List.copyOf(segments.ids()));
+                },
+                result -> callback.accept(result.getKey(), result.getValue())));
   }
 
   private void writeManifest(
-      TrackedReplica tracked, Capture capture, Supplier<Manifest> manifest, Runnable callback) {
+      TrackedReplica tracked,
+      ManifestCapture capture,
+      Supplier<Manifest> manifest,
+      Runnable callback) {
     // A later capture can overtake this one, and must not be overwritten by it.
-    boolean obsolete = tracked.deleted || capture.number() < tracked.lastWrittenNumber;
-    tracked.lastWrittenNumber = Math.max(tracked.lastWrittenNumber, capture.number());
+    boolean obsolete = tracked.deleted || capture.number < tracked.lastWrittenNumber;
+    tracked.lastWrittenNumber = Math.max(tracked.lastWrittenNumber, capture.number);
     long clusterId = context.getClusterId();
     executor.submit(
         () -> {
@@ -363,23 +409,29 @@ final class Checkpointer {
   List<SegmentId> listReleasedSegments(int groupId) {
     Set<SegmentId> retainedIds =
         new HashSet<>(registry.retainedSegments().getOrDefault(groupId, List.of()));
-    return listUnreferencedSegments(registry.removeRetainedSegments(List.of(groupId))).stream()
+    return selectUnreferencedSegments(
+            context.getStore().listSegments(), registry.removeRetainedSegments(List.of(groupId)))
+        .stream()
         .filter(retainedIds::contains)
         .toList();
   }
 
   List<SegmentId> listUnreferencedSegments() {
-    return listUnreferencedSegments(registry);
+    return selectUnreferencedSegments(context.getStore().listSegments(), registry);
   }
 
-  private List<SegmentId> listUnreferencedSegments(Registry retention) {
-    Set<SegmentId> referencedIds = new HashSet<>(retention.listRetainedSegments());
-    pinnedIdsByGroup.values().forEach(referencedIds::addAll);
-    trackedReplicas
-        .values()
-        .forEach(tracked -> referencedIds.addAll(tracked.references.collectReferencedIds()));
-    return context.getStore().listSegments().stream()
-        .filter(id -> !referencedIds.contains(id))
-        .toList();
+  private List<SegmentId> selectUnreferencedSegments(List<SegmentId> ids, Registry retention) {
+    Set<SegmentId> retainedIds = new HashSet<>(retention.listRetainedSegments());
+    return ids.stream().filter(id -> !retainedIds.contains(id) && !isReferenced(id)).toList();
+  }
+
+  /** Ignores the segments that the registry retains. */
+  private boolean isReferenced(SegmentId id) {
+    for (TrackedReplica tracked : trackedReplicas.values()) {
+      if (tracked.references.refersToSegment(id)) {
+        return true;
+      }
+    }
+    return pinnedIdsByGroup.values().stream().anyMatch(ids -> ids.contains(id));
   }
 }

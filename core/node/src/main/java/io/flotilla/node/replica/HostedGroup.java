@@ -3,6 +3,7 @@ package io.flotilla.node.replica;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.common.log.OffsetRange;
+import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
@@ -24,6 +25,23 @@ public interface HostedGroup extends StateMachine {
       double appendsPerSecond,
       double bytesPerSecond,
       long maxEndOffset) {}
+
+  /** Fixes the current state in a time that does not depend on its segments. */
+  default StateCapture beginCapture(boolean withSnapshot) {
+    return withSnapshot ? captureSnapshot()::get : () -> new byte[0];
+  }
+
+  /**
+   * Runs on any thread. The result does the rest of {@link #restoreSnapshot} on the node thread.
+   */
+  default Runnable prepareRestoration(byte[] snapshot) {
+    return () -> restoreSnapshot(snapshot);
+  }
+
+  /** Returns whether {@link #streamSegments} has {@code id}. */
+  default boolean refersToSegment(SegmentId id) {
+    return false;
+  }
 
   /** Returns the segments that every voter must have. */
   default List<SegmentExtent> listStoredSegments() {

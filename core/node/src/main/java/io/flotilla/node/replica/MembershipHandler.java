@@ -11,12 +11,6 @@ import io.flotilla.node.context.NodeContext;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.MembershipResult;
 import io.flotilla.raft.RaftReplica;
-import io.flotilla.storage.segment.SegmentExtent;
-import io.flotilla.storage.segment.SegmentId;
-import io.flotilla.storage.segment.SegmentInfo;
-import io.flotilla.storage.segment.SegmentStore;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +43,7 @@ public final class MembershipHandler {
             (_, query, responder) -> {
               Replica replica = host.findReplica(query.groupId);
               if (replica != null && replica.getMember().replicaId() == query.replicaId) {
-                reportReadiness(context.getStore(), host, replica, responder);
+                reportReadiness(host, replica, responder);
               }
             });
   }
@@ -104,29 +98,13 @@ public final class MembershipHandler {
     return convertResult(replica, result);
   }
 
-  private static void reportReadiness(
-      SegmentStore store, ReplicaHost host, Replica replica, Consumer<Readiness> responder) {
-    long missingBytes = host.getRemainingCopyBytes(replica.getGroupId());
-    List<SegmentId> unsyncedIds = new ArrayList<>();
-    for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
-      missingBytes += replica.requestLearnerVerification(segment);
-      // The bytes of an open segment are synced or can be replayed from the WAL.
-      if (segment instanceof SegmentInfo
-          && store.getDurableLength(segment.id()) < segment.sizeBytes()) {
-        unsyncedIds.add(segment.id());
-      }
-    }
-    Readiness readiness =
-        new Readiness(
-            replica.getAppliedIndex(),
-            missingBytes,
-            host.getCopyBytesPerSecond(replica.getGroupId()));
-    if (readiness.isCopying()) {
-      responder.accept(readiness);
-      return;
-    }
-    store.syncUrgently(
-        unsyncedIds, () -> replica.awaitDurableLog(() -> responder.accept(readiness)));
+  private void reportReadiness(ReplicaHost host, Replica replica, Consumer<Readiness> responder) {
+    long appliedIndex = replica.getAppliedIndex();
+    long copyBytesPerSecond = host.getCopyBytesPerSecond(replica.getGroupId());
+    new ReadinessCheck(context, replica, host.getRemainingCopyBytes(replica.getGroupId()))
+        .start(
+            missingBytes ->
+                responder.accept(new Readiness(appliedIndex, missingBytes, copyBytesPerSecond)));
   }
 
   private void replaceVoter(

@@ -348,14 +348,14 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   }
 
   /** Returns whether Raft accepted the snapshot, which then is the applied state. */
-  boolean installSnapshot(EntryId lastEntry, Configuration configuration, byte[] snapshot) {
+  boolean installSnapshot(EntryId lastEntry, Configuration configuration, Runnable restoration) {
     if (!raft.installSnapshot(lastEntry, configuration)) {
       return false;
     }
     stopLeading();
     appliedEntry = lastEntry;
     appliedConfiguration = configuration;
-    getGroup().restoreSnapshot(snapshot);
+    restoration.run();
     return true;
   }
 

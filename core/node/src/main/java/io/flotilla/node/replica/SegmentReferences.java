@@ -1,10 +1,10 @@
 package io.flotilla.node.replica;
 
 import io.flotilla.partition.GroupCommand;
+import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Payload;
-import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
@@ -14,10 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,13 +25,6 @@ final class SegmentReferences {
   /** Every applied entry is at least this one. */
   static final EntryId FIRST_ENTRY = new EntryId(0, 1);
 
-  /** A manifest that is durable or on its way, and what it keeps alive. */
-  record Capture(
-      long number,
-      long walSequence,
-      List<SegmentId> segmentIds,
-      Map<SegmentId, Long> openSegmentBytes) {}
-
   /** Segments to which a rule applies until the replica has applied {@code endEntry}. */
   private record SegmentSet(Set<SegmentId> ids, EntryId endEntry) {
     static final SegmentSet EMPTY = new SegmentSet(Set.of(), EntryId.NONE);
@@ -42,7 +33,7 @@ final class SegmentReferences {
   private final Replica replica;
 
   /** The durable manifest and its pending successors, oldest first. */
-  private final ArrayDeque<Capture> captures = new ArrayDeque<>();
+  private final ArrayDeque<ManifestCapture> captures = new ArrayDeque<>();
 
   /**
    * The stored segments of the partitions that the recovered log concerns. Its replay can drop a
@@ -60,8 +51,10 @@ final class SegmentReferences {
   SegmentReferences(Replica replica, Manifest manifest, SegmentStore store) {
     this.replica = replica;
     captures.add(
-        new Capture(
-            0, manifest.walSequence(), listSegmentIds(replica), manifest.openSegmentBytes()));
+        new ManifestCapture(
+            manifest.walSequence(),
+            new ManifestCapture.Segments(
+                new LinkedHashSet<>(listSegmentIds(replica)), manifest.openSegmentBytes())));
     recovered = findRecoveredSegments(manifest.raftState().entries(), store);
     copied = SegmentSet.EMPTY;
   }
@@ -103,21 +96,13 @@ final class SegmentReferences {
     return commands;
   }
 
-  /** Records the present state as that of a manifest that is about to be written. */
-  Capture addCapture(long walSequence) {
-    Map<SegmentId, Long> openSegmentBytes = new LinkedHashMap<>();
-    for (SegmentExtent segment : replica.getGroup().listStoredSegments()) {
-      if (segment instanceof ActiveSegment.State) {
-        openSegmentBytes.put(segment.id(), segment.sizeBytes());
-      }
-    }
-    captures.add(
-        new Capture(
-            captures.getLast().number + 1, walSequence, listSegmentIds(replica), openSegmentBytes));
+  /** Records {@code state} as that of a manifest that is about to be written. */
+  ManifestCapture addCapture(long walSequence, StateCapture state) {
+    captures.add(new ManifestCapture(captures.getLast().number + 1, walSequence, state));
     return captures.getLast();
   }
 
-  void confirmCapture(Capture durable) {
+  void confirmCapture(ManifestCapture durable) {
     captures.removeIf(older -> older.number < durable.number);
   }
 
@@ -136,9 +121,7 @@ final class SegmentReferences {
   }
 
   /** Keeps the segments of the group's state at {@code entry}, which a catch-up is to copy. */
-  void keepCopies(List<SegmentExtent> segments, EntryId entry) {
-    Set<SegmentId> ids = new LinkedHashSet<>();
-    segments.forEach(segment -> ids.add(segment.id()));
+  void keepCopies(Set<SegmentId> ids, EntryId entry) {
     copied = new SegmentSet(ids, entry);
     obsolete = SegmentSet.EMPTY;
   }
@@ -168,33 +151,45 @@ final class SegmentReferences {
   boolean dropCapturedSegments() {
     Set<SegmentId> keptIds = new HashSet<>(listSegmentIds(replica));
     keptIds.addAll(collectCapturedOpenIds());
-    List<Capture> previousCaptures = List.copyOf(captures);
-    captures.clear();
-    for (Capture capture : previousCaptures) {
-      captures.add(
-          new Capture(
-              capture.number,
-              capture.walSequence,
-              capture.segmentIds.stream().filter(keptIds::contains).toList(),
-              capture.openSegmentBytes));
+    boolean dropped = false;
+    for (ManifestCapture capture : captures) {
+      dropped |= capture.retainSegments(keptIds);
     }
-    return !previousCaptures.equals(List.copyOf(captures));
+    return dropped;
   }
 
   /** Recovery continues an open segment, so these stay until a later manifest is durable. */
   Set<SegmentId> collectCapturedOpenIds() {
     Set<SegmentId> ids = new HashSet<>();
-    captures.forEach(capture -> ids.addAll(capture.openSegmentBytes.keySet()));
+    captures.forEach(capture -> ids.addAll(capture.getSegments().openSegmentBytes().keySet()));
     return ids;
   }
 
   Set<SegmentId> collectReferencedIds() {
     Set<SegmentId> ids = new LinkedHashSet<>(listSegmentIds(replica));
-    captures.forEach(capture -> ids.addAll(capture.segmentIds));
+    captures.forEach(capture -> ids.addAll(capture.getSegments().ids()));
     ids.addAll(getCurrentIds(recovered));
     ids.addAll(getCurrentIds(copied));
     ids.removeAll(getCurrentIds(obsolete));
     return ids;
+  }
+
+  /** Returns whether {@link #collectReferencedIds} has {@code id}. */
+  boolean refersToSegment(SegmentId id) {
+    return !getCurrentIds(obsolete).contains(id)
+        && (isCaptured(id)
+            || getCurrentIds(recovered).contains(id)
+            || getCurrentIds(copied).contains(id)
+            || replica.getGroup().refersToSegment(id));
+  }
+
+  private boolean isCaptured(SegmentId id) {
+    for (ManifestCapture capture : captures) {
+      if (capture.getSegments().ids().contains(id)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Set<SegmentId> getCurrentIds(SegmentSet segments) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,11 @@ final class SnapshotOffers {
     void handleOffer(long blobId, int sizeBytes);
   }
 
-  /** A captured state, which {@code encoding} turns into a blob. */
-  record PendingOffer(IoExecutor.IoTask<byte[]> encoding, OfferCallback callback) {}
+  /**
+   * {@code completion} completes a capture and calls back. {@code encoding} turns it into a blob.
+   */
+  record PendingOffer(
+      Consumer<Runnable> completion, IoExecutor.IoTask<byte[]> encoding, OfferCallback callback) {}
 
   private final IoExecutor encoder;
   private final SegmentTransfer transfer;
@@ -56,7 +60,10 @@ final class SnapshotOffers {
       PendingOffer offer = request.getValue().get();
       if (offer != null) {
         encoding = true;
-        encoder.submit(offer.encoding, blob -> offerBlob(request.getKey(), blob, offer.callback));
+        offer.completion.accept(
+            () ->
+                encoder.submit(
+                    offer.encoding, blob -> offerBlob(request.getKey(), blob, offer.callback)));
       }
     }
   }

@@ -4,6 +4,7 @@ import io.flotilla.partition.AppendCommand;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionSegments;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.ActiveSegment;
@@ -27,15 +28,7 @@ public final class StateSegments {
   public static List<SegmentExtent> listStoredSegments(GroupState state) {
     List<SegmentExtent> segments = new ArrayList<>();
     for (OwnedPartition partition : state.getPartitions()) {
-      segments.addAll(partition.getClosedSegments());
-      ActiveSegment active = partition.getActiveSegment();
-      if (active != null) {
-        segments.add(active.capture());
-      }
-      ActiveSegment.State output = partition.findCleanerOutput();
-      if (output != null) {
-        segments.add(output);
-      }
+      partition.captureSegments().addStoredSegments(segments);
     }
     state.getMoveTable().getHeldCopies().values().forEach(segments::addAll);
     return segments;
@@ -48,6 +41,27 @@ public final class StateSegments {
       partition.getRemoteHistory().forEach(range -> segments.addAll(range.segments()));
     }
     return segments;
+  }
+
+  /** See {@link HostedGroup#refersToSegment}. */
+  public static boolean refersToSegment(GroupState state, SegmentId id) {
+    List<SegmentExtent> segments = new ArrayList<>();
+    OwnedPartition partition = state.findPartition(id.partitionId());
+    if (partition != null) {
+      PartitionSegments captured = partition.captureSegments();
+      captured.addStoredSegments(segments);
+      captured.addIncomingSegments(segments);
+    }
+    state
+        .getMoveTable()
+        .getHeldCopies()
+        .forEach(
+            (ownership, held) -> {
+              if (ownership.partitionId() == id.partitionId()) {
+                segments.addAll(held);
+              }
+            });
+    return segments.stream().anyMatch(segment -> segment.id().equals(id));
   }
 
   /** See {@link HostedGroup#listSurvivorSegments}. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.AppendAges;
@@ -12,7 +13,7 @@ import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.PartitionEpoch;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -30,6 +31,7 @@ public final class AgeDriver {
   private final NodeContext context;
   private final Replica replica;
   private final Supplier<GroupState> state;
+  private final SlicedWork localStep;
   private Map<PartitionEpoch, AppendAges> localAges = Map.of();
   private long localStepMillis;
   private long intervalStartMillis;
@@ -43,6 +45,7 @@ public final class AgeDriver {
     this.context = context;
     this.replica = replica;
     this.state = state;
+    localStep = new SlicedWork(context.getScheduler());
     restartInterval();
   }
 
@@ -96,20 +99,27 @@ public final class AgeDriver {
   private void advanceLocalAges() {
     long confirmedMillis = context.getAgeClock().getElapsedMillis(/* startMillis= */ 0);
     long elapsedMillis = confirmedMillis - localStepMillis;
-    if (elapsedMillis == 0) {
+    if (elapsedMillis == 0 || !localStep.isFinished()) {
       return;
     }
-    long overlapMillis = context.getAgeClock().getStartMillis() - confirmedMillis;
-    Map<PartitionEpoch, AppendAges> advanced = new LinkedHashMap<>();
-    for (OwnedPartition partition : state.get().getPartitions()) {
-      if (partition.getEndOffset() > partition.getStartOffset()) {
-        advanced.put(
-            partition.getOwnership(),
-            getLocalAges(partition).advanceAges(elapsedMillis, partition, overlapMillis));
-      }
-    }
-    localAges = advanced;
-    localStepMillis = confirmedMillis;
+    Map<PartitionEpoch, AppendAges> advanced = HashMap.newHashMap(localAges.size());
+    localStep.addLoop(
+        state.get().getPartitions(),
+        partition -> {
+          if (partition.getEndOffset() > partition.getStartOffset()) {
+            // A partition can have received records since the first slice.
+            long overlapMillis = context.getAgeClock().getStartMillis() - confirmedMillis;
+            advanced.put(
+                partition.getOwnership(),
+                getLocalAges(partition).advanceAges(elapsedMillis, partition, overlapMillis));
+          }
+        });
+    localStep.addStep(
+        () -> {
+          localAges = advanced;
+          localStepMillis = confirmedMillis;
+        });
+    localStep.runInSlices();
   }
 
   private boolean isStepDue(long elapsedMillis) {

@@ -3,6 +3,7 @@ package io.flotilla.node.move;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.simulated.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,18 @@ class SlicedWorkTest {
     simulation.runUntil(work::isFinished, SECONDS.toNanos(1));
 
     assertThat(visited).isEqualTo(ITEMS);
+  }
+
+  @Test
+  void innerIterationsShortenTheSlice() {
+    work.addNestedLoop(
+        ITEMS,
+        item -> {
+          visited.add(item);
+          return SlicedWork.ITERATIONS_PER_TASK / 2;
+        });
+    work.runInSlices();
+    assertThat(visited).hasSize(2);
   }
 
   @Test

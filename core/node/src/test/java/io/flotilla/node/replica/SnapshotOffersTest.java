@@ -33,7 +33,7 @@ class SnapshotOffersTest {
           () -> {
             events.add("capture " + nodeId);
             return new SnapshotOffers.PendingOffer(
-                () -> new byte[1], (_, _) -> events.add("offer " + nodeId));
+                Runnable::run, () -> new byte[1], (_, _) -> events.add("offer " + nodeId));
           });
     }
     simulation.runFor(SECONDS.toNanos(1));
@@ -53,7 +53,7 @@ class SnapshotOffersTest {
               new SnapshotOffers.Receiver(nodeId, /* groupId= */ 1),
               () ->
                   new SnapshotOffers.PendingOffer(
-                      () -> new byte[600], (_, _) -> offeredNodeIds.add(nodeId)));
+                      Runnable::run, () -> new byte[600], (_, _) -> offeredNodeIds.add(nodeId)));
           simulation.runFor(SECONDS.toNanos(1));
         };
 

@@ -3,6 +3,8 @@ package io.flotilla.storage.segment;
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.runtime.SlicedWork;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ public final class SegmentStore {
 
   private final Map<SegmentId, StoredSegment> segments = new LinkedHashMap<>();
   private final List<SegmentId> idsIncompleteAtStart = new ArrayList<>();
+  private final Scheduler scheduler;
   private final int pageBytes;
   private final LongSupplier clusterId;
   private final SegmentFiles files;
@@ -62,6 +65,7 @@ public final class SegmentStore {
       NodeRuntime runtime, SegmentStoreOptions options, LongSupplier clusterId, Inventory inventory)
       throws IOException {
     this.inventory = inventory;
+    scheduler = runtime.getScheduler();
     this.pageBytes = options.pageBytes();
     this.clusterId = clusterId;
     files = new SegmentFiles(runtime.getDataDisk());
@@ -342,12 +346,26 @@ public final class SegmentStore {
 
   /** Like {@link #sync}, but spreads the fsyncs evenly over {@code durationNanos}. */
   public void syncGradually(Collection<SegmentId> ids, long durationNanos, Runnable callback) {
-    syncer.submit(new SyncRequest(findSegments(ids), durationNanos, callback), false);
+    requestSync(ids, new SyncRequest(durationNanos, callback), /* urgent= */ false);
   }
 
   /** Like {@link #sync}, but without pauses and ahead of paced requests. */
   public void syncUrgently(Collection<SegmentId> ids, Runnable callback) {
-    syncer.submit(new SyncRequest(findSegments(ids), 0, callback), true);
+    requestSync(ids, new SyncRequest(0, callback), /* urgent= */ true);
+  }
+
+  private void requestSync(Collection<SegmentId> ids, SyncRequest request, boolean urgent) {
+    var work = new SlicedWork(scheduler);
+    work.addLoop(
+        ids,
+        id -> {
+          StoredSegment segment = segments.get(id);
+          if (segment != null) {
+            request.addSegment(segment);
+          }
+        });
+    work.addStep(() -> syncer.submit(request, urgent));
+    work.runInSlices();
   }
 
   /**

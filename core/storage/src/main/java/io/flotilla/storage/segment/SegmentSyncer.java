@@ -90,7 +90,7 @@ final class SegmentSyncer {
 
   /** Runs {@code callback} when all deletions that were passed so far are durable. */
   void syncDeletions(Runnable callback) {
-    syncedRequests.add(new SyncRequest(List.of(), 0, callback));
+    syncedRequests.add(new SyncRequest(0, callback));
     startNextStep();
   }
 

@@ -11,22 +11,24 @@ final class SyncRequest {
 
   private final List<Target> targets = new ArrayList<>();
   private final Runnable callback;
-  private final long nanosPerFile;
+  private final long durationNanos;
   private int nextIndex;
 
-  SyncRequest(List<StoredSegment> segments, long durationNanos, Runnable callback) {
+  SyncRequest(long durationNanos, Runnable callback) {
+    this.durationNanos = durationNanos;
     this.callback = callback;
-    for (StoredSegment segment : segments) {
-      if (segment.durableLength < segment.getLength()) {
-        targets.add(new Target(segment, segment.getLength()));
-      }
+  }
+
+  /** Must precede the submission. */
+  void addSegment(StoredSegment segment) {
+    if (segment.durableLength < segment.getLength()) {
+      targets.add(new Target(segment, segment.getLength()));
     }
-    nanosPerFile = durationNanos / Math.max(MAX_FILES_PER_STEP, targets.size());
   }
 
   /** Returns the part of the request's duration that {@code fileCount} files take. */
   long getDurationNanos(int fileCount) {
-    return nanosPerFile * fileCount;
+    return durationNanos / Math.max(MAX_FILES_PER_STEP, targets.size()) * fileCount;
   }
 
   boolean hasTargets() {
