@@ -1,5 +1,6 @@
 package io.flotilla.node.group;
 
+import io.flotilla.raft.Member;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Recovery;
@@ -383,7 +384,14 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   }
 
   @Override
-  public Usage getUsage() {
+  public void handleLearnerReport(Member learner, long missingBytes) {
+if (drivers != null) {
+drivers.adoption.handleLearnerReport(learner, missingBytes);
+}
+}
+
+@Override
+public Usage getUsage() {
     long storedBytes = state.getMoveTable().getHeldBytes();
     long remoteBytes = 0;
     long maxEndOffset = 0;

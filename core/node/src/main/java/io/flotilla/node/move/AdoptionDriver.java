@@ -40,7 +40,8 @@ public final class AdoptionDriver {
   private final Set<Long> queriedReplicaIds = new TreeSet<>();
   private final Set<Long> silentReplicaIds = new TreeSet<>();
   private final Set<Integer> releasingGroupIds = new TreeSet<>();
-  private Configuration reportConfiguration;
+  private final AdoptionLimiter limiter = new AdoptionLimiter();
+private Configuration reportConfiguration;
   private List<Member> reportVoters;
   private long lastAdoptionIndex;
   private long lastHistoryReplacementIndex;
@@ -96,11 +97,16 @@ public final class AdoptionDriver {
     unadoptedPartitions = null;
   }
 
-  public void stop() {
+  public void handleLearnerReport(Member learner, long missingBytes) {
+limiter.recordMissingBytes(learner, missingBytes, context.getNanoTime());
+}
+
+public void stop() {
     stopped = true;
   }
 
   public void advanceAdoption() {
+limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNanoTime());
 
     deliverReleases();
 
@@ -138,8 +144,7 @@ public final class AdoptionDriver {
   private boolean isCopyingSalvagedHistory(OwnedPartition partition) {
     Predicate<Member> responds = voter -> !silentReplicaIds.contains(voter.replicaId());
     Predicate<Member> hasHistory = voter -> getUncopiedBytes(voter, partition) == 0;
-    return partition.getRemoteHistory().stream()
-            .anyMatch(range -> range.holderGroupId() == replica.getGroupId())
+    return hasSalvagedHistory(partition)
         && !reportConfiguration.hasQuorum(hasHistory)
         && (reportVoters.stream().allMatch(responds)
             || reportVoters.stream().anyMatch(responds.and(hasHistory)));
@@ -207,8 +212,7 @@ public final class AdoptionDriver {
     }
     List<PartitionEpoch> ownerships =
         listUnadopted().stream()
-            .filter(partition -> getUncopiedBytes(partition) == 0)
-            .map(OwnedPartition::getOwnership)
+            .filter(partition -> getUncopiedBytes(partition) == 0 && tryAdmitHistory(partition)) .map(OwnedPartition::getOwnership)
             .toList();
     if (!ownerships.isEmpty()) {
       lastAdoptionIndex =
@@ -221,7 +225,16 @@ public final class AdoptionDriver {
     }
   }
 
-  private void deliverReleases() {
+  /** No other group holds salvaged history, so a learner must not be promoted without it. */
+private boolean tryAdmitHistory(OwnedPartition partition) {
+return hasSalvagedHistory(partition) || limiter.tryAdmitHistory(partition.getRemoteBytes(), context.getNanoTime());
+}
+
+private boolean hasSalvagedHistory(OwnedPartition partition) {
+return partition.getRemoteHistory().stream().anyMatch(range -> range.holderGroupId() == replica.getGroupId());
+}
+
+private void deliverReleases() {
     Map<Integer, List<Release>> releasesByHolder =
         state.getMoveTable().getUndeliveredReleases().stream()
             .collect(

@@ -1,5 +1,6 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.raft.Member;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.common.log.OffsetRange;
@@ -132,7 +133,10 @@ public interface HostedGroup extends StateMachine {
     return 0;
   }
 
-  default Usage getUsage() {
+  /** On the leader: {@code learner} has {@code missingBytes} left to copy or verify. */
+default void handleLearnerReport(Member learner, long missingBytes) {}
+
+default Usage getUsage() {
     return new Usage(0, 0, 0, 0, 0, 0);
   }
 

@@ -137,7 +137,8 @@ public final class MembershipHandler {
           "the learner on node %d is unreachable, the leader's link is full, or its disk needs more than %d ms for an fsync"
               .formatted(learner.nodeId(), NANOSECONDS.toMillis(READINESS_TIMEOUT_NANOS)));
     }
-    // This also keeps an outgoing leader from resigning long before it can be replaced.
+    replica.getGroup().handleLearnerReport(learner, readiness.missingBytes);
+// This also keeps an outgoing leader from resigning long before it can be replaced.
     if (readiness.isCopying()) {
       return new GroupResponse.Refused(describeCopy(replica, learner, readiness));
     }
