@@ -6,7 +6,7 @@ import time
 
 from harness import network, wire
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise,  mark_slow
 from harness.support import RepeatingTask, check_condition, poll_until, start_thread, wait_until
 from multi_machine.scenario import RECEIVED_BYTES_SERIES
 
@@ -100,7 +100,6 @@ def test_copy_rate_of_starved_node(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_replacement_during_moves(cluster):
     """A learner copies 10 MB at 1 MB/s. Except in a control run, moves add 2 MB/s."""
 

@@ -16,6 +16,7 @@ import io.flotilla.partition.GroupCommand.ReleaseRange;
 import io.flotilla.partition.GroupCommand.Seal;
 import io.flotilla.simulated.SimulatedProcess;
 import io.flotilla.simulated.Simulation;
+import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.segment.SegmentStoreOptions;
 import java.nio.ByteBuffer;
@@ -56,6 +57,11 @@ class GroupStateTest {
     }
 
     Outcome append(int sequence) {
+      apply(encodeAppend(sequence));
+      return outcome;
+    }
+
+    byte[] encodeAppend(int sequence) {
       ByteBuffer batch = ByteBuffer.allocate(RecordBatches.HEADER_BYTES);
       batch
           .putInt(8, RecordBatches.HEADER_BYTES - 12)
@@ -64,8 +70,7 @@ class GroupStateTest {
           .putInt(57, 1);
       AppendCommand command = new AppendCommand();
       command.addBatch(PARTITION_ID, batch.array());
-      apply(command.encode(0, 1 << 20));
-      return outcome;
+      return command.encode(0, 1 << 20);
     }
 
     OwnedPartition getPartition() {
@@ -124,6 +129,24 @@ class GroupStateTest {
   void createPartition() {
     first.apply(new CreatePartitions(new int[] {PARTITION_ID}));
     assertThat(first.append(0)).isEqualTo(new Outcome(LogError.NONE, 0));
+  }
+
+  @Test
+  void incompleteCaptureIgnoresLaterEntries() {
+    Seal seal = prepareMove(first, second, 2);
+    for (byte[] payload : List.of(first.encodeAppend(1), seal.encode())) {
+      byte[] expectedSnapshot = first.state.captureSnapshot().get();
+      List<SegmentExtent> expectedSegments =
+          List.of(first.getPartition().getActiveSegment().capture());
+      StateCapture capture = first.state.beginCapture(/* withSnapshot= */ true);
+
+      first.state.applyCommand(payload, first.term, 1, first);
+      capture.completeCapture();
+
+      assertThat(first.state.captureSnapshot().get()).isNotEqualTo(expectedSnapshot);
+      assertThat(capture.encodeSnapshot()).isEqualTo(expectedSnapshot);
+      assertThat(capture.listStoredSegments()).isEqualTo(expectedSegments);
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.flotilla.node.group;
 
-import io.flotilla.raft.Member;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Recovery;
@@ -31,6 +30,7 @@ import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.StateCapture;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.raft.Entry;
+import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
@@ -385,13 +385,13 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
 
   @Override
   public void handleLearnerReport(Member learner, long missingBytes) {
-if (drivers != null) {
-drivers.adoption.handleLearnerReport(learner, missingBytes);
-}
-}
+    if (drivers != null) {
+      drivers.adoption.handleLearnerReport(learner, missingBytes);
+    }
+  }
 
-@Override
-public Usage getUsage() {
+  @Override
+  public Usage getUsage() {
     long storedBytes = state.getMoveTable().getHeldBytes();
     long remoteBytes = 0;
     long maxEndOffset = 0;

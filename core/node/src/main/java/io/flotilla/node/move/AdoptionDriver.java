@@ -41,7 +41,7 @@ public final class AdoptionDriver {
   private final Set<Long> silentReplicaIds = new TreeSet<>();
   private final Set<Integer> releasingGroupIds = new TreeSet<>();
   private final AdoptionLimiter limiter = new AdoptionLimiter();
-private Configuration reportConfiguration;
+  private Configuration reportConfiguration;
   private List<Member> reportVoters;
   private long lastAdoptionIndex;
   private long lastHistoryReplacementIndex;
@@ -98,15 +98,15 @@ private Configuration reportConfiguration;
   }
 
   public void handleLearnerReport(Member learner, long missingBytes) {
-limiter.recordMissingBytes(learner, missingBytes, context.getNanoTime());
-}
+    limiter.recordMissingBytes(learner, missingBytes, context.getNanoTime());
+  }
 
-public void stop() {
+  public void stop() {
     stopped = true;
   }
 
   public void advanceAdoption() {
-limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNanoTime());
+    limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNanoTime());
 
     deliverReleases();
 
@@ -212,7 +212,8 @@ limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNan
     }
     List<PartitionEpoch> ownerships =
         listUnadopted().stream()
-            .filter(partition -> getUncopiedBytes(partition) == 0 && tryAdmitHistory(partition)) .map(OwnedPartition::getOwnership)
+            .filter(partition -> getUncopiedBytes(partition) == 0 && tryAdmitHistory(partition))
+            .map(OwnedPartition::getOwnership)
             .toList();
     if (!ownerships.isEmpty()) {
       lastAdoptionIndex =
@@ -226,15 +227,17 @@ limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNan
   }
 
   /** No other group holds salvaged history, so a learner must not be promoted without it. */
-private boolean tryAdmitHistory(OwnedPartition partition) {
-return hasSalvagedHistory(partition) || limiter.tryAdmitHistory(partition.getRemoteBytes(), context.getNanoTime());
-}
+  private boolean tryAdmitHistory(OwnedPartition partition) {
+    return hasSalvagedHistory(partition)
+        || limiter.tryAdmitHistory(partition.getRemoteBytes(), context.getNanoTime());
+  }
 
-private boolean hasSalvagedHistory(OwnedPartition partition) {
-return partition.getRemoteHistory().stream().anyMatch(range -> range.holderGroupId() == replica.getGroupId());
-}
+  private boolean hasSalvagedHistory(OwnedPartition partition) {
+    return partition.getRemoteHistory().stream()
+        .anyMatch(range -> range.holderGroupId() == replica.getGroupId());
+  }
 
-private void deliverReleases() {
+  private void deliverReleases() {
     Map<Integer, List<Release>> releasesByHolder =
         state.getMoveTable().getUndeliveredReleases().stream()
             .collect(

@@ -1,11 +1,11 @@
 package io.flotilla.node.replica;
 
-import io.flotilla.raft.Member;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.Entry;
+import io.flotilla.raft.Member;
 import io.flotilla.raft.Payload;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
@@ -134,9 +134,9 @@ public interface HostedGroup extends StateMachine {
   }
 
   /** On the leader: {@code learner} has {@code missingBytes} left to copy or verify. */
-default void handleLearnerReport(Member learner, long missingBytes) {}
+  default void handleLearnerReport(Member learner, long missingBytes) {}
 
-default Usage getUsage() {
+  default Usage getUsage() {
     return new Usage(0, 0, 0, 0, 0, 0);
   }
 

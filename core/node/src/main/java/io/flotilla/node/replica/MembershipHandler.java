@@ -21,7 +21,11 @@ public final class MembershipHandler {
   private static final Endpoint<ReadinessQuery, Readiness> READINESS =
       Endpoint.create("learner-readiness", Lane.REPLICATION, ReadinessQuery.class, Readiness.class);
 
-  private static final long READINESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  /**
+   * Covers a round trip behind the entries of a busy group, and the learner's fsyncs. A late
+   * response is as valid as a prompt one. The controller waits 1.5 s for the leader.
+   */
+  private static final long READINESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
 
   private record ReadinessQuery(int groupId, long replicaId) {}
 
@@ -138,7 +142,7 @@ public final class MembershipHandler {
               .formatted(learner.nodeId(), NANOSECONDS.toMillis(READINESS_TIMEOUT_NANOS)));
     }
     replica.getGroup().handleLearnerReport(learner, readiness.missingBytes);
-// This also keeps an outgoing leader from resigning long before it can be replaced.
+    // This also keeps an outgoing leader from resigning long before it can be replaced.
     if (readiness.isCopying()) {
       return new GroupResponse.Refused(describeCopy(replica, learner, readiness));
     }
