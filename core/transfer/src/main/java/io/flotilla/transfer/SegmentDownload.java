@@ -1,5 +1,6 @@
 package io.flotilla.transfer;
 
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.transfer.TransferProtocol.RangesRequest;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -227,7 +229,7 @@ final class SegmentDownload implements PacedDownload {
     }
     enqueuing = endIndex < extents.size();
     if (enqueuing) {
-      context.scheduler().execute(() -> enqueueExtents(endIndex));
+      context.scheduler().schedule(0, () -> enqueueExtents(endIndex));
     }
     syncIfDue();
   }
@@ -467,34 +469,55 @@ final class SegmentDownload implements PacedDownload {
     }
     syncing = true;
     long syncedBytes = unsyncedBytes;
-    List<SegmentId> ids =
-        complete
-            ? extents.stream()
-                .filter(extent -> !sink.isDurable(extent))
-                .map(SegmentExtent::id)
-                .toList()
-            : List.copyOf(unsyncedIds);
-    unsyncedIds.clear();
-    sink.sync(
-        ids,
+    Runnable endSync =
         () -> {
           syncing = false;
           unsyncedBytes -= syncedBytes;
-          if (complete) {
-            finishIfDurable();
-          } else {
+        };
+    List<SegmentId> writtenIds = List.copyOf(unsyncedIds);
+    unsyncedIds.clear();
+    if (complete) {
+      findUndurableIds(
+          ids ->
+              sink.sync(
+                  ids,
+                  () ->
+                      findUndurableIds(
+                          remainingIds -> {
+                            endSync.run();
+                            finishIfDurable(remainingIds.isEmpty());
+                          })));
+    } else {
+      sink.sync(
+          writtenIds,
+          () -> {
+            endSync.run();
             syncIfDue();
             // The unsynced bytes can have stopped the requests.
             context.downloads().sendRequests();
-          }
-        });
+          });
+    }
   }
 
-  private void finishIfDurable() {
+  private void findUndurableIds(Consumer<List<SegmentId>> callback) {
+    List<SegmentId> ids = new ArrayList<>();
+    var work = new SlicedWork(context.scheduler());
+    work.addLoop(
+        extents,
+        extent -> {
+          if (!sink.isDurable(extent)) {
+            ids.add(extent.id());
+          }
+        });
+    work.addStep(() -> callback.accept(ids));
+    work.runInSlices();
+  }
+
+  private void finishIfDurable(boolean durable) {
     if (finished) {
       return;
     }
-    if (extents.stream().allMatch(sink::isDurable)) {
+    if (durable) {
       cancel();
       onDurable.run();
     } else {

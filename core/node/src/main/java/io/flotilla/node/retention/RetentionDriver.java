@@ -4,6 +4,7 @@ import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.log.TopicSetting;
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
@@ -11,9 +12,13 @@ import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import io.flotilla.partition.RetentionPolicy;
 import io.flotilla.storage.segment.ActiveSegment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,11 @@ public final class RetentionDriver {
    * can still be compared with a deleted batch.
    */
   private static final int CHECKS_PER_PURGE = 24;
+
+  /** Every replica closes the segments of one entry in one task. */
+  private static final int MAX_EXPIRIES_PER_ENTRY = 128;
+
+  private record Candidate(UUID topicId, int partitionId) {}
 
   private final NodeContext context;
   private final Replica replica;
@@ -57,33 +67,61 @@ public final class RetentionDriver {
     }
     lastCheckNanos = context.getNanoTime();
     checkCount++;
-    if (!findExpiries().isEmpty()) {
-      expiring = true;
+    expiring = true;
+    List<Candidate> candidates = new ArrayList<>();
+    var search = new SlicedWork(context.getScheduler());
+    for (Topic topic : context.listTopics()) {
+      if (isPurgeDue()
+          || !topic.retention().equals(Retention.FOREVER)
+          || !topic.settings().isEmpty()) {
+        search.addLoop(
+            IntArrayList.wrap(topic.partitionIds()),
+            partitionId -> {
+              if (findExpiry(topic, partitionId) != null) {
+                candidates.add(new Candidate(topic.topicId(), partitionId));
+              }
+            });
+      }
+    }
+    search.addStep(() -> expireCandidates(candidates));
+    search.runInSlices();
+  }
+
+  private boolean isPurgeDue() {
+    return checkCount % CHECKS_PER_PURGE == 0;
+  }
+
+  private void expireCandidates(List<Candidate> candidates) {
+    expiring = !candidates.isEmpty() && replica.isLeading();
+    if (expiring) {
       // The local limits can be outdated, and a deletion cannot be undone.
-      catalog.refreshTopics(this::proposeExpiries);
+      catalog.refreshTopics(
+          limitsCurrent -> proposeExpiries(limitsCurrent ? candidates : List.of()));
     }
   }
 
-  private void proposeExpiries(boolean limitsCurrent) {
-    List<GroupCommand.Expiry> expiries = limitsCurrent ? findExpiries() : List.of();
-    if (expiries.isEmpty()) {
+  private void proposeExpiries(List<Candidate> candidates) {
+    int batchSize = Math.min(candidates.size(), MAX_EXPIRIES_PER_ENTRY);
+    List<Candidate> remaining = candidates.subList(batchSize, candidates.size());
+    List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, batchSize));
+    if (state.get().getRecovery().isSuspended()) {
       expiring = false;
+    } else if (expiries.isEmpty()) {
+      expireCandidates(remaining);
     } else {
-      replica.propose(new GroupCommand.ExpireSegments(expiries).encode(), _ -> expiring = false);
+      replica.propose(
+          new GroupCommand.ExpireSegments(expiries).encode(),
+          applied -> expireCandidates(applied ? remaining : List.of()));
     }
   }
 
-  private List<GroupCommand.Expiry> findExpiries() {
+  private List<GroupCommand.Expiry> findExpiries(List<Candidate> candidates) {
+    Map<UUID, List<Candidate>> candidatesByTopic =
+        candidates.stream().collect(Collectors.groupingBy(Candidate::topicId));
     List<GroupCommand.Expiry> expiries = new ArrayList<>();
     for (Topic topic : context.listTopics()) {
-      boolean purging = checkCount % CHECKS_PER_PURGE == 0;
-      if (!purging && topic.retention().equals(Retention.FOREVER) && topic.settings().isEmpty()) {
-        continue;
-      }
-      for (int partitionId : topic.partitionIds()) {
-        OwnedPartition partition = state.get().findPartition(partitionId);
-        GroupCommand.Expiry expiry =
-            partition == null ? null : findExpiry(topic, partition, purging);
+      for (Candidate candidate : candidatesByTopic.getOrDefault(topic.topicId(), List.of())) {
+        GroupCommand.Expiry expiry = findExpiry(topic, candidate.partitionId);
         if (expiry != null) {
           expiries.add(expiry);
         }
@@ -92,8 +130,11 @@ public final class RetentionDriver {
     return expiries;
   }
 
-  private GroupCommand.@Nullable Expiry findExpiry(
-      Topic topic, OwnedPartition partition, boolean purging) {
+  private GroupCommand.@Nullable Expiry findExpiry(Topic topic, int partitionId) {
+    OwnedPartition partition = state.get().findPartition(partitionId);
+    if (partition == null) {
+      return null;
+    }
     Retention retention = topic.getEffectiveRetention();
     GroupCommand.Expiry expiry =
         RetentionPolicy.findExpiry(
@@ -109,7 +150,7 @@ public final class RetentionDriver {
                 expiry != null && expiry.closeActiveSegment());
       }
     }
-    if ((purging && partition.hasActiveRecordsBelow(partition.getStartOffset()))
+    if ((isPurgeDue() && partition.hasActiveRecordsBelow(partition.getStartOffset()))
         || isRollDue(topic, partition)) {
       return new GroupCommand.Expiry(
           partition.getOwnership(),
