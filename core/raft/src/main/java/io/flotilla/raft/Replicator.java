@@ -64,13 +64,17 @@ final class Replicator {
     return computeQuorumValue(context.reads().getRound(), ReplicationStream::getConfirmedReadRound);
   }
 
-  void sendMessages(long extraLagNanos) {
+  /**
+ * @param syncLagNanos the lag that slow fsyncs explain
+ * @param extraLagNanos raises the lag up to which a member counts as keeping up
+ */
+void sendMessages(long syncLagNanos, long extraLagNanos) {
     if (context.getNowNanos() >= nextHeartbeatNanos) {
       nextHeartbeatNanos = context.getNowNanos() + context.options().heartbeatIntervalNanos();
       streams.forEach(ReplicationStream::sendHeartbeat);
     }
     Configuration configuration = context.getConfiguration();
-    suspender.updateSuspensions(extraLagNanos);
+    suspender.updateSuspensions(syncLagNanos);
     for (ReplicationStream stream : streams) {
       boolean isVoter = configuration.isVoter(stream.getMember());
       stream.updateRelay(streams, isVoter);

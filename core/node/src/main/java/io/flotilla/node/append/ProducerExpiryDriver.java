@@ -17,8 +17,8 @@ final class ProducerExpiryDriver {
   /** Only entries advance the group's clock, so a group that refuses all appends needs these. */
   private static final long CLOCK_INTERVAL_NANOS = SECONDS.toNanos(5);
 
-  /** A move carries them in one entry. */
-  private static final int MAX_EXPIRED_COUNT = 32_768;
+  /** As many as a partition can have rows. A move carries them in one entry. */
+private static final int MAX_EXPIRED_COUNT = 65_536;
 
   private final NodeContext context;
   private final Replica replica;
