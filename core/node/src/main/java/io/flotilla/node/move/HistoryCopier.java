@@ -57,6 +57,10 @@ public final class HistoryCopier {
   private boolean stateChanged;
   private boolean suspended;
 
+/** Whether the running reconciliation follows a snapshot, or a known lack of stored segments. */
+private boolean expectsStoredNeeds;
+
+
   public HistoryCopier(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -83,8 +87,9 @@ public final class HistoryCopier {
     return durable ? uncopiedBytes : Math.max(1, uncopiedBytes);
   }
 
-  /** Starts and cancels downloads to match {@code state}. */
-  public void reconcileDownloads(GroupState state) {
+  /** Starts and cancels downloads to match {@code state}, which comes from a snapshot. */
+public void reconcileDownloads(GroupState state) {
+expectsStoredNeeds = true;
     planReconciliation(state);
     reconciliation.runInSlices();
   }
@@ -150,14 +155,16 @@ public final class HistoryCopier {
   public void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
     if (reconciliation.isFinished() && (stateChanged || suspended != context.isDiskFull())) {
-      reconcileDownloads(state);
-    }
+      expectsStoredNeeds = mayLackStoredSegments();
+planReconciliation(state);
+reconciliation.runInSlices();
+}
   }
 
   /** See {@link HostedGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */
   public boolean mayLackStoredSegments() {
     return suspended
-        || !reconciliation.isFinished()
+        || (expectsStoredNeeds && !reconciliation.isFinished())
         || copiesById.values().stream()
             .anyMatch(copy -> copy.needs.getFirst().holderGroupId == NO_HOLDER);
   }
