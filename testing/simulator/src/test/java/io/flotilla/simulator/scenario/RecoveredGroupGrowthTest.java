@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Moves and retirements delay the last voter of a recovered group only by their copies. */
 class RecoveredGroupGrowthTest extends RecoveryScenarioBase {
   private static final int MOVE_COUNT = 12;
+  private static final int MOVES_BEFORE_RETIREMENT = 4;
   private static final long COPY_BYTES_PER_SECOND = 20_000;
 
   /** Each move adds the history of 2 s of copying. */
@@ -38,10 +39,13 @@ class RecoveredGroupGrowthTest extends RecoveryScenarioBase {
         cluster.submitOperation(new OperationSpec.Move(List.of(partition), SOURCE));
       }
       cluster.runFor(MOVE_INTERVAL);
+      if (interfering && partitions.indexOf(partition) == MOVES_BEFORE_RETIREMENT - 1) {
+        assertThat(countVoters()).isEqualTo(2);
+        cluster.submitOperation(new OperationSpec.RetireNodes(listLearnerNodeIds()));
+      }
     }
-    assertThat(countVoters()).isEqualTo(interfering ? 2 : 3);
-    if (interfering) {
-      cluster.submitOperation(new OperationSpec.RetireNodes(listLearnerNodeIds()));
+    if (!interfering) {
+      assertThat(countVoters()).isEqualTo(3);
     }
 
     waitForVoters(SOURCE);
