@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness.bench import Bench, set_affinity
-from harness.packet_delay import delay_packets
+from harness.packet_delay import delay_packets, raise_mtu
 from harness.promise import check_promise, mark_slow
 from harness.support import check_condition, log_event
 
@@ -24,6 +24,8 @@ def assign_cpus(cluster):
 def replace_leader_under_load(cluster, rate, delay_seconds):
     cluster.heap_mb = 1024
     cluster.java_options = f"-XX:ActiveProcessorCount={CPUS_PER_NODE}"
+    for node_id in NODE_IDS:
+        raise_mtu(cluster.get_node(node_id).node_id)
     cluster.enable_tls()
     cluster.initialize(3, 1)
     cluster.add_nodes([4])

@@ -17,8 +17,16 @@ ROUTING_TABLE_ID = 100
 TUNSETIFF = 0x400454CA
 IFF_TUN, IFF_NO_PI = 0x0001, 0x1000
 MAX_PACKET_BYTES = 65_535
+LARGE_MTU_BYTES = 60_000
 IP_ADDRESSES = slice(12, 20)
 MEAN_STALL_INTERVAL_SECONDS = 1
+
+
+def raise_mtu(node_id):
+    """Must precede the node's connections. Python cannot forward a heavy load in small packets."""
+    name = network.get_namespace(node_id)
+    network.run_ip_commands(f"link set {name} mtu {LARGE_MTU_BYTES}")
+    network.run_ip_commands(f"link set eth0 mtu {LARGE_MTU_BYTES}", namespace=name)
 
 
 def delay_packets(node_ids, delay_seconds, stall_range_seconds=(0, 0)):
@@ -32,7 +40,7 @@ def delay_packets(node_ids, delay_seconds, stall_range_seconds=(0, 0)):
     for name in ("all", DEVICE_NAME):
         network.run_command("sh", "-c", f"echo 0 >/proc/sys/net/ipv4/conf/{name}/rp_filter")
     network.run_ip_commands(
-        f"link set {DEVICE_NAME} up",
+        f"link set {DEVICE_NAME} mtu {LARGE_MTU_BYTES} up",
         f"route add default dev {DEVICE_NAME} table {ROUTING_TABLE_ID}",
         *(
             f"rule add iif {network.get_namespace(sender_id)} to {network.get_host(receiver_id)}"

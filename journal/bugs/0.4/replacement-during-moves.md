@@ -12,7 +12,7 @@
 | Adopt at most half of what the learner copies | Chosen |
 
 **Fix.** `AdoptionLimiter` counts the decreases of the missing bytes in the learner's responses to the promotion requests, so it needs no new message and works before `upgrade finish`.
-A learner that has copied nothing for 5 s limits nothing. A new leader assumes for 5 s that its learners copy: otherwise the transfer that precedes the replacement of a leader would release all waiting adoptions.
+A learner that has copied nothing for 5 s limits nothing. A new leader assumes for 2 s that its learners copy: otherwise the transfer that precedes the replacement of a leader would release all waiting adoptions.
 History that a recovery has salvaged is exempt, because no other group holds it.
 
 **Cost.** Beside a learner, a move's handoff is as fast as before, but the operation ends later, and the source keeps its copies until then.

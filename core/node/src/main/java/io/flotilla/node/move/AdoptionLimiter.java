@@ -16,14 +16,16 @@ final class AdoptionLimiter {
   /** Covers the pause between two rounds of a catch-up, and that before the promotion. */
   static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** A new learner, or one of a new leader, counts as copying until its first responses are due. */
+  static final long INITIAL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
   private static final class Progress {
     long missingBytes;
     long adoptableBytes;
-    long lastProgressNanos;
+    long deadlineNanos;
 
-    /** A new learner, or one of a new leader, counts as copying until the timeout. */
     Progress(long nowNanos) {
-      lastProgressNanos = nowNanos;
+      deadlineNanos = nowNanos + INITIAL_TIMEOUT_NANOS;
     }
   }
 
@@ -41,7 +43,7 @@ final class AdoptionLimiter {
     }
     if (missingBytes < progress.missingBytes) {
       progress.adoptableBytes += (progress.missingBytes - missingBytes) / 2;
-      progress.lastProgressNanos = nowNanos;
+      progress.deadlineNanos = nowNanos + PROGRESS_TIMEOUT_NANOS;
     }
     progress.missingBytes = missingBytes;
   }
@@ -50,7 +52,7 @@ final class AdoptionLimiter {
   boolean tryAdmitHistory(long sizeBytes, long nowNanos) {
     List<Progress> copying =
         progressByLearner.values().stream()
-            .filter(progress -> nowNanos - progress.lastProgressNanos < PROGRESS_TIMEOUT_NANOS)
+            .filter(progress -> nowNanos - progress.deadlineNanos < 0)
             .toList();
     if (copying.stream().anyMatch(progress -> progress.adoptableBytes < sizeBytes)) {
       return false;

@@ -1,5 +1,6 @@
 package io.flotilla.node.move;
 
+import static io.flotilla.node.move.AdoptionLimiter.INITIAL_TIMEOUT_NANOS;
 import static io.flotilla.node.move.AdoptionLimiter.PROGRESS_TIMEOUT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,8 +29,8 @@ class AdoptionLimiterTest {
     limiter.setLearners(List.of(LEARNER), 0);
     limiter.recordMissingBytes(LEARNER, 1000, 1);
     limiter.recordMissingBytes(LEARNER, 1000, 2);
-    assertThat(limiter.tryAdmitHistory(1, PROGRESS_TIMEOUT_NANOS - 1)).isFalse();
-    assertThat(limiter.tryAdmitHistory(1, PROGRESS_TIMEOUT_NANOS)).isTrue();
+    assertThat(limiter.tryAdmitHistory(1, INITIAL_TIMEOUT_NANOS - 1)).isFalse();
+    assertThat(limiter.tryAdmitHistory(1, INITIAL_TIMEOUT_NANOS)).isTrue();
 
     limiter.setLearners(List.of(), 3);
     assertThat(limiter.tryAdmitHistory(1, 3)).isTrue();
