@@ -1,0 +1,43 @@
+# Captures and scans in slices
+
+## The problem
+
+Several tasks of the node thread visited every partition or segment of a group, and every append waited behind them. `scripts/node-tasks` creates 2,000 partitions and about 12,000 segments
+per replica. A stack sampler, which is not in the repository, then showed these longest tasks, in ms of CPU on a busy machine:
+
+| Task | Before | Change |
+| --- | --- | --- |
+| Installing a snapshot | 40 | It is decoded on the snapshot thread |
+| A checkpoint's capture and sync request | 31 | A copy-on-write capture in slices. The manifest thread lists the segments, and the store looks them up in slices |
+| The retention's search; applying its entry | 23; 17 | Slices; at most 128 partitions per entry |
+| The search for unreferenced segments | 21 | Point queries in slices |
+| The start of a catch-up round; a download's last check | 21; 13 | Slices, and the set of IDs comes from the snapshot thread |
+| The node's report | 12 | It no longer visits all segments during each reconciliation of the history copier |
+| A learner's readiness | 10 | Slices |
+| The local ages | 9 | Slices |
+| The sizes of all partitions | 6 | A partition keeps the sum of its closed segments |
+
+Most of these run every few seconds or minutes, so they are rarely compiled. That, and the hash codes of records, make 12,000 items cost 20 ms.
+
+## Options for the capture
+
+| Option | Verdict |
+| --- | --- |
+| Pause applying entries while slices read the state | Every append would wait as long as before. Not built |
+| Persistent data structures | They cost an allocation per append. Not built |
+| Copy on write: an append reads its partition early, and any other command completes the capture | Chosen. The append path has one null check |
+
+Other commands are rare within the few milliseconds of a capture, and need no reasoning about what they change. A capture without a snapshot leaves the producer tables alone,
+because a captured table is copied by the next append.
+
+**Deletions.** A search on another thread could name a segment that has gained a reference meanwhile. So each ID is tested against the live references, and the candidates again in the task that deletes them.
+A capture whose segments another thread has yet to list is listed at once if anything asks for them, so no caller sees a partial set.
+
+## A wrong assumption
+
+The earlier slices were chained with `Scheduler.execute`. The event loop has a quantum of 1 ms, but Netty's `runAllTasks` reads the clock only after every 64 tasks, so 64 slices ran before any socket was read.
+`SlicedWork` now uses a timer without delay, which Netty fetches only after the next poll of the sockets.
+
+## Cost
+
+A checkpoint takes one more hand-off between threads. A retention step that concerns thousands of partitions takes one entry and one confirmation by the catalog per 128 of them.
