@@ -6,8 +6,9 @@ import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentInfo;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -34,7 +35,7 @@ final class GroupCapture implements StateCapture {
    */
   private final @Nullable Encoder encoder;
 
-  private final IdentityHashMap<OwnedPartition, PartitionCapture> captures;
+  private final Int2ObjectMap<PartitionCapture> captures;
   private List<List<SegmentInfo>> heldCopies = List.of();
   private MoveTable.@Nullable State moveTableState;
   private boolean complete;
@@ -48,13 +49,13 @@ final class GroupCapture implements StateCapture {
     this.partitions = partitions;
     this.moveTable = moveTable;
     this.encoder = encoder;
-    captures = new IdentityHashMap<>(partitions.size());
+    captures = new Int2ObjectOpenHashMap<>(partitions.size());
   }
 
   void capturePartition(OwnedPartition partition) {
-    if (!complete && !captures.containsKey(partition)) {
+    if (!complete && !captures.containsKey(partition.getPartitionId())) {
       captures.put(
-          partition,
+          partition.getPartitionId(),
           new PartitionCapture(
               partition.captureSegments(), encoder == null ? null : partition.captureState()));
     }
@@ -107,6 +108,7 @@ final class GroupCapture implements StateCapture {
   }
 
   private Stream<PartitionCapture> streamCaptures() {
-    return partitions.stream().map(partition -> requireNonNull(captures.get(partition)));
+    return partitions.stream()
+        .map(partition -> requireNonNull(captures.get(partition.getPartitionId())));
   }
 }

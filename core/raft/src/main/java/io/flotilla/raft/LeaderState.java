@@ -134,10 +134,12 @@ final class LeaderState implements RoleState {
     membership.advance();
     context.reads().startRoundIfNeeded();
     // A member cannot be expected to fsync faster than both the quorum and the leader's disk.
-long syncLagNanos = Math.min(2 * commits.getLagNanos(), context.estimateVoteSyncNanos());
-// Nor to be faster than the quorum, whose round has two hops where that through a relay has three.
-long relayLagNanos = Math.min(commits.getLagNanos() * 3 / 2, 2 * context.options().promotionIntervalNanos());
-replicator.sendMessages(syncLagNanos, Math.max(syncLagNanos, relayLagNanos));
+    long syncLagNanos = Math.min(2 * commits.getLagNanos(), context.estimateVoteSyncNanos());
+    // Nor to be faster than the quorum, whose round has two hops where that through a relay has
+    // three.
+    long relayLagNanos =
+        Math.min(commits.getLagNanos() * 3 / 2, 2 * context.options().promotionIntervalNanos());
+    replicator.sendMessages(syncLagNanos, Math.max(syncLagNanos, relayLagNanos));
     if (context.reads().hasUnconfirmedReads()) {
       context.reads().confirmReads(replicator.computeConfirmedReadRound());
     }

@@ -65,10 +65,10 @@ final class Replicator {
   }
 
   /**
- * @param syncLagNanos the lag that slow fsyncs explain
- * @param extraLagNanos raises the lag up to which a member counts as keeping up
- */
-void sendMessages(long syncLagNanos, long extraLagNanos) {
+   * @param syncLagNanos the lag that slow fsyncs explain
+   * @param extraLagNanos raises the lag up to which a member counts as keeping up
+   */
+  void sendMessages(long syncLagNanos, long extraLagNanos) {
     if (context.getNowNanos() >= nextHeartbeatNanos) {
       nextHeartbeatNanos = context.getNowNanos() + context.options().heartbeatIntervalNanos();
       streams.forEach(ReplicationStream::sendHeartbeat);

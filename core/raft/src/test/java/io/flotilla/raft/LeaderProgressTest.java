@@ -122,16 +122,16 @@ class LeaderProgressTest extends ScenarioBase {
   }
 
   @ParameterizedTest
-@CsvSource({"1, ACCEPTED", "1000, LEARNER_LAGGING"})
-void promotionLimitFollowsNetworkDelayOfQuorum(int learnerSyncMillis, MembershipResult expected) {
-TestHost learner = group.addLearner();
-setLatencies(1, 120);
-learner.diskLatencyMillis = learnerSyncMillis;
-proposeFor(5_000);
-assertThat(replaceVoter(follower, learner)).isEqualTo(expected);
-}
+  @CsvSource({"1, ACCEPTED", "1000, LEARNER_LAGGING"})
+  void promotionLimitFollowsNetworkDelayOfQuorum(int learnerSyncMillis, MembershipResult expected) {
+    TestHost learner = group.addLearner();
+    setLatencies(1, 120);
+    learner.diskLatencyMillis = learnerSyncMillis;
+    proposeFor(5_000);
+    assertThat(replaceVoter(follower, learner)).isEqualTo(expected);
+  }
 
-private void setLatencies(int syncMillis, int delayMillis) {
+  private void setLatencies(int syncMillis, int delayMillis) {
     group.hosts.forEach(host -> host.diskLatencyMillis = syncMillis);
     network.baseDelayMillis = delayMillis;
   }

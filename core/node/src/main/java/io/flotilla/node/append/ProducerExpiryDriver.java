@@ -18,7 +18,7 @@ final class ProducerExpiryDriver {
   private static final long CLOCK_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   /** As many as a partition can have rows. A move carries them in one entry. */
-private static final int MAX_EXPIRED_COUNT = 65_536;
+  private static final int MAX_EXPIRED_COUNT = 65_536;
 
   private final NodeContext context;
   private final Replica replica;

@@ -57,9 +57,8 @@ public final class HistoryCopier {
   private boolean stateChanged;
   private boolean suspended;
 
-/** Whether the running reconciliation follows a snapshot, or a known lack of stored segments. */
-private boolean expectsStoredNeeds;
-
+  /** Whether the running reconciliation follows a snapshot, or a known lack of stored segments. */
+  private boolean expectsStoredNeeds;
 
   public HistoryCopier(NodeContext context, Replica replica) {
     this.context = context;
@@ -88,8 +87,8 @@ private boolean expectsStoredNeeds;
   }
 
   /** Starts and cancels downloads to match {@code state}, which comes from a snapshot. */
-public void reconcileDownloads(GroupState state) {
-expectsStoredNeeds = true;
+  public void reconcileDownloads(GroupState state) {
+    expectsStoredNeeds = true;
     planReconciliation(state);
     reconciliation.runInSlices();
   }
@@ -156,9 +155,9 @@ expectsStoredNeeds = true;
     sourcesByHolder.clear();
     if (reconciliation.isFinished() && (stateChanged || suspended != context.isDiskFull())) {
       expectsStoredNeeds = mayLackStoredSegments();
-planReconciliation(state);
-reconciliation.runInSlices();
-}
+      planReconciliation(state);
+      reconciliation.runInSlices();
+    }
   }
 
   /** See {@link HostedGroup#mayLackStoredSegments}. A suspended copier does not know its needs. */

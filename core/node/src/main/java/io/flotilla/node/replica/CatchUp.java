@@ -42,11 +42,10 @@ final class CatchUp {
   private static final Codec<Capture> CAPTURE_CODEC = Codec.create(Capture.class);
   private static final long CAPTURE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-  
-/** Raises that timeout for the encoding of the producer state. */
-private static final long CAPTURE_NANOS_PER_PRODUCER_ROW = 1000;
+  /** Raises that timeout for the encoding of the producer state. */
+  private static final long CAPTURE_NANOS_PER_PRODUCER_ROW = 1000;
 
-private static final long MEMORY_RETRY_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long MEMORY_RETRY_INTERVAL_NANOS = SECONDS.toNanos(2);
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   /**
@@ -91,7 +90,7 @@ private static final long MEMORY_RETRY_INTERVAL_NANOS = SECONDS.toNanos(2);
   private List<SegmentExtent> segments = List.of();
   private long previousMissingBytes = Long.MAX_VALUE;
   private long producerRowCount;
-private boolean finalRound;
+  private boolean finalRound;
   private long lastRemainingBytes;
   private long lastProgressNanos;
   private long roundStartNanos;
@@ -206,13 +205,14 @@ private boolean finalRound;
             leaderNodeId,
             CAPTURE,
             new CaptureRequest(replica.getGroupId(), finalRound),
-            CAPTURE_TIMEOUT_NANOS + producerRowCount * CAPTURE_NANOS_PER_PRODUCER_ROW, offer -> {
+            CAPTURE_TIMEOUT_NANOS + producerRowCount * CAPTURE_NANOS_PER_PRODUCER_ROW,
+            offer -> {
               if (offer == null || ended) {
                 end();
                 return;
               }
               producerRowCount = offer.producerRowCount;
-if (!tryReserveProducers(producerRowCount, leaderNodeId)) {
+              if (!tryReserveProducers(producerRowCount, leaderNodeId)) {
                 return;
               }
               liveRate.setBytesPerSecond(offer.liveBytesPerSecond);

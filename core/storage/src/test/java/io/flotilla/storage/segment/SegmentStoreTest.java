@@ -120,8 +120,8 @@ class SegmentStoreTest {
     }
     List<String> completions = new ArrayList<>();
     fixture.store.sync(fixture.store.listSegments(), () -> completions.add("checkpoint"));
-// A large request takes several tasks to enter the queue.
-fixture.simulation.runFor(1);
+    // A large request takes several tasks to enter the queue.
+    fixture.simulation.runFor(1);
     fixture.store.sync(List.of(new SegmentId(998, 0)), () -> completions.add("paced"));
     fixture.store.syncUrgently(List.of(new SegmentId(999, 0)), () -> completions.add("urgent"));
     fixture.simulation.runUntil(() -> completions.size() == 2, StoreFixture.TIMEOUT_NANOS);
