@@ -20,6 +20,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [A follower relays the log to a learner](relayed-learners.md)
 - [A repeated or delayed request undoes nothing](repeated-admin-requests.md)
 - [Distributing routes and the topology](route-distribution.md)
+- [Captures and scans in slices](sliced-captures.md)
 - [A new group gets its partitions in waves](slow-start.md)
 - [A catalog that has lost entries stops instead of merging](stopped-catalog.md)
 - [Changing the replication factor through a target voter count](target-voter-counts.md)
@@ -54,6 +55,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [Shares and quotas of clients](client-shares-and-quotas.md)
 - [Forwarding for a client without sequences that switches by itself](clients-that-switch-leaders.md)
+- [The default heap fits 50,000 clients](default-heap.md)
 - [Any node forwards, and kafkajs sees one leader](forwarding.md)
 - [Clients migrate gradually after a planned change of the leader](gradual-migration.md)
 - [A batch is stored only when it is known to be new](identity-of-a-batch.md)

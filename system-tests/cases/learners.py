@@ -6,7 +6,7 @@ import time
 
 from harness import network, wire
 from harness.librdkafka import RecordingProducer
-from harness.promise import check_promise,  mark_slow
+from harness.promise import check_promise, mark_slow
 from harness.support import RepeatingTask, check_condition, poll_until, start_thread, wait_until
 from multi_machine.scenario import RECEIVED_BYTES_SERIES
 

@@ -32,7 +32,7 @@ def raise_mtu(node_id):
 def delay_packets(node_ids, delay_seconds, stall_range_seconds=(0, 0)):
     """Delays each packet between two of node_ids, until the test exits.
 
-    Each direction of each link also stalls about once per second, for a time in stall_range_seconds.
+    Each direction of a link also stalls about once per second, for a time in stall_range_seconds.
     """
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     request = struct.pack("16sH22x", DEVICE_NAME.encode(), IFF_TUN | IFF_NO_PI)
