@@ -8,6 +8,7 @@ Each entry has the problem, the options with their measurements, and what failed
 - [Founding a cluster](cluster-init.md)
 - [The cleaner sends its output through the group's log](compaction.md)
 - [The controller and the planner](controller-and-planner.md)
+- [Balance that converges, and planning off the node thread](converging-balance.md)
 - [Copies leave the node thread, and lose their default cap](copy-pipeline.md)
 - [A directed test for each known failure mode](failure-mode-scenarios.md)
 - [Handshakes on their own event loops](handshake-loops.md)

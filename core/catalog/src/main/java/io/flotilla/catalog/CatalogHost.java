@@ -11,10 +11,12 @@ import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.codec.MalformedDataException;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,12 +56,17 @@ public final class CatalogHost {
 
   /** Creates the host and registers its endpoints with {@code messenger}. */
   public static CatalogHost create(
-      Cluster cluster, Messenger messenger, Scheduler scheduler, CatalogTuning tuning) {
+      Cluster cluster,
+      Messenger messenger,
+      Scheduler scheduler,
+      Supplier<IoExecutor> plannerFactory,
+      CatalogTuning tuning) {
     CatalogHost host =
         new CatalogHost(
             cluster,
             new ControllerEnvironment(
                 scheduler,
+                new LazyIoExecutor(plannerFactory),
                 messenger,
                 cluster.getGroupClient(),
                 tuning,

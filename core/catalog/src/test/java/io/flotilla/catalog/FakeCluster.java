@@ -11,7 +11,9 @@ import io.flotilla.simulated.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class FakeCluster {
   final Simulation simulation;
   final SortedMap<Integer, FakeGroup> groups = new TreeMap<>();
   final List<byte[]> catalogLog = new ArrayList<>();
+  final Map<Integer, Double> ratesByPartition = new HashMap<>();
   boolean handoffsEnabled = true;
   boolean copyingEnabled = true;
 

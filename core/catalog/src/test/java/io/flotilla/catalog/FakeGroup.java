@@ -114,7 +114,10 @@ final class FakeGroup {
         partitions.size(),
         partitions.size() * PARTITION_BYTES,
         remoteCount * PARTITION_BYTES,
-        appendsPerSecond,
+        appendsPerSecond
+            + partitions.keySet().stream()
+                .mapToDouble(id -> cluster.ratesByPartition.getOrDefault(id, 0.0))
+                .sum(),
         List.of(),
         0);
   }
@@ -252,7 +255,7 @@ final class FakeGroup {
                   remoteBytes,
                   remoteBytes,
                   remoteBytes == 0,
-                  1,
+                  cluster.ratesByPartition.getOrDefault(id, 1.0),
                   0));
         });
     return new GroupResponse.Partitions(

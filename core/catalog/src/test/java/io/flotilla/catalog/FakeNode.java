@@ -17,6 +17,7 @@ import io.flotilla.cluster.protocol.TopologySummary;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.Member;
 import io.flotilla.schema.Release;
+import io.flotilla.simulated.SimulatedIoExecutor;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulated.SimulatedProcess;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class FakeNode implements Cluster.Listener {
   long freeDiskBytes = 1L << 40;
   Cluster membership;
   CatalogHost catalogHost;
+  SimulatedIoExecutor plannerExecutor;
 
   private final FakeCluster cluster;
   private final SimulatedMachine machine;
@@ -80,11 +82,13 @@ final class FakeNode implements Cluster.Listener {
       replicas.clear();
       tombstones.clear();
     }
+    plannerExecutor = process.createIoExecutor("planner");
     catalogHost =
         CatalogHost.create(
             membership,
             messenger,
             process.getScheduler(),
+            () -> plannerExecutor,
             CatalogTuning.createDefault(maxHeapBytes));
     catalogReplica = null;
     messenger.serve(

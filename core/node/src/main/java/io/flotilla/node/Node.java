@@ -115,7 +115,11 @@ public final class Node {
     forwarder = new Forwarder(forwarding, cluster.getProcessId());
     catalog =
         CatalogHost.create(
-            cluster, context.getMessenger(), context.getScheduler(), context.getTuning().catalog());
+            cluster,
+            context.getMessenger(),
+            context.getScheduler(),
+            () -> context.getRuntime().createIoExecutor("planner"),
+            context.getTuning().catalog());
     logService =
         new NodeLogService(
             context,

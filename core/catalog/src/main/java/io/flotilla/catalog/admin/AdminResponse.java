@@ -252,6 +252,9 @@ public sealed interface AdminResponse {
     @Tag(71)
     @Since(2)
     ZONE_DEPENDENCY,
+    @Tag(6400)
+    @Since(4)
+    LOAD_SKEW,
     @Tag(26)
     @Since(2)
     CONSUMER_GROUP_LIMIT,

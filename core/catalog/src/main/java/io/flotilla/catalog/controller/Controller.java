@@ -75,7 +75,9 @@ public final class Controller {
     var slowDisks = new SlowDiskDetector(context);
     var membership = new MembershipReconciler(context, replacements, slowDisks);
     var voterCounts = new VoterCountReconciler(context, membership);
-    var starter = new OperationStarter(context);
+    var planner = new BackgroundPlanner(context, environment.plannerExecutor());
+    var starter = new OperationStarter(context, planner);
+    var skew = new SkewMonitor(context, planner);
     reconcilers =
         List.of(
             this::replaceDecoyKey,
@@ -87,7 +89,9 @@ public final class Controller {
             voterCounts::reconcile,
             replacements::reconcile,
             suspendDuringRecovery(new ZoneSpreadRepair(context, replacements)::reconcile),
+            planner::reconcile,
             suspendDuringRecovery(starter::reconcile),
+            skew::reconcile,
             suspendDuringRecovery(new PartitionReconciler(context)::reconcile),
             suspendDuringRecovery(new OperationFinisher(context)::reconcile),
             slowDisks::reconcile,
@@ -97,10 +101,11 @@ public final class Controller {
     var operationReporter =
         new OperationReporter(context, starter, membership, replacements, voterCounts);
     problemReporter =
-        new ProblemReporter(context, statusReporter, operationReporter, environment.messenger());
+        new ProblemReporter(
+            context, statusReporter, operationReporter, skew, environment.messenger());
     recoveryRequests = new RecoveryRequests(context, environment.messenger());
     fences = new RequestFences(scheduler, log.getTerm(), recentChanges);
-    operationRequests = new OperationRequests(context, starter, operationReporter);
+    operationRequests = new OperationRequests(context, starter, planner, operationReporter);
     lastPassNanos = scheduler.getNanoTime() - MIN_PASS_GAP_NANOS;
   }
 

@@ -190,11 +190,7 @@ record ControllerContext(
   public long getUncopiedBytes(int groupId) {
     PartitionMonitor.Description description =
         descriptions.findRecentDescription(groupId, tuning.downTimeoutNanos());
-    return description == null
-        ? getRemoteBytes(groupId)
-        : description.response().partitions().stream()
-            .mapToLong(GroupResponse.PartitionStatus::uncopiedBytes)
-            .sum();
+    return description == null ? getRemoteBytes(groupId) : description.sumUncopiedBytes();
   }
 
   /** A learner also reports no remaining bytes before its copy has started. */

@@ -1,23 +1,24 @@
 package io.flotilla.catalog.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
 import io.flotilla.catalog.planner.HeapLimits;
-import io.flotilla.catalog.planner.PlanSummary;
-import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.OperationTable;
-import io.flotilla.catalog.state.Plan;
 import io.flotilla.common.messaging.Messenger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the admin requests about operations. A null response means that the leadership is lost.
@@ -27,6 +28,7 @@ final class OperationRequests {
 
   private final ControllerContext context;
   private final OperationStarter starter;
+  private final BackgroundPlanner planner;
   private final OperationReporter reporter;
 
   /**
@@ -39,7 +41,11 @@ final class OperationRequests {
   private final Map<String, Long> pendingNameBytes = new HashMap<>();
 
   OperationRequests(
-      ControllerContext context, OperationStarter starter, OperationReporter reporter) {
+      ControllerContext context,
+      OperationStarter starter,
+      BackgroundPlanner planner,
+      OperationReporter reporter) {
+    this.planner = planner;
     this.context = context;
     this.starter = starter;
     this.reporter = reporter;
@@ -78,18 +84,25 @@ final class OperationRequests {
           callback.handleResponse(response);
         };
     long submittedAtMillis = context.scheduler().getWallClockMillis();
-    starter.measureCluster(
-        request.spec(),
-        () -> {
+    Consumer<BackgroundPlanner.@Nullable Result> respond =
+        result -> {
           try {
             if (request.dryRun()) {
-              releasingCallback.handleResponse(
-                  PlanSummary.summarizePlan(context.state(), createPlan(request.spec())));
+              releasingCallback.handleResponse(requireNonNull(result).getProposal().summary());
             } else {
-              commitSubmission(request, submittedAtMillis, steps, releasingCallback);
+              commitSubmission(request, result, submittedAtMillis, steps, releasingCallback);
             }
           } catch (RefusalException e) {
             releasingCallback.handleResponse(context.steps().isStopped() ? null : e.toFailure());
+          }
+        };
+    starter.measureCluster(
+        request.spec(),
+        () -> {
+          if (request.dryRun() || canPlanNow(request.spec())) {
+            planner.createPlan(request.spec(), result -> respond.accept(result));
+          } else {
+            respond.accept(null);
           }
         });
   }
@@ -130,18 +143,15 @@ final class OperationRequests {
     return refusal;
   }
 
-  private Plan createPlan(OperationSpec spec) throws RefusalException {
-    return Planner.createPlan(context.state(), context, spec);
-  }
-
   private void commitSubmission(
       AdminRequest.SubmitOperation request,
+      BackgroundPlanner.@Nullable Result result,
       long atMillis,
       StepExecutor steps,
       Messenger.Callback<AdminResponse> callback)
       throws RefusalException {
     if (context.getOperations().findByRequestId(request.requestId()) == null) {
-      checkSubmission(request);
+      checkSubmission(request, result);
     }
     steps.commitCommand(
         new CatalogCommand.SubmitOperation(
@@ -152,14 +162,16 @@ final class OperationRequests {
             callback.handleResponse(applied ? describeSubmission(request.requestId()) : null));
   }
 
-  private void checkSubmission(AdminRequest.SubmitOperation request) throws RefusalException {
+  private void checkSubmission(
+      AdminRequest.SubmitOperation request, BackgroundPlanner.@Nullable Result result)
+      throws RefusalException {
     RefusalException refusal = recentRefusals.get(request.requestId());
     if (refusal != null) {
       throw refusal;
     }
-    if (canPlanNow(request.spec())) {
+    if (result != null && canPlanNow(request.spec())) {
       try {
-        createPlan(request.spec());
+        var _ = result.getProposal();
       } catch (RefusalException e) {
         throw recordRefusal(request, e);
       }

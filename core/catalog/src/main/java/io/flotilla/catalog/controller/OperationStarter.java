@@ -3,7 +3,6 @@ package io.flotilla.catalog.controller;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.admin.OperationState;
-import io.flotilla.catalog.planner.Planner;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
 import io.flotilla.catalog.state.CatalogCommand;
@@ -25,9 +24,11 @@ final class OperationStarter {
   private record Refusal(String reason, long firstNanos, long lastNanos) {}
 
   private final ControllerContext context;
+  private final BackgroundPlanner planner;
   private final Map<Long, Refusal> refusals = new HashMap<>();
 
-  OperationStarter(ControllerContext context) {
+  OperationStarter(ControllerContext context, BackgroundPlanner planner) {
+    this.planner = planner;
     this.context = context;
   }
 
@@ -114,7 +115,28 @@ final class OperationStarter {
   }
 
   private void startOperation(CatalogOperation operation, Runnable onComplete) {
-    CatalogCommand command = canStart(operation) ? createCommand(operation) : null;
+    if (!canStart(operation)) {
+      onComplete.run();
+      return;
+    }
+    OperationSpec spec = adaptSpec(operation.spec());
+    if (spec instanceof OperationSpec.Move move && move.partitions().isEmpty()) {
+      commitCommand(
+          new CatalogCommand.StartOperation(operation.operationId(), Plan.EMPTY), onComplete);
+      return;
+    }
+    // The next pass plans again if the result is stale.
+    planner.createPlan(
+        spec,
+        result ->
+            commitCommand(
+                canStart(operation) && !result.isStale(context.state())
+                    ? createCommand(operation, result)
+                    : null,
+                onComplete));
+  }
+
+  private void commitCommand(@Nullable CatalogCommand command, Runnable onComplete) {
     if (command == null) {
       onComplete.run();
     } else {
@@ -140,15 +162,13 @@ final class OperationStarter {
     return spec;
   }
 
-  private @Nullable CatalogCommand createCommand(CatalogOperation operation) {
+  private @Nullable CatalogCommand createCommand(
+      CatalogOperation operation, BackgroundPlanner.Result result) {
     long operationId = operation.operationId();
     try {
-      OperationSpec spec = adaptSpec(operation.spec());
-      return new CatalogCommand.StartOperation(
-          operationId,
-          spec instanceof OperationSpec.Move move && move.partitions().isEmpty()
-              ? Plan.EMPTY
-              : Planner.createPlan(context.state(), context, spec));
+      BackgroundPlanner.Proposal proposal = result.getProposal();
+      planner.recordStart(operationId, proposal);
+      return new CatalogCommand.StartOperation(operationId, proposal.plan());
     } catch (RefusalException e) {
       AdminResponse.Failure failure = e.toFailure();
       long now = context.scheduler().getNanoTime();

@@ -25,7 +25,11 @@ final class PartitionMonitor {
       long requestedNanos,
       long catalogIndex,
       GroupResponse.Partitions response,
-      Int2ObjectMap<GroupResponse.PartitionStatus> statusesById) {}
+      Int2ObjectMap<GroupResponse.PartitionStatus> statusesById) {
+    long sumUncopiedBytes() {
+      return computeBacklog(response).uncopiedBytes();
+    }
+  }
 
   /** What a group has yet to copy, adopt and release. */
   private record Backlog(long uncopiedBytes, long unsettledCount) {}

@@ -31,7 +31,7 @@ final class PartitionReconciler {
    * From this rate on, redirected clients can connect faster than a leader with four cores
    * completes TLS handshakes, which is about 1,700 per second before it has warmed up.
    */
-  private static final double BUSY_APPENDS_PER_SECOND = 1000;
+  static final double BUSY_APPENDS_PER_SECOND = 1000;
 
   private final ControllerContext context;
   private final StepExecutor steps;

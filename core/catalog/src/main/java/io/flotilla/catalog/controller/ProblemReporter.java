@@ -30,13 +30,16 @@ final class ProblemReporter {
   private final ControllerContext context;
   private final StatusReporter status;
   private final OperationReporter operations;
+  private final SkewMonitor skew;
   private final Messenger messenger;
 
   ProblemReporter(
       ControllerContext context,
       StatusReporter status,
       OperationReporter operations,
+      SkewMonitor skew,
       Messenger messenger) {
+    this.skew = skew;
     this.context = context;
     this.status = status;
     this.operations = operations;
@@ -59,6 +62,7 @@ final class ProblemReporter {
             this::sumRemainingCopyBytes);
     new PlacementProblems(context.getNodeGroupTable(), problems).addProblems();
     addRecoveryProblems(problems);
+    skew.addProblem(problems);
     addFullDisks(problems);
     context.getNodeGroupTable().listNodes().forEach(node -> addStall(problems, node.getNodeId()));
     context

@@ -25,6 +25,13 @@ final class SlowStart {
     this.waveIntervalNanos = waveIntervalNanos;
   }
 
+  /** Returns the number of intervals until {@code share} of {@code moveCount} moves has begun. */
+  static int countWaveIntervals(int moveCount, double share) {
+    return Math.clamp(
+            (long) Math.ceil(WAVE_COUNT * Math.sqrt(share)), 1, Math.min(WAVE_COUNT, moveCount))
+        - 1;
+  }
+
   /** Returns those of {@code moves}, all to the group {@code groupId}, that may have begun. */
   List<Plan.PartitionMove> selectMoves(int groupId, List<Plan.PartitionMove> moves, long nowNanos) {
     long wave =

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows beyond the catalog's state. Values that were not measured are zero. */
 public interface Measurements {
+  /** The throughput that counts as much load as one append per second. */
+  double BYTES_PER_APPEND = 16 << 10;
+
   boolean isUp(int nodeId);
 
   /** Returns whether the node runs a release that cannot read the cluster's messages. */
@@ -61,6 +64,11 @@ public interface Measurements {
   default boolean hasUnsettledHistory(int partitionId) {
     GroupResponse.PartitionStatus status = findPartition(partitionId);
     return status != null && !status.settled();
+  }
+
+  /** Returns the load of a partition, in appends per second. */
+  default double getLoad(GroupResponse.PartitionStatus status) {
+    return status.appendsPerSecond() + status.bytesPerSecond() / BYTES_PER_APPEND;
   }
 
   /** Returns the latest status from the partition's owner. */

@@ -4,72 +4,67 @@ import io.flotilla.catalog.state.Plan;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Assigns partitions to groups so that counts, sizes and loads are even, with few moves.
+ * Assigns partitions to groups so that loads, sizes, counts and the counts of each topic are even,
+ * with few moves.
  *
- * <p>The first pass makes only the moves that even counts require, and chooses them so that load
- * and size even out too. Further passes exchange partitions while the load or size of a group
- * exceeds {@link #TOLERANCE} times the larger of the mean and its own largest partition. Load has
- * priority over size, and size over count.
+ * <p>A round first makes the moves that even counts require ({@link CountPass}), and then exchanges
+ * partitions until the load and size of each group are within a target ratio of the larger of the
+ * mean and its own largest partition ({@link ExchangePass}). A round counts only if it removes much
+ * of the cost, which begins at a higher ratio. Rounds repeat until one does not count, so a plan
+ * for the result is empty, also if the measurements vary by less than the difference of the two.
  */
 public final class PartitionBalancer {
-  static final double TOLERANCE = 1.1;
+  static final double LOAD_TOLERANCE = 1.1;
+  private static final double LOAD_TARGET = 1.03;
+
+  /** A group with a hot partition cannot take its share of the size, so the others need room. */
+  private static final double SIZE_TOLERANCE = 1.2;
+
+  private static final double SIZE_TARGET = 1.1;
 
   /** In the comparison of two assignments, the cost of excess load relative to excess count. */
   private static final double LOAD_PRIORITY = 100;
 
   private static final double SIZE_PRIORITY = 10;
 
-  /** Unless a group is overloaded, a plan must leave less than this fraction of the cost. */
-  private static final double MAX_REMAINING_COST = 0.5;
+  /** A round must leave less than this fraction of the cost. */
+  private static final double MAX_REMAINING_COST = 0.9;
+
+  /** Stricter unless a group is overloaded, so that noise starts no plan. */
+  private static final double MAX_REMAINING_COST_OF_FIRST_ROUND = 0.5;
 
   /** A partition and its present owner. */
-  public record Item(int partitionId, int groupId, double load, long sizeBytes) {}
+  public record Item(int partitionId, int groupId, double load, long sizeBytes, int topicIndex) {}
 
   private final int groupCount;
-
-  /** The group index of each item, or -1 if its group is not a target. */
-  private final int[] assignment;
-
   private final Dimension load;
   private final Dimension size;
+  private final int[] topicIndexes;
 
-  private PartitionBalancer(List<Item> items, List<Integer> groupIds) {
-    groupCount = groupIds.size();
-    Int2IntMap indexes = new Int2IntOpenHashMap();
-    indexes.defaultReturnValue(Dimension.UNASSIGNED);
-    groupIds.forEach(groupId -> indexes.put(groupId.intValue(), indexes.size()));
-    assignment = items.stream().mapToInt(item -> indexes.get(item.groupId())).toArray();
-    load = new Dimension(items.stream().mapToDouble(Item::load).toArray(), groupCount);
-    size = new Dimension(items.stream().mapToDouble(Item::sizeBytes).toArray(), groupCount);
+  private PartitionBalancer(List<Item> items, int groupCount) {
+    this.groupCount = groupCount;
+    load = new Dimension(items.stream().mapToDouble(Item::load).toArray(), groupCount, LOAD_TARGET);
+    size =
+        new Dimension(
+            items.stream().mapToDouble(Item::sizeBytes).toArray(), groupCount, SIZE_TARGET);
+    topicIndexes = items.stream().mapToInt(Item::topicIndex).toArray();
   }
 
   /** Returns the moves after which only {@code groupIds} own {@code items}, evenly. */
   public static List<Plan.PartitionMove> planMoves(List<Item> items, List<Integer> groupIds) {
-    PartitionBalancer balancer = new PartitionBalancer(items, groupIds);
-    double initialCost = balancer.computeCost();
-    boolean overloaded =
-        initialCost == Double.POSITIVE_INFINITY
-            || balancer.load.computeExcess(balancer.assignment) > 0;
-    balancer.evenOutCounts();
-    balancer.evenOutLoads();
-    balancer.evenOutSizes();
-    balancer.evenOutLoads();
-    // Counts that a hot partition forces to be uneven would otherwise cause moves on every call.
-    if (balancer.computeCost() >= (overloaded ? 1 : MAX_REMAINING_COST) * initialCost) {
-      return List.of();
-    }
+    Int2IntMap indexes = new Int2IntOpenHashMap();
+    indexes.defaultReturnValue(Assignment.UNASSIGNED);
+    groupIds.forEach(groupId -> indexes.put(groupId.intValue(), indexes.size()));
+    Assignment assignment =
+        new PartitionBalancer(items, groupIds.size())
+            .balanceItems(items.stream().mapToInt(item -> indexes.get(item.groupId())).toArray());
     List<Plan.PartitionMove> moves = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       Item item = items.get(i);
-      int destination = groupIds.get(balancer.assignment[i]);
+      int destination = groupIds.get(assignment.getGroup(i));
       if (destination != item.groupId()) {
         moves.add(new Plan.PartitionMove(item.partitionId(), destination, item.sizeBytes()));
       }
@@ -77,117 +72,43 @@ public final class PartitionBalancer {
     return moves;
   }
 
-  private void evenOutLoads() {
-    new ExchangePass(assignment, load, size, Double.POSITIVE_INFINITY).exchangeItems();
-  }
+  private Assignment balanceItems(int[] initialGroups) {
+    var current = new Assignment(initialGroups, topicIndexes, groupCount);
+    double cost = computeCost(current);
+    boolean overloaded = !current.isComplete() || load.computeExcess(current, LOAD_TOLERANCE) > 0;
+    double maxRemainingCost = overloaded ? MAX_REMAINING_COST : MAX_REMAINING_COST_OF_FIRST_ROUND;
+    while (cost > 0) {
 
-  /** A group with a hot partition receives nothing here, because it would have to give it back. */
-  private void evenOutSizes() {
-    new ExchangePass(assignment, size, load, TOLERANCE).exchangeItems();
-  }
-
-  private double computeCost() {
-    if (Arrays.stream(assignment).anyMatch(group -> group == Dimension.UNASSIGNED)) {
-      return Double.POSITIVE_INFINITY;
-    }
-    double meanCount = Math.max(1, (double) assignment.length / groupCount);
-    double cost =
-        LOAD_PRIORITY * load.computeExcess(assignment)
-            + SIZE_PRIORITY * size.computeExcess(assignment);
-    for (List<Integer> members : listItemsByGroup()) {
-      cost += Math.pow(members.size() / meanCount - 1, 2);
-    }
-    return cost;
-  }
-
-  private List<List<Integer>> listItemsByGroup() {
-    List<List<Integer>> byGroup =
-        Stream.<List<Integer>>generate(ArrayList::new).limit(groupCount).toList();
-    for (int item = 0; item < assignment.length; item++) {
-      if (assignment[item] != Dimension.UNASSIGNED) {
-        byGroup.get(assignment[item]).add(item);
+      Assignment next = runRound(current);
+      double nextCost = computeCost(next);
+      if (nextCost >= maxRemainingCost * cost) {
+        break;
       }
+      current = next;
+      cost = nextCost;
+      maxRemainingCost = MAX_REMAINING_COST;
     }
-    return byGroup;
+    return current;
   }
 
-  private double getWeight(int item) {
-    return load.getShare(item) + size.getShare(item);
+  private Assignment runRound(Assignment current) {
+    Assignment next = current.copyAssignment();
+    var counts = new CountPass(next, load, size);
+    if (!next.isComplete() || counts.computeCost() > 0 || counts.hasOverfullGroup()) {
+      counts.evenOutCounts();
+    }
+    new ExchangePass(next, load, size, Double.POSITIVE_INFINITY).exchangeItems();
+    // A group with a hot partition receives nothing here, because it would have to give it back.
+    new ExchangePass(next, size, load, LOAD_TARGET).exchangeItems();
+    new ExchangePass(next, load, size, Double.POSITIVE_INFINITY).exchangeItems();
+    return next;
   }
 
-  private void sortHeaviestFirst(List<Integer> items) {
-    items.sort((a, b) -> Double.compare(getWeight(b), getWeight(a)));
-  }
-
-  private void evenOutCounts() {
-    List<List<Integer>> byGroup = listItemsByGroup();
-    List<Integer> fullestFirst =
-        IntStream.range(0, groupCount)
-            .boxed()
-            .sorted(Comparator.comparingInt(group -> -byGroup.get(group).size()))
-            .toList();
-    int[] vacancies = new int[groupCount];
-    for (int rank = 0; rank < groupCount; rank++) {
-      int group = fullestFirst.get(rank);
-      int targetCount =
-          assignment.length / groupCount + (rank < assignment.length % groupCount ? 1 : 0);
-      int surplus = byGroup.get(group).size() - targetCount;
-      if (surplus > 0) {
-        evictItems(byGroup.get(group), surplus);
-      } else {
-        vacancies[group] = -surplus;
-      }
-    }
-    assignEvictedItems(vacancies);
-  }
-
-  /** Unassigns {@code count} items whose weights add up to about the group's excess weight. */
-  private void evictItems(List<Integer> items, int count) {
-    sortHeaviestFirst(items);
-    double[] tailWeights = new double[items.size() + 1];
-    for (int i = items.size() - 1; i >= 0; i--) {
-      tailWeights[i] = tailWeights[i + 1] + getWeight(items.get(i));
-    }
-    double excess =
-        tailWeights[0] - Math.max(load.getMean() + size.getMean(), getWeight(items.getFirst()));
-    int remaining = count;
-    for (int i = 0; remaining > 0; i++) {
-      int item = items.get(i);
-      // The evictions that follow weigh at least as much as that many of the lightest items.
-      double reserved = tailWeights[items.size() - remaining + 1];
-      if (items.size() - i == remaining || getWeight(item) + reserved <= excess) {
-        assignment[item] = Dimension.UNASSIGNED;
-        excess -= getWeight(item);
-        remaining--;
-      }
-    }
-  }
-
-  /** Gives each unassigned item, heaviest first, to the lightest group that has a vacancy. */
-  private void assignEvictedItems(int[] vacancies) {
-    double[] weights = new double[groupCount];
-    List<Integer> evicted = new ArrayList<>();
-    for (int item = 0; item < assignment.length; item++) {
-      if (assignment[item] == Dimension.UNASSIGNED) {
-        evicted.add(item);
-      } else {
-        weights[assignment[item]] += getWeight(item);
-      }
-    }
-    sortHeaviestFirst(evicted);
-    PriorityQueue<Integer> receivers =
-        new PriorityQueue<>(
-            Comparator.<Integer>comparingDouble(group -> weights[group])
-                .thenComparingInt(group -> -vacancies[group])
-                .thenComparingInt(group -> group));
-    IntStream.range(0, groupCount).filter(group -> vacancies[group] > 0).forEach(receivers::add);
-    for (int item : evicted) {
-      int group = receivers.remove();
-      assignment[item] = group;
-      weights[group] += getWeight(item);
-      if (--vacancies[group] > 0) {
-        receivers.add(group);
-      }
-    }
+  private double computeCost(Assignment assignment) {
+    return assignment.isComplete()
+        ? LOAD_PRIORITY * load.computeExcess(assignment, LOAD_TOLERANCE)
+            + SIZE_PRIORITY * size.computeExcess(assignment, SIZE_TOLERANCE)
+            + new CountPass(assignment, load, size).computeCost()
+        : Double.POSITIVE_INFINITY;
   }
 }

@@ -10,14 +10,10 @@ import java.util.TreeMap;
 
 /** Describes a plan for a dry run. */
 public final class PlanSummary {
-  /** An assumption for the estimate. The real rate adapts to the spare capacity. */
-  private static final long COPY_BYTES_PER_MILLI = 100_000;
-
-  private static final long FIXED_MILLIS = 2000;
-
   private PlanSummary() {}
 
-  public static AdminResponse.Plan summarizePlan(CatalogState state, Plan plan) {
+  public static AdminResponse.Plan summarizePlan(
+      CatalogState state, Plan plan, long estimatedMillis) {
     List<String> steps = new ArrayList<>();
     for (Plan.NewGroup group : plan.newGroups()) {
       steps.add(
@@ -50,12 +46,19 @@ public final class PlanSummary {
     }
     plan.droppedGroupIds().forEach(groupId -> steps.add("Delete group " + groupId));
     plan.retiredNodeIds().forEach(nodeId -> steps.add("Retire node " + nodeId));
-    long busiestNodeBytes =
-        PlanChecks.computeIncomingBytes(state, plan, Plan.ReplicaMove::sizeBytes).values().stream()
-            .reduce(0L, Math::max);
-    long estimatedMillis =
-        steps.isEmpty() ? 0 : FIXED_MILLIS + busiestNodeBytes / COPY_BYTES_PER_MILLI;
     return new AdminResponse.Plan(
-        plan.partitionMoves().size(), replicaCount, plan.getBytesTotal(), estimatedMillis, steps);
+        plan.partitionMoves().size(),
+        replicaCount,
+        plan.getBytesTotal(),
+        steps.isEmpty() ? 0 : estimatedMillis,
+        steps);
+  }
+
+  /** Returns the most bytes that {@code plan} copies to one node. */
+  public static long computeMaxIncomingBytes(CatalogState state, Plan plan) {
+    return PlanChecks.computeIncomingBytes(state, plan, Plan.ReplicaMove::sizeBytes)
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
   }
 }

@@ -11,7 +11,9 @@ import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.BootstrapRecord;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.log.Topic;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,9 +25,6 @@ import java.util.stream.IntStream;
 
 /** Turns the goal of an operation into a {@link Plan}. It changes nothing. */
 public final class Planner {
-  /** The throughput that counts as much load as one append per second. */
-  private static final double BYTES_PER_APPEND = 16 << 10;
-
   private final CatalogState state;
   private final NodeGroupTable nodeGroupTable;
   private final Measurements measurements;
@@ -145,7 +144,7 @@ public final class Planner {
     }
     List<Plan.PartitionMove> moves =
         SpecChecks.resolvePartitions(state, move).stream()
-            .map(this::createItem)
+            .map(id -> createItem(id, /* topicIndex= */ 0))
             .filter(item -> item.groupId() != groupId || !isKnownAsSettled(item.partitionId()))
             .map(
                 item ->
@@ -233,7 +232,7 @@ public final class Planner {
 
   /**
    * Separates voters that share a host or a zone, and then moves replicas to nodes that have at
-   * least two fewer, without losing a zone.
+   * least two fewer, and the catalog's voters to nodes that have fewer, without losing a zone.
    */
   private List<Plan.ReplicaMove> balanceReplicas() {
     ReplicaPlacer placer = createPlacer(List.of(), List.of());
@@ -272,6 +271,16 @@ public final class Planner {
         }
       }
     }
+    CatalogGroup catalog = nodeGroupTable.getGroup(Topology.CATALOG_GROUP_ID);
+    for (Member voter : listMovableVoters(placer, catalog)) {
+      NodeInfo target = placer.findSuccessor(catalog, voter);
+      if (target != null
+          && placer.getReplicaCount(target.nodeId()) < placer.getReplicaCount(voter.nodeId())
+          && placer.compareZones(catalog, voter, target) <= 0) {
+        placer.recordMove(catalog, voter, target.nodeId());
+        moves.add(createReplicaMove(catalog, voter, target.nodeId()));
+      }
+    }
     return moves;
   }
 
@@ -289,7 +298,15 @@ public final class Planner {
 
   private List<Plan.PartitionMove> balancePartitions(
       IntStream partitionIds, List<Integer> groupIds) {
-    List<PartitionBalancer.Item> items = partitionIds.mapToObj(this::createItem).toList();
+    int[] topicIndexes = new int[state.getPartitions().getIdLimit()];
+    List<Topic> topics = state.listTopics();
+    for (int index = 0; index < topics.size(); index++) {
+      for (int partitionId : topics.get(index).partitionIds()) {
+        topicIndexes[partitionId] = index;
+      }
+    }
+    List<PartitionBalancer.Item> items =
+        partitionIds.mapToObj(id -> createItem(id, topicIndexes[id])).toList();
     List<Plan.PartitionMove> moves = new ArrayList<>(PartitionBalancer.planMoves(items, groupIds));
     IntSet movedIds = new IntOpenHashSet();
     moves.forEach(move -> movedIds.add(move.partitionId()));
@@ -316,14 +333,15 @@ public final class Planner {
         status == null ? 0 : status.uncopiedBytes());
   }
 
-  private PartitionBalancer.Item createItem(int partitionId) {
+  private PartitionBalancer.Item createItem(int partitionId, int topicIndex) {
     int groupId = state.getPartitions().getOwner(partitionId);
     GroupResponse.PartitionStatus status = measurements.findPartition(partitionId);
     if (status == null) {
-      return new PartitionBalancer.Item(partitionId, groupId, 0, 0);
+      return new PartitionBalancer.Item(partitionId, groupId, 0, 0, topicIndex);
     }
-    double load = status.appendsPerSecond() + status.bytesPerSecond() / BYTES_PER_APPEND;
-    return new PartitionBalancer.Item(partitionId, groupId, load, status.sizeBytes());
+
+    return new PartitionBalancer.Item(
+        partitionId, groupId, measurements.getLoad(status), status.sizeBytes(), topicIndex);
   }
 
   private Plan.ReplicaMove createReplicaMove(

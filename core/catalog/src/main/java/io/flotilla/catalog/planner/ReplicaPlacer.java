@@ -10,6 +10,8 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,8 +71,10 @@ public final class ReplicaPlacer {
   /** The reasons that hold for every group. */
   private final Map<Integer, ExclusionReason> exclusionsByNode = new HashMap<>();
 
-  /** Data replicas only: a catalog replica is too small to make a node less empty. */
+  /** Data replicas only. */
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
+
+  private final IntSet catalogNodeIds = new IntOpenHashSet();
 
   /** The recorded moves, by outgoing voter. */
   private final Map<Member, NodeInfo> successors = new HashMap<>();
@@ -118,11 +122,21 @@ public final class ReplicaPlacer {
         group.listFutureVoters().forEach(voter -> placer.replicaCounts.addTo(voter.nodeId(), 1));
       }
     }
+    state
+        .getNodeGroupTable()
+        .getGroup(CATALOG_GROUP_ID)
+        .listFutureVoters()
+        .forEach(voter -> placer.catalogNodeIds.add(voter.nodeId()));
     return placer;
   }
 
   public int getReplicaCount(int nodeId) {
     return replicaCounts.get(nodeId);
+  }
+
+  /** A voter of the catalog stores little, and counts as half a data replica. */
+  private int getHalfReplicaCount(int nodeId) {
+    return 2 * getReplicaCount(nodeId) + (catalogNodeIds.contains(nodeId) ? 1 : 0);
   }
 
   boolean hasSuccessor(Member voter) {
@@ -131,14 +145,22 @@ public final class ReplicaPlacer {
 
   public void recordMove(CatalogGroup group, Member outgoing, int targetNodeId) {
     successors.put(outgoing, getNode(targetNodeId));
-    if (group.groupId() != CATALOG_GROUP_ID) {
-      replicaCounts.addTo(outgoing.nodeId(), -1);
-    }
+    recordRemoval(group, outgoing);
     recordAddition(group, targetNodeId);
   }
 
+  private void recordRemoval(CatalogGroup group, Member voter) {
+    if (group.groupId() == CATALOG_GROUP_ID) {
+      catalogNodeIds.remove(voter.nodeId());
+    } else {
+      replicaCounts.addTo(voter.nodeId(), -1);
+    }
+  }
+
   public void recordAddition(CatalogGroup group, int targetNodeId) {
-    if (group.groupId() != CATALOG_GROUP_ID) {
+    if (group.groupId() == CATALOG_GROUP_ID) {
+      catalogNodeIds.add(targetNodeId);
+    } else {
       replicaCounts.addTo(targetNodeId, 1);
       budget.reserveBytes(targetNodeId, budget.getReplicaBytes(group.groupId()));
     }
@@ -184,9 +206,7 @@ public final class ReplicaPlacer {
           chooseRemoval(voters, voter -> findExclusion(voter.nodeId()) != null ? 0 : 1);
       voters.remove(removed);
       nodeIds.add(removed.nodeId());
-      if (group.groupId() != CATALOG_GROUP_ID) {
-        replicaCounts.addTo(removed.nodeId(), -1);
-      }
+      recordRemoval(group, removed);
     }
     return nodeIds;
   }
@@ -201,7 +221,7 @@ public final class ReplicaPlacer {
         voters,
         Comparator.<Member>comparingInt(voter -> -countInZone(nodes, getNode(voter.nodeId())))
             .thenComparingInt(rank)
-            .thenComparingInt(voter -> -getReplicaCount(voter.nodeId()))
+            .thenComparingInt(voter -> -getHalfReplicaCount(voter.nodeId()))
             .thenComparingLong(voter -> -voter.replicaId()));
   }
 
@@ -257,14 +277,16 @@ public final class ReplicaPlacer {
 
   /**
    * Returns the best node for a further voter of the recovered {@code group}, or null if none is
-   * eligible. A former member reuses its segments, so a node without room is the last resort.
+   * eligible. A former member reuses its segments, so a node without room is the last resort. A
+   * group of two voters stops with either, so the catalog's nodes, which the recovery needs anyway,
+   * are not avoided.
    */
   public @Nullable NodeInfo findAddition(CatalogGroup group) {
     Constraints constraints = createConstraints(group, ABSENT_MEMBER);
-    NodeInfo node = findBestNode(constraints, _ -> true);
-    return node != null
-        ? node
-        : findBestNode(new Constraints(constraints.peers, constraints.occupiedHosts, 0), _ -> true);
+    return Stream.of(constraints, new Constraints(constraints.peers, constraints.occupiedHosts, 0))
+        .flatMap(attempt -> listEmptiestNodes(attempt, candidates.values().stream()).stream())
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -444,6 +466,11 @@ public final class ReplicaPlacer {
   }
 
   private List<NodeInfo> listBestNodes(Constraints constraints, Stream<NodeInfo> nodes) {
+    return keepLowest(
+        listEmptiestNodes(constraints, nodes), node -> getHalfReplicaCount(node.nodeId()));
+  }
+
+  private List<NodeInfo> listEmptiestNodes(Constraints constraints, Stream<NodeInfo> nodes) {
     List<NodeInfo> eligible =
         nodes.filter(node -> findExclusion(constraints, node) == null).toList();
     return keepLowest(

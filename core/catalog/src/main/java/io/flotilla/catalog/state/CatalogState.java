@@ -111,23 +111,32 @@ public final class CatalogState {
 
   /** Fixes the current state. Any thread can call the supplier. */
   public Supplier<byte[]> captureSnapshot() {
-    Snapshot snapshot =
-        new Snapshot(
-            nodeGroupTable.captureSnapshot(),
-            partitions.captureSnapshot(),
-            operations.captureSnapshot(),
-            topics.captureSnapshot(),
-            maintenance.captureSnapshot(),
-            recovery.captureSnapshot(),
-            accessPolicy,
-            appliedIndex,
-            topologyVersion,
-            topicsVersion,
-            firstLeaderEpoch,
-            List.copyOf(deletedCreationIds),
-            history.captureSnapshot(),
-            List.copyOf(deletedNames));
+    Snapshot snapshot = createSnapshot();
     return () -> SNAPSHOT_CODEC.encode(snapshot);
+  }
+
+  /** Fixes the current state. Any thread can call the supplier, and then owns the copy. */
+  public Supplier<CatalogState> captureCopy() {
+    Snapshot snapshot = createSnapshot();
+    return () -> new CatalogState(snapshot);
+  }
+
+  private Snapshot createSnapshot() {
+    return new Snapshot(
+        nodeGroupTable.captureSnapshot(),
+        partitions.captureSnapshot(),
+        operations.captureSnapshot(),
+        topics.captureSnapshot(),
+        maintenance.captureSnapshot(),
+        recovery.captureSnapshot(),
+        accessPolicy,
+        appliedIndex,
+        topologyVersion,
+        topicsVersion,
+        firstLeaderEpoch,
+        List.copyOf(deletedCreationIds),
+        history.captureSnapshot(),
+        List.copyOf(deletedNames));
   }
 
   public boolean isFounded() {

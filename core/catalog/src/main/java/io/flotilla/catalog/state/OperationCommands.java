@@ -89,6 +89,9 @@ final class OperationCommands {
 
   /** Adds moves for the partitions that were created in a dropped group after planning. */
   private Plan addMissingMoves(Plan plan) {
+    if (plan.droppedGroupIds().isEmpty()) {
+      return plan;
+    }
     IntSet droppedIds = new IntOpenHashSet(plan.droppedGroupIds());
     IntSet plannedIds = new IntOpenHashSet();
     plan.partitionMoves().forEach(move -> plannedIds.add(move.partitionId()));

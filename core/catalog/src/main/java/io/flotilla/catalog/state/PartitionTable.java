@@ -95,6 +95,11 @@ public final class PartitionTable {
     return deletingIds.stream().filter(id -> isConfirmed(id) && !isMoving(id)).toList();
   }
 
+  /** Returns the result of {@link #getOwner} by partition ID. */
+  public int[] copyOwners() {
+    return owners.toIntArray();
+  }
+
   public int countOwnedBy(int groupId) {
     return countsByOwner.get(groupId);
   }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionBalancerTest {
   /** The load of rank r is r to the power of minus {@code skew}. Owners are round-robin. */
@@ -31,7 +32,8 @@ class PartitionBalancerTest {
                   id,
                   1 + id % groupCount,
                   load,
-                  (long) (1e9 * (correlatedSizes ? load : random.nextDouble())));
+                  (long) (1e9 * (correlatedSizes ? load : random.nextDouble())),
+                  0);
             })
         .toList();
   }
@@ -46,7 +48,12 @@ class PartitionBalancerTest {
       Item item = items.get(move.partitionId());
       moved.set(
           item.partitionId(),
-          new Item(item.partitionId(), move.destinationGroupId(), item.load(), item.sizeBytes()));
+          new Item(
+              item.partitionId(),
+              move.destinationGroupId(),
+              item.load(),
+              item.sizeBytes(),
+              item.topicIndex()));
     }
     return moved;
   }
@@ -86,8 +93,7 @@ class PartitionBalancerTest {
       assertThat(balanced).allMatch(item -> item.groupId() <= groupCount);
       assertThat(computeImbalance(balanced, groupCount, Item::load)).isLessThan(1.2);
       assertThat(computeImbalance(balanced, groupCount, Item::sizeBytes)).isLessThan(1.2);
-      assertThat(PartitionBalancer.planMoves(balanced, listGroupIds(groupCount)))
-          .hasSizeLessThan(count / 100);
+      assertThat(PartitionBalancer.planMoves(balanced, listGroupIds(groupCount))).isEmpty();
     }
   }
 
@@ -104,11 +110,84 @@ class PartitionBalancerTest {
   void isolatesAPartitionThatIsHotterThanAllOthersTogether() {
     List<Item> items =
         IntStream.range(0, 100)
-            .mapToObj(id -> new Item(id, 1 + id % 2, id == 0 ? 100 : 1, 0))
+            .mapToObj(id -> new Item(id, 1 + id % 2, id == 0 ? 100 : 1, 0, 0))
             .toList();
     List<Item> balanced = applyMoves(items, PartitionBalancer.planMoves(items, listGroupIds(2)));
     assertThat(computeImbalance(balanced, 2, Item::load)).isLessThan(1.2);
     assertThat(PartitionBalancer.planMoves(balanced, listGroupIds(2))).isEmpty();
+  }
+
+  private static List<Item> assignTopics(List<Item> items, int topicSize) {
+    return items.stream()
+        .map(
+            i ->
+                new Item(
+                    i.partitionId(),
+                    i.groupId(),
+                    i.load(),
+                    i.sizeBytes(),
+                    i.partitionId() / topicSize))
+        .toList();
+  }
+
+  /** Returns the highest number of partitions that one topic has in one group. */
+  private static long getMaxTopicCount(List<Item> items) {
+    return Collections.max(
+        items.stream()
+            .collect(
+                Collectors.groupingBy(
+                    i -> List.of(i.topicIndex(), i.groupId()), Collectors.counting()))
+            .values());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3, 8, 32", "3, 2, 12, 32", "1, 4, 6, 72", "4, 6, 4, 32"})
+  void resizeSpreadsEachTopicWithFewestMoves(
+      int oldGroupCount, int groupCount, int expectedCount, int expectedMoveCount) {
+    List<Item> items = assignTopics(createItems(96, oldGroupCount, 0, true, 1), 24);
+    List<Plan.PartitionMove> moves = PartitionBalancer.planMoves(items, listGroupIds(groupCount));
+    assertThat(moves).hasSize(expectedMoveCount);
+    assertThat(getMaxTopicCount(applyMoves(items, moves))).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void spreadsTopicsOfGroupsWithEvenTotals() {
+    List<Item> items =
+        IntStream.range(0, 72).mapToObj(id -> new Item(id, 1 + id / 24, 0, 0, id / 24)).toList();
+    assertThat(
+            getMaxTopicCount(
+                applyMoves(items, PartitionBalancer.planMoves(items, listGroupIds(3)))))
+        .isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200, 4000})
+  void seasonEndsNearMinimumAndIgnoresNoise(int topicSize) {
+    for (long seed = 0; seed < 5; seed++) {
+      Random random = new Random(seed);
+      List<Item> items = assignTopics(createItems(4000, 40, 0.8, true, seed), topicSize);
+      for (int groupCount : List.of(40, 60, 40)) {
+        List<Integer> groupIds = listGroupIds(groupCount);
+        items = applyMoves(items, PartitionBalancer.planMoves(items, groupIds));
+        assertThat(computeImbalance(items, groupCount, Item::load)).isLessThan(1.05);
+        // The Poisson noise of 400,000 appends/s, measured over one second.
+        double totalLoad = items.stream().mapToDouble(Item::load).sum();
+        List<Item> noisy = new ArrayList<>();
+        for (Item item : items) {
+          double rate = 400_000 * item.load() / totalLoad;
+          noisy.add(
+              new Item(
+                  item.partitionId(),
+                  item.groupId(),
+                  rate + random.nextGaussian() * Math.sqrt(rate),
+                  item.sizeBytes(),
+                  item.topicIndex()));
+        }
+        assertThat(PartitionBalancer.planMoves(noisy, groupIds))
+            .as("seed=%d groupCount=%d", seed, groupCount)
+            .isEmpty();
+      }
+    }
   }
 
   @Test
@@ -116,7 +195,7 @@ class PartitionBalancerTest {
     assertThat(PartitionBalancer.planMoves(List.of(), listGroupIds(3))).isEmpty();
     assertThat(
             PartitionBalancer.planMoves(
-                List.of(new Item(0, 1, 5, 5), new Item(1, 1, 0, 0)), listGroupIds(3)))
+                List.of(new Item(0, 1, 5, 5, 0), new Item(1, 1, 0, 0, 0)), listGroupIds(3)))
         .hasSize(1);
   }
 }

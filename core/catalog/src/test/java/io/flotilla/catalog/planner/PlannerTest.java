@@ -167,6 +167,22 @@ class PlannerTest {
   }
 
   @Test
+  void retirementSeparatesCatalogVotersFromFullestNodes() throws RefusalException {
+    var builder = new StateBuilder(StateBuilder.createNodes(9, 1, 3), 3);
+    assertThat(createPlan(builder, new OperationSpec.RetireNodes(List.of(1, 2, 3))).replicaMoves())
+        .extracting(Plan.ReplicaMove::targetNodeId)
+        .containsExactlyInAnyOrder(4, 5, 6, 7, 8, 9);
+  }
+
+  @Test
+  void rebalanceMovesCatalogVotersToEmptierNodes() throws RefusalException {
+    var builder = new StateBuilder(StateBuilder.createNodes(6, 1, 3), 3);
+    assertThat(createPlan(builder, new OperationSpec.Rebalance()).replicaMoves())
+        .hasSize(3)
+        .allMatch(move -> move.groupId() == 0 && move.targetNodeId() > 3);
+  }
+
+  @Test
   void rebalanceSeparatesVotersOnOneHost() throws RefusalException {
     StateBuilder builder = createGrownCluster("aaaa", 1);
     builder.apply(new CatalogCommand.RegisterNode(createNode(3, "host2", "a"), true));

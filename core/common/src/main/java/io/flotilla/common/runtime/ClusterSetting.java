@@ -53,7 +53,19 @@ public enum ClusterSetting {
       Unit.BOOLEAN,
       0,
       0,
-      "Whether a client's request for an unknown topic creates it, with one partition");
+      "Whether a client's request for an unknown topic creates it, with one partition"),
+  /**
+   * Corrects lasting skew without an operator. Off by default, because a rebalance copies history
+   * and undoes manual moves. Turn it on where the busy partitions change over time. See
+   * journal/decisions/converging-balance.md.
+   */
+  @Tag(6400)
+  @Since(4)
+  AUTO_REBALANCE(
+      Unit.BOOLEAN,
+      0,
+      0,
+      "Whether the cluster rebalances by itself when the load of its groups stays uneven");
 
   /** Removes a limit, or turns off what a delay or threshold triggers. */
   public static final long UNLIMITED = -1;
@@ -88,7 +100,10 @@ public enum ClusterSetting {
   }
 
   public boolean isAvailableAt(int formatVersion) {
-    return (this != PRODUCER_EXPIRY && this != AUTO_CONFIRM_REBOOTS && this != AUTO_CREATE_TOPICS)
+    return (this != PRODUCER_EXPIRY
+            && this != AUTO_CONFIRM_REBOOTS
+            && this != AUTO_CREATE_TOPICS
+            && this != AUTO_REBALANCE)
         || formatVersion >= 4;
   }
 

@@ -29,8 +29,9 @@ final class LoadMeter {
       double appendsPerSecond,
       double bytesPerSecond,
       double lastBytesPerSecond,
-      long ageNanos) {
-    static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0);
+      long ageNanos,
+      long idleNanos) {
+    static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   private Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
@@ -83,11 +84,17 @@ final class LoadMeter {
   private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
     long sizeBytes = partition.getLocalBytes() + partition.getRemoteBytes();
     if (old == null) {
-      return new Load(partition.getStartOffset(), partition.getEndOffset(), sizeBytes, 0, 0, 0, 0);
+      return new Load(
+          partition.getStartOffset(), partition.getEndOffset(), sizeBytes, 0, 0, 0, 0, 0);
     }
     // A plain mean while the partition is new here, then an exponential one.
     long ageNanos = old.ageNanos + elapsedNanos;
-    double weight = Math.min(1, elapsedNanos / Math.min((double) ageNanos, SMOOTHING_NANOS));
+    long idleNanos = partition.getEndOffset() == old.endOffset ? old.idleNanos + elapsedNanos : 0;
+    // The planner compares relative loads, so a remainder of a past burst would cause moves.
+    double weight =
+        idleNanos >= SMOOTHING_NANOS
+            ? 1
+            : Math.min(1, elapsedNanos / Math.min((double) ageNanos, SMOOTHING_NANOS));
     double seconds = elapsedNanos / 1e9;
     double appendRate = partition.countRecordsFrom(old.endOffset) / seconds;
     double byteRate = Math.max(0, sizeBytes - old.sizeBytes) / seconds;
@@ -105,6 +112,7 @@ final class LoadMeter {
         old.appendsPerSecond + weight * (appendRate - old.appendsPerSecond),
         old.bytesPerSecond + weight * (byteRate - old.bytesPerSecond),
         byteRate,
-        ageNanos);
+        ageNanos,
+        idleNanos);
   }
 }
