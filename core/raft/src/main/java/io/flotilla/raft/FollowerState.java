@@ -1,5 +1,7 @@
 package io.flotilla.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.flotilla.raft.RaftMessage.AppendRejection;
 import io.flotilla.raft.RaftMessage.AppendRequest;
 import io.flotilla.raft.RaftMessage.AppendResponse;
@@ -9,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A follower or learner in one term. It accepts entries without consulting its configuration. */
 final class FollowerState implements RoleState {
+  /**
+   * While a write that began at most this long ago is durable, the next acknowledgment is near, and
+   * a read round that arrives with entries gets no response of its own.
+   */
+  private static final long RECENT_WRITE_NANOS = MILLISECONDS.toNanos(5);
+
   private final ReplicaContext context;
   private @Nullable Member leader;
   private long leaderContactNanos;
@@ -20,6 +28,7 @@ final class FollowerState implements RoleState {
 
   private long leaderCommitIndex;
   private long readRound;
+  private long reportedReadRound;
   private long reportedIndex;
   private boolean responseDue;
   private long requiredSnapshotIndex;
@@ -78,6 +87,7 @@ final class FollowerState implements RoleState {
       readRound = Math.max(readRound, heartbeat.readRound());
       advanceCommitIndex(heartbeat.acknowledgedEntry().index(), heartbeat.commitIndex());
     }
+    reportedReadRound = readRound;
     EntryId durableEntry = active ? findDurableEntry() : EntryId.NONE;
     context
         .outbox()
@@ -92,13 +102,14 @@ final class FollowerState implements RoleState {
     } else if (active && appendEntries(request)) {
       long endIndex = request.previousEntry().index() + request.entries().size();
       advanceCommitIndex(endIndex, request.commitIndex());
-      responseDue |= request.entries().isEmpty() || request.readRound() > readRound;
+      responseDue |= request.entries().isEmpty();
       readRound = Math.max(readRound, request.readRound());
     }
   }
 
   @Override
   public void prepareFlush() {
+    responseDue |= readRound > reportedReadRound && !isAcknowledgmentNear();
     if (leader == null || (!responseDue && verifiedIndex <= reportedIndex)) {
       return;
     }
@@ -106,10 +117,16 @@ final class FollowerState implements RoleState {
     if (responseDue || durableEntry.index() > reportedIndex) {
       responseDue = false;
       reportedIndex = durableEntry.index();
+      reportedReadRound = readRound;
       context
           .outbox()
           .addMessage(leader, new AppendResponse(context.getTerm(), durableEntry, readRound));
     }
+  }
+
+  private boolean isAcknowledgmentNear() {
+    return verifiedIndex > context.writer().getDurableIndex()
+        && context.writer().hasDurableWriteSince(context.getNowNanos() - RECENT_WRITE_NANOS);
   }
 
   void emitSnapshotRequest() {

@@ -141,7 +141,8 @@ final class LeaderState implements RoleState {
         Math.min(commits.getLagNanos() * 3 / 2, 2 * context.options().promotionIntervalNanos());
     replicator.sendMessages(syncLagNanos, Math.max(syncLagNanos, relayLagNanos));
     if (context.reads().hasUnconfirmedReads()) {
-      context.reads().confirmReads(replicator.computeConfirmedReadRound());
+      long confirmedRound = replicator.computeConfirmedReadRound();
+      context.reads().confirmReads(confirmedRound, context.log().getCommitIndex());
     }
     commits.checkProgress();
     advanceTransfer();

@@ -24,6 +24,7 @@ final class LogWriter {
   private long nextSequence = 1;
   private long durableSequence;
   private long lastWriteNanos;
+  private long lastWriteStartNanos = Long.MIN_VALUE;
 
   /** The write that carries {@code hardState}; {@code nextSequence} until it is emitted. */
   private long hardStateSequence;
@@ -85,6 +86,11 @@ final class LogWriter {
     return lastWriteNanos;
   }
 
+  /** Returns whether a write that began at or after {@code startNanos} is durable. */
+  boolean hasDurableWriteSince(long startNanos) {
+    return lastWriteStartNanos >= startNanos;
+  }
+
   /** Removes the entries after {@code index}. Pending writes no longer verify those indexes. */
   void truncateAfter(long index) {
     log.truncateAfter(index);
@@ -126,6 +132,7 @@ final class LogWriter {
     }
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
       lastWriteNanos = getPendingNanos(nowNanos);
+      lastWriteStartNanos = pendingWrites.getFirst().startNanos;
       durableIndex = Math.max(durableIndex, pendingWrites.removeFirst().lastIndex);
     }
     durableSequence = Math.max(durableSequence, sequence);

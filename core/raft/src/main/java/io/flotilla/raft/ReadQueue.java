@@ -43,9 +43,12 @@ final class ReadQueue {
     }
   }
 
-  void confirmReads(long confirmedRound) {
+  /** The confirmed reads also wait for {@code commitIndex}, so that they return its records. */
+  void confirmReads(long confirmedRound, long commitIndex) {
     while (hasUnconfirmedReads() && unconfirmedReads.getFirst().round <= confirmedRound) {
-      decidedReads.addLast(unconfirmedReads.removeFirst());
+      PendingRead read = unconfirmedReads.removeFirst();
+      decidedReads.addLast(
+          new PendingRead(read.round, Math.max(read.readIndex, commitIndex), read.callback));
     }
   }
 

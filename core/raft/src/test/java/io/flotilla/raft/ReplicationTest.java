@@ -115,6 +115,37 @@ final class ReplicationTest extends ScenarioBase {
   }
 
   @Test
+  void acknowledgmentsOfSteadyWritesCarryTheReadRound() {
+    commitOnAllReplicas();
+    var responses =
+        network.capturePackets(false, packet -> packet.message() instanceof AppendResponse);
+    long index = leader.propose();
+    List<Boolean> results = leader.requestRead();
+    group.runUntil(() -> !results.isEmpty());
+    assertThat(results).containsExactly(true);
+    assertThat(leader.replica.getAppliedIndex()).isEqualTo(index);
+    group.runFor(10);
+    assertThat(responses).hasSize(2);
+  }
+
+  @Test
+  void diskStallDuringSteadyWritesDelaysAReadBrieflyAtMost() {
+    commitOnAllReplicas();
+    group.hosts.forEach(host -> host.diskStalled = true);
+    network.dropRules.add(packet -> packet.message() instanceof RaftMessage.Heartbeat);
+    leader.propose();
+    List<Boolean> results = leader.requestRead();
+    group.runFor(17);
+    assertThat(results).containsExactly(true);
+  }
+
+  private void commitOnAllReplicas() {
+    long index = leader.propose();
+    group.runUntil(
+        () -> leader.getStatus().members().stream().allMatch(m -> m.matchIndex() == index));
+  }
+
+  @Test
   void abandonedReadFailsWithoutAnotherFlush() {
     List<Boolean> results = leader.requestRead();
     assertThat(results).isEmpty();

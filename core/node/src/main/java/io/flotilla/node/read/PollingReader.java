@@ -186,7 +186,8 @@ final class PollingReader implements LogReader {
               confirmed -> {
                 poll.confirmations.put(group, confirmed);
                 if (--poll.pendingConfirmationCount == 0) {
-                  advancePoll(poll);
+                  // Deferred, so that it delays no response to the appends of the same commit.
+                  context.getScheduler().execute(() -> advancePoll(poll));
                 }
               });
     }

@@ -427,7 +427,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
         log.appendRecord(new WalRecord.LogEntry(member.replicaId(), entry));
       }
       commits.recordCommit(raft.getCommitIndex());
-      log.awaitDurable(
+      log.awaitNextWrite(
           () -> {
             raft.handleWriteDurable(sequence);
             requestFlush();

@@ -57,6 +57,14 @@ final class SharedLog {
   void awaitDurable(Runnable callback) {
     // On a node whose replicas are all frozen or deleted, nothing else flushes the WAL.
     wal.flush();
+    awaitNextWrite(callback);
+  }
+
+  /**
+   * Like {@link #awaitDurable}, for a caller that flushes the WAL after its burst. An earlier flush
+   * would start an fsync without the records of the other replicas, which would then wait for two.
+   */
+  void awaitNextWrite(Runnable callback) {
     waiters.add(new Waiter(wal.getNextSequence(), callback));
     runWaiters();
   }
