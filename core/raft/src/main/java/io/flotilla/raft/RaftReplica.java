@@ -312,6 +312,11 @@ public final class RaftReplica {
     return log.getTerm(log.getAppliedIndex());
   }
 
+  /** Returns whether the last entry is neither durable on this replica nor committed. */
+  public boolean isLastEntryPending() {
+    return log.getLastIndex() > Math.max(context.writer().getDurableIndex(), log.getCommitIndex());
+  }
+
   public long getUncommittedBytes() {
     return log.countBytes(log.getCommitIndex(), log.getLastIndex());
   }

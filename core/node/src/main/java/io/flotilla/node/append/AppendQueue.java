@@ -14,14 +14,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's appends from arrival to acknowledgment. All that arrive in one burst of the node thread
- * share a log entry.
+ * A group's appends from arrival to acknowledgment. All that arrive in one burst of the node
+ * thread, or during one fsync, share a log entry.
  */
 public final class AppendQueue {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /** Under overload, a new append waits several times as long as the oldest one has waited. */
   private static final int TIMEOUT_TO_DELAY_RATIO = 4;
+
+  /** From this size on, the transfer of an entry should overlap the fsync of its predecessor. */
+  private static final int MIN_PIPELINED_ENTRY_BYTES = 64 << 10;
 
   /** The appends of one log entry. */
   private final class Burst {
@@ -141,6 +144,9 @@ public final class AppendQueue {
 
   /** Proposes queued bursts while the log has room. The rest hold their clients' sockets back. */
   public void proposeBursts() {
+    if (isAwaitingRunningWrite()) {
+      return;
+    }
     while (!unproposed.isEmpty() && replica.hasRoomForAppends()) {
       Burst burst = unproposed.removeFirst();
       if (!replica.hasDiskSpace()) {
@@ -158,6 +164,17 @@ public final class AppendQueue {
       }
       proposed.add(burst);
     }
+  }
+
+  /**
+   * An entry that is proposed during the fsync of its predecessor waits for that fsync in each WAL.
+   * It waits here instead, where later appends join it and share its frames. The predecessor's
+   * commit ends the wait too, so that a slow disk of the leader delays no append.
+   */
+  private boolean isAwaitingRunningWrite() {
+    return unproposed.size() == 1
+        && unproposed.getFirst().command.getSizeBytes() < MIN_PIPELINED_ENTRY_BYTES
+        && replica.getRaft().isLastEntryPending();
   }
 
   /**
