@@ -72,6 +72,7 @@ Each entry has the problem, the options with their measurements, and what failed
 
 - [Consumer groups: an internal topic, fenced by offset](consumer-groups.md)
 - [Consumer lag is measured on demand, by the coordinators](consumer-lag.md)
+- [Appends, reads and groups share a commit](shared-commits.md)
 - [Unused consumer groups: when they expire, and what they cost](unused-consumer-groups.md)
 
 ## Backups, old disks and recovery

@@ -8,6 +8,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [What limits a copy on one shared disk](copy-rate.md)
 - [The CPU time of an append, and the alternatives of pacing](cost-of-an-append.md)
 - [The cost of the extra hop](cost-of-forwarding.md)
+- [Where the CPU time of a paced append goes](cost-per-commit.md)
 - [Delays of the load generator](delays-of-the-load-generator.md)
 - [Garbage collector](garbage-collector.md)
 - [Reading history beside appends](history-reads.md)
