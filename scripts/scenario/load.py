@@ -17,6 +17,8 @@ SPARE_DESCRIPTOR_COUNT = 1000
 JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -Xms2g -XX:SoftMaxHeapSize=2g"
 # Leaves the event loops of the clients room for the retries and connections after a failover.
 APPENDS_PER_THREAD_SECOND = 5000
+# With TLS those loops saturate (journal/experiments/delays-of-the-load-generator.md).
+SECURE_APPENDS_PER_THREAD_SECOND = 2000
 NO_READERS = {"tail-readers": 0, "history-readers": 0, "probe-rate": 10}
 
 
@@ -39,7 +41,8 @@ class Cohort:
         leader_count = 2 * len(cluster.admin.get_status()["groups"])
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - SPARE_DESCRIPTOR_COUNT
         count = math.ceil(flags["clients"] * leader_count / descriptor_limit)
-        flags.setdefault("threads", math.ceil(flags["rate"] / count / APPENDS_PER_THREAD_SECOND))
+        thread_rate = SECURE_APPENDS_PER_THREAD_SECOND if arguments.secure else APPENDS_PER_THREAD_SECOND
+        flags.setdefault("threads", math.ceil(flags["rate"] / count / thread_rate))
         self._paths = [arguments.directory / f"{name}-{index}" for index in range(count)]
         self.processes = []
         user_options = os.environ.get("FLOTILLA_JAVA_OPTIONS", "")
