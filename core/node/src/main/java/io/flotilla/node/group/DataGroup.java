@@ -52,7 +52,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
   private final ProducerLimiter producerLimiter;
   private final AppendQueue appends;
   private final HistoryCopier copier;
-  private final LoadMeter loadMeter = new LoadMeter();
+  private final LoadMeter loadMeter;
   private final ActivationSender activationSender;
   private final AgeDriver ages;
   private final ProducerRestorer producerRestorer;
@@ -83,6 +83,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     appends = appendService.openQueue(this);
     producerLimiter = appends.getProducerLimiter();
     copier = new HistoryCopier(context, replica);
+loadMeter = new LoadMeter(context.getScheduler());
     producerRestorer = new ProducerRestorer(context, replica, this::getState);
     ages = new AgeDriver(context, replica, this::getState);
     retention = new RetentionDriver(context, replica, this::getState, ages, catalog);

@@ -1,5 +1,7 @@
 package io.flotilla.node.group;
 
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.runtime.SlicedWork;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.partition.GroupState;
@@ -34,23 +36,48 @@ final class LoadMeter {
     static final Load NONE = new Load(0, 0, 0, 0, 0, 0, 0, 0);
   }
 
-  private Int2ObjectMap<Load> loads = new Int2ObjectOpenHashMap<>();
+  /** The loads of one pass over the partitions, and their sums. */
+private static final class Sample {
+final Int2ObjectMap<Load> loads;
+double appendsPerSecond;
+double bytesPerSecond;
+double lastBytesPerSecond;
+
+Sample(int partitionCount) {
+loads = new Int2ObjectOpenHashMap<>(partitionCount);
+}
+
+void addLoad(int partitionId, Load load) {
+loads.put(partitionId, load);
+appendsPerSecond += load.appendsPerSecond;
+bytesPerSecond += load.bytesPerSecond;
+lastBytesPerSecond += load.lastBytesPerSecond;
+}
+}
+
+private Sample sample = new Sample(0);
+
   private final double[] recentByteRates = new double[RECENT_SAMPLE_COUNT];
-  private int recentIndex;
-  private double totalAppendsPerSecond;
+  private final SlicedWork sampling;
+private int recentIndex;
+  
   private long sampleNanos;
   private long sampleIndex = -1;
 
-  Load getLoad(int partitionId) {
-    return loads.getOrDefault(partitionId, Load.NONE);
+  LoadMeter(Scheduler scheduler) {
+sampling = new SlicedWork(scheduler);
+}
+
+Load getLoad(int partitionId) {
+    return sample.loads.getOrDefault(partitionId, Load.NONE);
   }
 
   double getTotalAppendsPerSecond() {
-    return totalAppendsPerSecond;
+    return sample.appendsPerSecond;
   }
 
   double getTotalBytesPerSecond() {
-    return loads.values().stream().mapToDouble(Load::bytesPerSecond).sum();
+    return sample.bytesPerSecond;
   }
 
   /** Returns the mean of the last few samples, which a past burst does not affect. */
@@ -60,25 +87,26 @@ final class LoadMeter {
 
   void sampleLoad(GroupState state, long appliedIndex, long nowNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
-    if (sampleIndex >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+    if (!sampling.isFinished() || (sampleIndex >= 0 && elapsedNanos < SAMPLE_INTERVAL_NANOS)) {
       return;
     }
     sampleNanos = nowNanos;
     recentIndex = (recentIndex + 1) % RECENT_SAMPLE_COUNT;
-    recentByteRates[recentIndex] = 0;
-    if (appliedIndex == sampleIndex && totalAppendsPerSecond < IDLE_APPENDS_PER_SECOND) {
+    if (appliedIndex == sampleIndex && sample.appendsPerSecond < IDLE_APPENDS_PER_SECOND) {
+recentByteRates[recentIndex] = 0;
       return;
     }
     sampleIndex = appliedIndex;
-    totalAppendsPerSecond = 0;
-    Int2ObjectMap<Load> sampled = new Int2ObjectOpenHashMap<>(state.getPartitions().size());
-    for (OwnedPartition partition : state.getPartitions()) {
-      Load load = updateLoad(loads.get(partition.getPartitionId()), partition, elapsedNanos);
-      sampled.put(partition.getPartitionId(), load);
-      totalAppendsPerSecond += load.appendsPerSecond;
-      recentByteRates[recentIndex] += load.lastBytesPerSecond;
-    }
-    loads = sampled;
+    var next = new Sample(state.getPartitions().size());
+sampling.addLoop(state.getPartitions(), partition -> {
+int partitionId = partition.getPartitionId();
+next.addLoad(partitionId, updateLoad(sample.loads.get(partitionId), partition, elapsedNanos));
+});
+sampling.addStep(() -> {
+sample = next;
+recentByteRates[recentIndex] = next.lastBytesPerSecond;
+});
+sampling.runInSlices();
   }
 
   private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
