@@ -83,7 +83,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     appends = appendService.openQueue(this);
     producerLimiter = appends.getProducerLimiter();
     copier = new HistoryCopier(context, replica);
-loadMeter = new LoadMeter(context.getScheduler());
+    loadMeter = new LoadMeter(context.getScheduler());
     producerRestorer = new ProducerRestorer(context, replica, this::getState);
     ages = new AgeDriver(context, replica, this::getState);
     retention = new RetentionDriver(context, replica, this::getState, ages, catalog);

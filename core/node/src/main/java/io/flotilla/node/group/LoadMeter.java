@@ -1,9 +1,9 @@
 package io.flotilla.node.group;
 
-import io.flotilla.common.runtime.Scheduler;
-import io.flotilla.common.runtime.SlicedWork;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -37,38 +37,38 @@ final class LoadMeter {
   }
 
   /** The loads of one pass over the partitions, and their sums. */
-private static final class Sample {
-final Int2ObjectMap<Load> loads;
-double appendsPerSecond;
-double bytesPerSecond;
-double lastBytesPerSecond;
+  private static final class Sample {
+    final Int2ObjectMap<Load> loads;
+    double appendsPerSecond;
+    double bytesPerSecond;
+    double lastBytesPerSecond;
 
-Sample(int partitionCount) {
-loads = new Int2ObjectOpenHashMap<>(partitionCount);
-}
+    Sample(int partitionCount) {
+      loads = new Int2ObjectOpenHashMap<>(partitionCount);
+    }
 
-void addLoad(int partitionId, Load load) {
-loads.put(partitionId, load);
-appendsPerSecond += load.appendsPerSecond;
-bytesPerSecond += load.bytesPerSecond;
-lastBytesPerSecond += load.lastBytesPerSecond;
-}
-}
+    void addLoad(int partitionId, Load load) {
+      loads.put(partitionId, load);
+      appendsPerSecond += load.appendsPerSecond;
+      bytesPerSecond += load.bytesPerSecond;
+      lastBytesPerSecond += load.lastBytesPerSecond;
+    }
+  }
 
-private Sample sample = new Sample(0);
+  private Sample sample = new Sample(0);
 
   private final double[] recentByteRates = new double[RECENT_SAMPLE_COUNT];
   private final SlicedWork sampling;
-private int recentIndex;
-  
+  private int recentIndex;
+
   private long sampleNanos;
   private long sampleIndex = -1;
 
   LoadMeter(Scheduler scheduler) {
-sampling = new SlicedWork(scheduler);
-}
+    sampling = new SlicedWork(scheduler);
+  }
 
-Load getLoad(int partitionId) {
+  Load getLoad(int partitionId) {
     return sample.loads.getOrDefault(partitionId, Load.NONE);
   }
 
@@ -93,20 +93,24 @@ Load getLoad(int partitionId) {
     sampleNanos = nowNanos;
     recentIndex = (recentIndex + 1) % RECENT_SAMPLE_COUNT;
     if (appliedIndex == sampleIndex && sample.appendsPerSecond < IDLE_APPENDS_PER_SECOND) {
-recentByteRates[recentIndex] = 0;
+      recentByteRates[recentIndex] = 0;
       return;
     }
     sampleIndex = appliedIndex;
     var next = new Sample(state.getPartitions().size());
-sampling.addLoop(state.getPartitions(), partition -> {
-int partitionId = partition.getPartitionId();
-next.addLoad(partitionId, updateLoad(sample.loads.get(partitionId), partition, elapsedNanos));
-});
-sampling.addStep(() -> {
-sample = next;
-recentByteRates[recentIndex] = next.lastBytesPerSecond;
-});
-sampling.runInSlices();
+    sampling.addLoop(
+        state.getPartitions(),
+        partition -> {
+          int partitionId = partition.getPartitionId();
+          next.addLoad(
+              partitionId, updateLoad(sample.loads.get(partitionId), partition, elapsedNanos));
+        });
+    sampling.addStep(
+        () -> {
+          sample = next;
+          recentByteRates[recentIndex] = next.lastBytesPerSecond;
+        });
+    sampling.runInSlices();
   }
 
   private static Load updateLoad(@Nullable Load old, OwnedPartition partition, long elapsedNanos) {
