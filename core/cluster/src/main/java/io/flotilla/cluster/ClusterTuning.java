@@ -13,9 +13,10 @@ import java.util.random.RandomGenerator;
  * @param discoveryIntervalNanos between the probes of a node that has no cluster or no relay
  * @param announceIntervalNanos between the announcements of a member to its ring successors
  * @param watchHoldNanos how long a relay holds a watch while nothing changes
- * @param routePageSize the most routes in one message to or from a relay
+ * @param routePageSize the most changes, and routes of a copy, in one message to or from a relay
  * @param routeLogCapacity the changes that a relay remembers; a slower subscriber reloads the table
- * @param pollFanOut the nodes that are polled per discovery interval while no relay answers
+ * @param pollFanOut the most nodes that are first contacted per discovery interval while no relay
+ *     answers
  * @param hedgeDelayNanos how long a group call waits for one member before it also asks the next
  * @param resendIntervalNanos how long a group call waits before it asks a silent member again
  * @param initialFormatVersion of a cluster that this node founds

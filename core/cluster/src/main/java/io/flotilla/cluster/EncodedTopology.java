@@ -19,8 +19,11 @@ record EncodedTopology(long version, long topicsVersion, byte[] layout, byte[] t
   private static final Codec<TopicList> TOPICS_CODEC = Codec.create(TopicList.class);
 
   static EncodedTopology encode(Topology topology) {
-    return encodeLayout(
-        topology, Deflation.compressBytes(TOPICS_CODEC.encode(new TopicList(topology.topics()))));
+    return encodeLayout(topology, encodeTopics(topology.topics()));
+  }
+
+  static byte[] encodeTopics(List<Topic> topics) {
+    return Deflation.compressBytes(TOPICS_CODEC.encode(new TopicList(topics)));
   }
 
   /** {@code topics} is the encoding of the topics of {@code topology}. */

@@ -30,6 +30,9 @@ public final class GroupClient {
 
   private static final int INITIAL_BACKOFF_DIVISOR = 32;
 
+  /** All nodes together repeat a periodic call at most 5,000 times per second. */
+  private static final long PERIODIC_RETRY_NANOS_PER_NODE = 200_000;
+
   private final Messenger messenger;
   private final Scheduler scheduler;
   private final ClusterTuning tuning;
@@ -37,6 +40,7 @@ public final class GroupClient {
   private final Int2IntMap leadersByGroup = new Int2IntOpenHashMap();
   private final Int2ObjectMap<List<Integer>> membersByGroup = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap failedCallCountsByNode = new Int2IntOpenHashMap();
+  private int nodeCount;
 
   public GroupClient(Messenger messenger, Scheduler scheduler, ClusterTuning tuning) {
     this.messenger = messenger;
@@ -48,6 +52,7 @@ public final class GroupClient {
 
   /** Takes the members of all groups from {@code topology}. */
   public void setTopology(Topology topology) {
+    nodeCount = topology.nodes().size() - topology.retiredNodeIds().size();
     Int2ObjectMap<List<Integer>> previousMembers = new Int2ObjectOpenHashMap<>(membersByGroup);
     membersByGroup.clear();
     for (Topology.Group group : topology.groups()) {
@@ -87,7 +92,21 @@ public final class GroupClient {
       Q request,
       long timeoutNanos,
       Messenger.Callback<GroupResponse> callback) {
-    new Call<>(groupId, endpoint, request, timeoutNanos, callback).sendAttempt();
+    new Call<>(groupId, endpoint, request, timeoutNanos, 0, callback).sendAttempt();
+  }
+
+  /**
+   * Like {@link #call}, for a request that every node sends to one group all the time. Its retries
+   * are slower in a large cluster, where they would otherwise delay the group's election.
+   */
+  public <Q> void callFromEveryNode(
+      int groupId,
+      Endpoint<Q, GroupResponse> endpoint,
+      Q request,
+      long timeoutNanos,
+      Messenger.Callback<GroupResponse> callback) {
+    long minRetryNanos = Math.min(timeoutNanos / 4, PERIODIC_RETRY_NANOS_PER_NODE * nodeCount);
+    new Call<>(groupId, endpoint, request, timeoutNanos, minRetryNanos, callback).sendAttempt();
   }
 
   /**
@@ -157,6 +176,7 @@ public final class GroupClient {
     private final Endpoint<Q, GroupResponse> endpoint;
     private final Q request;
     private final long deadlineNanos;
+    private final long minRetryNanos;
     private final Messenger.Callback<GroupResponse> callback;
     private final Int2LongMap unansweredSinceNanos = new Int2LongOpenHashMap(4);
     private Scheduler.@Nullable Timer timer;
@@ -172,7 +192,9 @@ public final class GroupClient {
         Endpoint<Q, GroupResponse> endpoint,
         Q request,
         long timeoutNanos,
+        long minRetryNanos,
         Messenger.Callback<GroupResponse> callback) {
+      this.minRetryNanos = minRetryNanos;
       this.groupId = groupId;
       this.endpoint = endpoint;
       this.request = request;
@@ -191,7 +213,7 @@ public final class GroupClient {
             getRemainingNanos(),
             response -> handleResponse(nodeId, response));
       }
-      restartTimer(tuning.hedgeDelayNanos());
+      restartTimer(Math.max(minRetryNanos, tuning.hedgeDelayNanos()));
     }
 
     private int chooseTarget() {
@@ -243,7 +265,7 @@ public final class GroupClient {
         }
         forwardIfUnreachable(nodeId, hintedNodeId);
       }
-      restartTimer(backoffNanos);
+      restartTimer(Math.max(minRetryNanos, backoffNanos));
       backoffNanos = Math.min(backoffNanos * 3 / 2, tuning.hedgeDelayNanos() / 2);
     }
 

@@ -7,6 +7,7 @@ import io.flotilla.cluster.HealthRelay.Summary;
 import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import java.util.ArrayList;
@@ -51,6 +52,10 @@ final class HealthMonitor {
     }
   }
 
+  private record KnownSummary(long revision, Summary summary) {
+    static final KnownSummary NONE = new KnownSummary(0, Summary.EMPTY);
+  }
+
   private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
@@ -62,6 +67,7 @@ final class HealthMonitor {
   /** The same for each node that no relay hears. */
   private final Map<Integer, Integer> silentRoundCounts = new TreeMap<>();
 
+  private final Map<Integer, KnownSummary> knownSummariesByNode = new TreeMap<>();
   private int isolatedRoundCount;
 
   /** The isolated rounds in which the node has also heard no other node. */
@@ -81,10 +87,7 @@ final class HealthMonitor {
   }
 
   void start() {
-    context
-        .messenger()
-        .serve(
-            HealthRelay.EXCHANGE, new HealthRelay(context.scheduler(), topologies)::handleReport);
+    HealthRelay.serve(context, topologies);
     table.addListener(this::handleRouteChanges);
     context.scheduler().scheduleRepeatedly(HealthRelay.REPORT_INTERVAL_NANOS, this::startRound);
   }
@@ -98,25 +101,48 @@ final class HealthMonitor {
     Set<Integer> pendingNodeIds = new TreeSet<>(relayNodeIds);
     pendingNodeIds.add(context.getNodeId());
     Map<Integer, Summary> summariesByNode = new TreeMap<>();
+    knownSummariesByNode.keySet().retainAll(pendingNodeIds);
     for (int nodeId : List.copyOf(pendingNodeIds)) {
-      context
-          .messenger()
-          .call(
-              nodeId,
-              HealthRelay.EXCHANGE,
-              new HealthRelay.Report(observations),
-              context.tuning().callTimeoutNanos(),
-              summary -> {
-                if (summary != null) {
-                  summariesByNode.put(nodeId, summary);
-                }
-                pendingNodeIds.remove(nodeId);
-                if (pendingNodeIds.isEmpty()) {
-                  finishRound(summariesByNode, relayNodeIds);
-                  updateConnectivity(observations, summariesByNode, relayNodeIds);
-                }
-              });
+      sendHeartbeat(
+          nodeId,
+          new HealthRelay.Report(observations),
+          summary -> {
+            if (summary != null) {
+              summariesByNode.put(nodeId, summary);
+            }
+            pendingNodeIds.remove(nodeId);
+            if (pendingNodeIds.isEmpty()) {
+              finishRound(summariesByNode, relayNodeIds);
+              updateConnectivity(observations, summariesByNode, relayNodeIds);
+            }
+          });
     }
+  }
+
+  private void sendHeartbeat(
+      int nodeId, HealthRelay.Report report, Messenger.Callback<Summary> callback) {
+    Messenger messenger = context.messenger();
+    long timeoutNanos = context.tuning().callTimeoutNanos();
+    if (messenger.getFormatVersion() < 4) {
+      messenger.call(nodeId, HealthRelay.EXCHANGE, report, timeoutNanos, callback);
+      return;
+    }
+    KnownSummary known = knownSummariesByNode.getOrDefault(nodeId, KnownSummary.NONE);
+    messenger.call(
+        nodeId,
+        HealthRelay.HEARTBEAT,
+        new HealthRelay.Heartbeat(report, known.revision),
+        timeoutNanos,
+        delta -> {
+          if (delta == null) {
+            callback.handleResponse(null);
+            return;
+          }
+          Summary base = delta.incremental() ? known.summary : Summary.EMPTY;
+          Summary summary = base.applyChanges(delta.removed(), delta.added());
+          knownSummariesByNode.put(nodeId, new KnownSummary(delta.revision(), summary));
+          callback.handleResponse(summary);
+        });
   }
 
   private static Observation createObservation(int groupId, RaftStatus status) {

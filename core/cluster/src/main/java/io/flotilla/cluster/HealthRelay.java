@@ -10,15 +10,18 @@ import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.schema.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each node's observations of its groups, and answers with the defects of all groups. It
- * needs no quorum, and its answer is empty in a healthy cluster. Every node serves it.
+ * needs no quorum, and its answer has only the changes since the previous one. Every node serves
+ * it.
  */
 final class HealthRelay {
   /** A group as one of its voters sees it. Only the leader fills the lists. */
@@ -42,10 +45,48 @@ final class HealthRelay {
       List<Integer> leaderlessGroupIds,
       List<Integer> silentGroupIds,
       List<Observation> degradedGroups,
-      @Since(3) List<Integer> silentNodeIds) {}
+      @Since(3) List<Integer> silentNodeIds) {
+    static final Summary EMPTY = new Summary(List.of(), List.of(), List.of(), List.of());
+
+    Summary subtract(Summary other) {
+      return applyChanges(other, EMPTY);
+    }
+
+    Summary applyChanges(Summary removed, Summary added) {
+      return new Summary(
+          changeList(leaderlessGroupIds, removed.leaderlessGroupIds, added.leaderlessGroupIds),
+          changeList(silentGroupIds, removed.silentGroupIds, added.silentGroupIds),
+          changeList(degradedGroups, removed.degradedGroups, added.degradedGroups),
+          changeList(silentNodeIds, removed.silentNodeIds, added.silentNodeIds));
+    }
+
+    private static <T> List<T> changeList(List<T> list, List<T> removed, List<T> added) {
+      if (removed.isEmpty() && added.isEmpty()) {
+        return list;
+      }
+      Set<T> elements = new LinkedHashSet<>(list);
+      removed.forEach(elements::remove);
+      elements.addAll(added);
+      return List.copyOf(elements);
+    }
+  }
+
+  /** {@code knownRevision} names the last summary that the sender got from this relay, or is 0. */
+  record Heartbeat(Report report, long knownRevision) {}
+
+  /**
+   * The changes that lead to the summary {@code revision}.
+   *
+   * @param incremental they apply to the known summary, and otherwise to the empty one
+   */
+  record SummaryDelta(long revision, boolean incremental, Summary removed, Summary added) {}
 
   private record ReceivedReport(Report report, long receivedNanos) {}
 
+  static final Endpoint<Heartbeat, SummaryDelta> HEARTBEAT =
+      Endpoint.create("heartbeat", Lane.CONTROL, Heartbeat.class, SummaryDelta.class);
+
+  /** Replaces {@link #HEARTBEAT} before format version 4. */
   static final Endpoint<Report, Summary> EXCHANGE =
       Endpoint.create("exchange-health", Lane.CONTROL, Report.class, Summary.class);
 
@@ -55,28 +96,81 @@ final class HealthRelay {
   /** A summary visits every group, so the nodes share one. */
   private static final long SUMMARY_EXPIRY_NANOS = REPORT_INTERVAL_NANOS / 4;
 
+  /** Covers four report intervals of constant change. */
+  private static final int MAX_SUMMARY_COUNT = 16;
+
   private final Scheduler scheduler;
   private final TopologyStore topologies;
   private final Map<Integer, ReceivedReport> reportsByNode = new TreeMap<>();
-  private @Nullable Summary summary;
+  private final SequencedMap<Long, Summary> summariesByRevision = new LinkedHashMap<>();
+  private final Map<Long, SummaryDelta> deltasByBaseRevision = new HashMap<>();
+  private Summary summary = Summary.EMPTY;
   private long summaryNanos;
 
-  HealthRelay(Scheduler scheduler, TopologyStore topologies) {
-    this.scheduler = scheduler;
+  /** Starts at the random process ID, so that it names no summary of another process. */
+  private long revision;
+
+  private HealthRelay(ClusterContext context, TopologyStore topologies) {
+    this.scheduler = context.scheduler();
     this.topologies = topologies;
+    this.summaryNanos = scheduler.getNanoTime() - SUMMARY_EXPIRY_NANOS;
+    this.revision = context.processId();
+    summariesByRevision.put(revision, summary);
   }
 
-  void handleReport(int nodeId, Report report, Consumer<Summary> responder) {
+  static void serve(ClusterContext context, TopologyStore topologies) {
+    HealthRelay relay = new HealthRelay(context, topologies);
+    context
+        .messenger()
+        .serve(
+            HEARTBEAT,
+            (nodeId, heartbeat, responder) -> {
+              relay.recordReport(nodeId, heartbeat.report);
+              responder.accept(relay.getDelta(heartbeat.knownRevision));
+            });
+    context
+        .messenger()
+        .serve(
+            EXCHANGE,
+            (nodeId, report, responder) -> {
+              relay.recordReport(nodeId, report);
+              responder.accept(relay.summary);
+            });
+  }
+
+  private void recordReport(int nodeId, Report report) {
     long nowNanos = scheduler.getNanoTime();
     reportsByNode.put(nodeId, new ReceivedReport(report, nowNanos));
-    if (summary == null || nowNanos - summaryNanos >= SUMMARY_EXPIRY_NANOS) {
-      reportsByNode
-          .values()
-          .removeIf(received -> nowNanos - received.receivedNanos >= REPORT_EXPIRY_NANOS);
-      summary = createSummary();
-      summaryNanos = nowNanos;
+    if (nowNanos - summaryNanos < SUMMARY_EXPIRY_NANOS) {
+      return;
     }
-    responder.accept(summary);
+    summaryNanos = nowNanos;
+    reportsByNode
+        .values()
+        .removeIf(received -> nowNanos - received.receivedNanos >= REPORT_EXPIRY_NANOS);
+    Summary created = createSummary();
+    if (!created.equals(summary)) {
+      summary = created;
+      summariesByRevision.put(++revision, summary);
+      deltasByBaseRevision.clear();
+      if (summariesByRevision.size() > MAX_SUMMARY_COUNT) {
+        summariesByRevision.pollFirstEntry();
+      }
+    }
+  }
+
+  private SummaryDelta getDelta(long baseRevision) {
+    Summary base = summariesByRevision.get(baseRevision);
+    return base == null
+        ? new SummaryDelta(revision, /* incremental= */ false, Summary.EMPTY, summary)
+        : deltasByBaseRevision.computeIfAbsent(
+            baseRevision,
+            _ ->
+                new SummaryDelta(
+                    revision,
+                    /* incremental= */ true,
+                    base.subtract(summary),
+                    summary.subtract(base)));
   }
 
   private Summary createSummary() {

@@ -58,6 +58,29 @@ record PackedRoutes(int[] runs, byte[] partitionIdDeltas) {
     return routes;
   }
 
+  int getByteCount() {
+    return Integer.BYTES * runs.length + partitionIdDeltas.length;
+  }
+
+  /** Returns these routes followed by {@code other}, without unpacking either. */
+  PackedRoutes concat(PackedRoutes other) {
+    if (runs.length == 0 || other.runs.length == 0) {
+      return runs.length == 0 ? other : this;
+    }
+    int lastId = 0;
+    for (ByteBuffer input = ByteBuffer.wrap(partitionIdDeltas); input.hasRemaining(); ) {
+      lastId += readVarint(input);
+    }
+    ByteBuffer otherDeltas = ByteBuffer.wrap(other.partitionIdDeltas);
+    ByteBuffer deltas =
+        ByteBuffer.allocate(partitionIdDeltas.length + MAX_VARINT_BYTES + otherDeltas.remaining());
+    writeVarint(deltas.put(partitionIdDeltas), readVarint(otherDeltas) - lastId);
+    deltas.put(otherDeltas);
+    int[] allRuns = Arrays.copyOf(runs, runs.length + other.runs.length);
+    System.arraycopy(other.runs, 0, allRuns, runs.length, other.runs.length);
+    return new PackedRoutes(allRuns, Arrays.copyOf(deltas.array(), deltas.position()));
+  }
+
   private static boolean hasSameLeadership(Route first, Route second) {
     return first.leaderEpoch() == second.leaderEpoch()
         && first.groupId() == second.groupId()

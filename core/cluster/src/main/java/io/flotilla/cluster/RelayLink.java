@@ -6,6 +6,7 @@ import io.flotilla.common.log.Route;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The local node's exchange with one relay: a continuous watch, and the delivery of its routes. */
@@ -15,6 +16,7 @@ final class RelayLink {
   private final TopologyStore topologies;
   private final TopologyRecency recency;
   private final int relayNodeId;
+  private final BooleanSupplier standby;
   private final IntLinkedOpenHashSet unsentPartitionIds = new IntLinkedOpenHashSet();
   private RouteRelay.Cursor cursor = RouteRelay.Cursor.INITIAL;
   private boolean reachable = true;
@@ -29,17 +31,24 @@ final class RelayLink {
       RouteTable table,
       TopologyStore topologies,
       TopologyRecency recency,
-      int relayNodeId) {
+      int relayNodeId,
+      BooleanSupplier standby) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
     this.recency = recency;
     this.relayNodeId = relayNodeId;
+    this.standby = standby;
   }
 
   /** Returns false if the last watch has failed. */
   boolean isReachable() {
     return reachable;
+  }
+
+  /** Returns whether the last watch was answered. */
+  boolean isConfirmed() {
+    return reachable && cursor.processId() != 0;
   }
 
   void close() {
@@ -60,10 +69,18 @@ final class RelayLink {
           .call(
               relayNodeId,
               RouteRelay.WATCH,
-              cursor,
+              createRequest(),
               timeoutNanos,
               update -> handleUpdate(update, requestNanos));
     }
+  }
+
+  private RouteRelay.Cursor createRequest() {
+    return context.messenger().getFormatVersion() < 4
+        ? cursor
+        : cursor.withSubscriber(
+            new RouteRelay.Subscriber(
+                table.getDigest(), topologies.getEncoded().version(), standby.getAsBoolean()));
   }
 
   private void handleUpdate(RouteRelay.@Nullable Update update, long requestNanos) {

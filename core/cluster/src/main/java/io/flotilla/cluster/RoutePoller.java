@@ -12,8 +12,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routing without relays: asks the other nodes in rotation, a bounded number at a time, for the
- * routes that they lead and for their topology version. Every node serves these polls.
+ * Asks another node for the routes that it leads and for its topology version. Every node serves
+ * these polls. Before format version 4, a node without relays polls all nodes in rotation.
  */
 final class RoutePoller {
   /** Identifies the set of routes that a node has published. */

@@ -1,18 +1,19 @@
 package io.flotilla.cluster;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import io.flotilla.schema.Since;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes routes from leaders, and answers watches with changed routes and the topology version.
@@ -27,10 +28,28 @@ final class RouteRelay {
    * @param logIndex the next change to send
    * @param scanPartitionId where the copy of the table, which covers the changes before the first
    *     {@code logIndex}, continues
+   * @param subscriber null in an update
    */
-  record Cursor(long processId, long logIndex, int scanPartitionId, long topologyVersion) {
-    static final Cursor INITIAL = new Cursor(0, 0, 0, -1);
+  record Cursor(
+      long processId,
+      long logIndex,
+      int scanPartitionId,
+      long topologyVersion,
+      @Since(4) @Nullable Subscriber subscriber) {
+    static final Cursor INITIAL = new Cursor(0, 0, 0, -1, null);
+
+    Cursor withSubscriber(Subscriber newSubscriber) {
+      return new Cursor(processId, logIndex, scanPartitionId, topologyVersion, newSubscriber);
+    }
   }
+
+  /**
+   * What a subscriber has from all sources.
+   *
+   * @param standby it gets changes at once from other relays, and from this one only at the end of
+   *     each watch
+   */
+  record Subscriber(long routeDigest, long topologyVersion, boolean standby) {}
 
   record Update(Cursor cursor, PackedRoutes routes) {}
 
@@ -43,152 +62,176 @@ final class RouteRelay {
   static final Endpoint<PackedRoutes, Receipt> PUBLISH =
       Endpoint.create("publish-routes", Lane.REPLICATION, PackedRoutes.class, Receipt.class);
 
-  private static final int MAX_LOG_PAGE_COUNT = 64;
   private static final int SCAN_COMPLETE = Integer.MAX_VALUE;
 
-  /** Spaces the rounds of answers, so that constant change cannot occupy the node thread. */
-  private static final long FLUSH_INTERVAL_NANOS_PER_WATCH = 50_000;
+  /**
+   * A relay shares its thread and its link with replicas. So constant change gets 5,000 answers or
+   * 50 MB per second, after a burst of 100 ms of those.
+   */
+  private static final long COST_NANOS_PER_ANSWER = 200_000;
+
+  private static final long COST_NANOS_PER_BYTE = 20;
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Bounds the duration of a task. */
+  private static final int MAX_ANSWERS_PER_FLUSH = 32;
+
+  private static final long FLUSH_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
 
   private final ClusterContext context;
   private final RouteTable table;
   private final TopologyStore topologies;
-  private final Int2ObjectMap<HeldWatch> watchesByNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final RouteLog log;
+  private final Int2ObjectMap<HeldWatch> watchesByNode = new Int2ObjectOpenHashMap<>();
 
-  /** A ring of the partition IDs of the latest changes. */
-  private final int[] changeLog;
+  /** The subscribers that are not on standby, and have everything. */
+  private final IntLinkedOpenHashSet currentNodeIds = new IntLinkedOpenHashSet();
 
-  /** Recent pages by their first log index, because most subscribers ask for the same ones. */
-  private final SequencedMap<Long, Update> logPages = new LinkedHashMap<>();
+  /** The other subscribers that are not on standby, in the order of their answers. */
+  private final IntLinkedOpenHashSet behindNodeIds = new IntLinkedOpenHashSet();
 
-  private long nextLogIndex;
-  private long earliestFlushNanos;
+  private long nextAnswerNanos;
   private boolean flushScheduled;
 
   private RouteRelay(ClusterContext context, RouteTable table, TopologyStore topologies) {
     this.context = context;
     this.table = table;
     this.topologies = topologies;
-    this.changeLog = new int[context.tuning().routeLogCapacity()];
-    this.earliestFlushNanos = context.scheduler().getNanoTime();
+    this.log = new RouteLog(table, context.tuning());
+    this.nextAnswerNanos = context.scheduler().getNanoTime() - BURST_NANOS;
   }
 
-  static void serve(ClusterContext context, RouteTable table, TopologyStore topologies) {
+  /** {@code publicationListener} gets the routes that a publication of another node has changed. */
+  static void serve(
+      ClusterContext context,
+      RouteTable table,
+      TopologyStore topologies,
+      Consumer<List<Route>> publicationListener) {
     RouteRelay relay = new RouteRelay(context, table, topologies);
-    table.addListener(relay::logChanges);
-    topologies.addEncodingListener(relay::scheduleFlush);
+    table.addListener(
+        changes -> {
+          relay.log.appendChanges(changes);
+          relay.notifySubscribers();
+        });
+    topologies.addEncodingListener(relay::notifySubscribers);
     context.messenger().serve(WATCH, relay::handleWatch);
     context
         .messenger()
         .serve(
             PUBLISH,
             (_, routes, responder) -> {
-              table.mergeRoutes(routes.unpack());
+              publicationListener.accept(table.mergeAndListChanges(routes.unpack()));
               responder.accept(new Receipt(context.processId()));
             });
   }
 
-  private void logChanges(List<Route> changes) {
-    for (Route route : changes) {
-      changeLog[(int) (nextLogIndex++ % changeLog.length)] = route.partitionId();
+  private void notifySubscribers() {
+    while (!currentNodeIds.isEmpty()) {
+      behindNodeIds.add(currentNodeIds.removeFirstInt());
     }
-    scheduleFlush();
+    scheduleFlush(0);
   }
 
-  private void handleWatch(int nodeId, Cursor cursor, Consumer<Update> responder) {
+  private void handleWatch(int nodeId, Cursor request, Consumer<Update> responder) {
     // Either of two watches of one node can be the duplicate, so the earlier one is answered too.
     answerWatch(nodeId);
-    if (cursor.processId != context.processId()
-        || cursor.scanPartitionId != SCAN_COMPLETE
-        || nextLogIndex - cursor.logIndex >= context.tuning().routePageSize()) {
-      responder.accept(createUpdate(cursor));
-      return;
-    }
+    Cursor cursor = skipKnownChanges(request);
+    Subscriber subscriber = request.subscriber;
     Scheduler.Timer timer =
         context.scheduler().schedule(context.tuning().watchHoldNanos(), () -> answerWatch(nodeId));
     watchesByNode.put(nodeId, new HeldWatch(cursor, responder, timer));
-    if (isBehind(cursor)) {
-      scheduleFlush();
+    if (subscriber != null) {
+      // A substitute has no catalog replica, so a subscriber can have a later topology.
+      if (!Topologies.listRelayNodeIds(topologies.getTopology()).contains(context.getNodeId())) {
+        topologies.offerVersion(nodeId, subscriber.topologyVersion);
+      }
+      if (subscriber.standby) {
+        return;
+      }
+    }
+    // The first answer tells the subscriber that this process needs its routes.
+    if (request.processId != context.processId() || isBehind(cursor)) {
+      behindNodeIds.add(nodeId);
+      scheduleFlush(0);
+    } else {
+      currentNodeIds.add(nodeId);
     }
   }
 
+  private Cursor skipKnownChanges(Cursor cursor) {
+    return cursor.subscriber == null || cursor.subscriber.routeDigest != table.getDigest()
+        ? cursor
+        : new Cursor(
+            context.processId(), log.getEndIndex(), SCAN_COMPLETE, cursor.topologyVersion, null);
+  }
+
   private boolean isBehind(Cursor cursor) {
-    return cursor.logIndex < nextLogIndex
+    return cursor.scanPartitionId != SCAN_COMPLETE
+        || cursor.logIndex < log.getEndIndex()
         || cursor.topologyVersion < topologies.getEncoded().version();
   }
 
-  private void scheduleFlush() {
-    if (!flushScheduled && !watchesByNode.isEmpty()) {
+  private void scheduleFlush(long minDelayNanos) {
+    if (!flushScheduled && !behindNodeIds.isEmpty()) {
       flushScheduled = true;
+      long delayNanos = nextAnswerNanos - context.scheduler().getNanoTime();
       context
           .scheduler()
-          .schedule(
-              Math.max(0, earliestFlushNanos - context.scheduler().getNanoTime()),
-              this::flushWatches);
+          .schedule(Math.clamp(delayNanos, minDelayNanos, BURST_NANOS), this::flushWatches);
     }
   }
 
   private void flushWatches() {
     flushScheduled = false;
-    earliestFlushNanos = context.scheduler().getNanoTime();
-    for (int nodeId : watchesByNode.keySet().toIntArray()) {
-      if (isBehind(watchesByNode.get(nodeId).cursor)) {
-        answerWatch(nodeId);
-        earliestFlushNanos += FLUSH_INTERVAL_NANOS_PER_WATCH;
-      }
+    long nowNanos = context.scheduler().getNanoTime();
+    long creditNanos = Math.clamp(nowNanos - nextAnswerNanos, 0, BURST_NANOS);
+    int answerCount = 0;
+    while (answerCount++ < MAX_ANSWERS_PER_FLUSH && creditNanos >= 0 && !behindNodeIds.isEmpty()) {
+      int byteCount = answerWatch(behindNodeIds.firstInt());
+      creditNanos -= COST_NANOS_PER_ANSWER + COST_NANOS_PER_BYTE * byteCount;
     }
+    nextAnswerNanos = nowNanos - creditNanos;
+    scheduleFlush(FLUSH_INTERVAL_NANOS);
   }
 
-  private void answerWatch(int nodeId) {
+  /** Returns the size of the routes in the answer. */
+  private int answerWatch(int nodeId) {
     HeldWatch watch = watchesByNode.remove(nodeId);
-    if (watch != null) {
-      watch.timer.cancel();
-      watch.responder.accept(createUpdate(watch.cursor));
+    if (watch == null) {
+      return 0;
     }
+    currentNodeIds.remove(nodeId);
+    behindNodeIds.remove(nodeId);
+    watch.timer.cancel();
+    Update update = createUpdate(watch.cursor);
+    watch.responder.accept(update);
+    return update.routes.getByteCount();
   }
 
+  /** Has a page of changes beside each page of the table, so that a copy delays no new route. */
   private Update createUpdate(Cursor cursor) {
-    if (cursor.processId != context.processId()
-        || cursor.scanPartitionId != SCAN_COMPLETE
-        || cursor.logIndex == nextLogIndex
-        || cursor.logIndex < nextLogIndex - changeLog.length) {
-      return packUpdate(cursor);
+    boolean valid =
+        cursor.processId == context.processId() && cursor.logIndex >= log.getStartIndex();
+    RouteLog.Page changes =
+        log.readChanges(
+            valid
+                ? cursor.logIndex
+                : Math.max(
+                    log.getStartIndex(), log.getEndIndex() - context.tuning().routePageSize() / 2));
+    PackedRoutes routes = changes.routes();
+    int scanPartitionId = valid ? cursor.scanPartitionId : 0;
+    if (scanPartitionId != SCAN_COMPLETE) {
+      routes = routes.concat(log.readTablePage(scanPartitionId));
+      int nextPartitionId = log.findNextTablePage(scanPartitionId);
+      scanPartitionId = nextPartitionId < 0 ? SCAN_COMPLETE : nextPartitionId;
     }
-    // A route that has changed since a page was packed is in the log again after that page.
-    long endIndex = Math.min(nextLogIndex, cursor.logIndex + context.tuning().routePageSize());
-    Update page = logPages.get(cursor.logIndex);
-    if (page == null || page.cursor.logIndex != endIndex) {
-      page = packUpdate(cursor);
-      logPages.put(cursor.logIndex, page);
-      if (logPages.size() > MAX_LOG_PAGE_COUNT) {
-        logPages.pollFirstEntry();
-      }
-    }
-    return new Update(
-        new Cursor(cursor.processId, endIndex, SCAN_COMPLETE, topologies.getEncoded().version()),
-        page.routes);
-  }
-
-  /** Logged changes go first, so that a copy of the table never delays a new route. */
-  private Update packUpdate(Cursor cursor) {
-    int pageSize = context.tuning().routePageSize();
-    long oldestLogIndex = Math.max(0, nextLogIndex - changeLog.length);
-    boolean valid = cursor.processId == context.processId() && cursor.logIndex >= oldestLogIndex;
-    long logIndex = valid ? cursor.logIndex : Math.max(oldestLogIndex, nextLogIndex - pageSize / 2);
-    int partitionId = valid ? cursor.scanPartitionId : 0;
-    List<Route> routes = new ArrayList<>();
-    while (logIndex < nextLogIndex && routes.size() < pageSize) {
-      routes.add(requireNonNull(table.findRoute(changeLog[(int) (logIndex++ % changeLog.length)])));
-    }
-    while (partitionId < table.getIdLimit() && routes.size() < pageSize) {
-      Route route = table.findRoute(partitionId++);
-      if (route != null) {
-        routes.add(route);
-      }
-    }
-    int scanPartitionId = partitionId < table.getIdLimit() ? partitionId : SCAN_COMPLETE;
     return new Update(
         new Cursor(
-            context.processId(), logIndex, scanPartitionId, topologies.getEncoded().version()),
-        PackedRoutes.pack(routes));
+            context.processId(),
+            changes.endIndex(),
+            scanPartitionId,
+            topologies.getEncoded().version(),
+            null),
+        routes);
   }
 }

@@ -6,6 +6,7 @@ import io.flotilla.common.log.Connectivity;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -34,6 +35,7 @@ public final class RouteTable {
   private final Int2IntOpenHashMap routeCountsByLeader = new Int2IntOpenHashMap();
 
   private RouteArray routes = RouteArray.EMPTY;
+  private long digest;
   private Topology topology = Topologies.EMPTY;
   private IntSet excludedNodeIds = IntSet.of();
   private IntSet hiddenNodeIds = IntSet.of();
@@ -60,6 +62,10 @@ public final class RouteTable {
 
   /** Takes each of {@code candidates} whose epoch is higher than the known one. */
   public void mergeRoutes(List<Route> candidates) {
+    mergeAndListChanges(candidates);
+  }
+
+  List<Route> mergeAndListChanges(List<Route> candidates) {
     Int2ObjectMap<Route> changes = new Int2ObjectLinkedOpenHashMap<>();
     for (Route route : candidates) {
       Route previous =
@@ -70,11 +76,24 @@ public final class RouteTable {
         changes.put(route.partitionId(), route);
         countRoute(route, 1);
         countRoute(previous, -1);
+        digest += hashRoute(route) - (previous == null ? 0 : hashRoute(previous));
       }
     }
-    if (!changes.isEmpty()) {
-      applyChanges(List.copyOf(changes.values()));
+    List<Route> changedRoutes = List.copyOf(changes.values());
+    if (!changedRoutes.isEmpty()) {
+      applyChanges(changedRoutes);
     }
+    return changedRoutes;
+  }
+
+  /** Returns a hash of all epochs. Two tables with the same one have no route for each other. */
+  long getDigest() {
+    return digest;
+  }
+
+  private static long hashRoute(Route route) {
+    return HashCommon.murmurHash3(
+        (route.partitionId() + 1L) << Integer.SIZE | Integer.toUnsignedLong(route.leaderEpoch()));
   }
 
   /** Merges the committed routes of a local leader, and delivers them to all nodes. */

@@ -49,10 +49,12 @@ public final class Topologies {
 
   /** Returns the catalog's members, which relay routes and the topology. */
   static List<Integer> listRelayNodeIds(Topology topology) {
-    return topology.groups().stream()
-        .filter(group -> group.groupId() == Topology.CATALOG_GROUP_ID)
-        .flatMap(group -> listMemberNodeIds(group).stream())
-        .toList();
+    for (Topology.Group group : topology.groups()) {
+      if (group.groupId() == Topology.CATALOG_GROUP_ID) {
+        return listMemberNodeIds(group);
+      }
+    }
+    return List.of();
   }
 
   public static List<Integer> listCatalogVoterIds(Topology topology) {

@@ -13,31 +13,39 @@ import org.jspecify.annotations.Nullable;
 final class TopologyHistory {
   private static final int MAX_TOPOLOGY_COUNT = 256;
 
-  /** A delta repeats the whole policy, uncompressed and encoded for each receiver. */
+  /** A delta has a changed policy whole, uncompressed and encoded for each receiver. */
   private static final int MAX_DELTA_POLICY_ELEMENTS = 1000;
 
   private final SequencedMap<TopologyDelta.BaseId, Topology> layouts = new LinkedHashMap<>();
   private final Map<TopologyDelta.BaseId, TopologyDelta> cachedDeltas = new HashMap<>();
   private long cachedTargetVersion;
 
-  void addTopology(Topology topology) {
-    layouts.put(
-        TopologyDelta.BaseId.create(topology),
-        Topologies.replaceContents(topology, AccessPolicy.EMPTY, List.of()));
+  void addTopology(TopologyDelta.BaseId baseId, Topology topology) {
+    layouts.put(baseId, Topologies.replaceContents(topology, AccessPolicy.EMPTY, List.of()));
     if (layouts.size() > MAX_TOPOLOGY_COUNT) {
       layouts.pollFirstEntry();
     }
   }
 
   /** Returns null if the base is unknown, or the compressed layout is cheaper to send. */
-  @Nullable TopologyDelta findDelta(TopologyDelta.BaseId baseId, Topology target) {
+  @Nullable TopologyDelta findDelta(
+      TopologyDelta.BaseId baseId, Topology target, boolean omitsPolicy) {
     if (target.version() != cachedTargetVersion) {
       cachedTargetVersion = target.version();
       cachedDeltas.clear();
     }
     Topology base = layouts.get(baseId);
-    return base == null || target.accessPolicy().countElements() > MAX_DELTA_POLICY_ELEMENTS
-        ? null
-        : cachedDeltas.computeIfAbsent(baseId, _ -> TopologyDelta.compute(base, target));
+    if (base == null
+        || (!omitsPolicy && target.accessPolicy().countElements() > MAX_DELTA_POLICY_ELEMENTS)) {
+      return null;
+    }
+    TopologyDelta delta =
+        cachedDeltas.computeIfAbsent(baseId, _ -> TopologyDelta.compute(base, target));
+    return omitsPolicy
+        ? new TopologyDelta(
+            Topologies.replaceContents(delta.changes(), AccessPolicy.EMPTY, List.of()),
+            delta.removedNodeIds(),
+            delta.removedGroupIds())
+        : delta;
   }
 }

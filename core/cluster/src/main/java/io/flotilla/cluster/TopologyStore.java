@@ -6,10 +6,7 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.cluster.protocol.VersionVectors;
 import io.flotilla.common.codec.Codec;
-import io.flotilla.common.log.Topic;
-import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
@@ -31,17 +28,8 @@ import org.slf4j.LoggerFactory;
  * node reports it. Encoding has its own executor, so a stalled disk does not delay distribution.
  */
 final class TopologyStore {
-  private record FetchRequest(TopologyDelta.BaseId baseId, long topicsVersion) {}
-
-  /** With {@code delta}, the layout of {@code encoded} is empty. */
-  private record FetchResponse(EncodedTopology encoded, @Nullable TopologyDelta delta) {}
-
-  private record Snapshot(Topology topology, EncodedTopology encoded) {}
-
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
   private static final Codec<EncodedTopology> FILE_CODEC = Codec.create(EncodedTopology.class);
-  private static final Endpoint<FetchRequest, FetchResponse> FETCH =
-      Endpoint.create("fetch-topology", Lane.BULK, FetchRequest.class, FetchResponse.class);
 
   private final ClusterContext context;
   private final IdentityStore identity;
@@ -51,13 +39,13 @@ final class TopologyStore {
   private final List<Consumer<Topology>> listeners = new ArrayList<>();
   private final List<Runnable> encodingListeners = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
-  private final TopologyHistory history = new TopologyHistory();
+  private final TopologyFetch fetch;
   private final IntSet fetchSourceNodeIds = new IntOpenHashSet();
   private Topology topology = Topologies.EMPTY;
 
   /** What other nodes get. It lags behind {@code topology} while a published one is encoded. */
-  private Snapshot snapshot =
-      new Snapshot(Topologies.EMPTY, EncodedTopology.encode(Topologies.EMPTY));
+  private TopologySnapshot snapshot =
+      TopologySnapshot.create(Topologies.EMPTY, EncodedTopology.encode(Topologies.EMPTY));
 
   private long savedVersion;
   private long lastFetchNanos;
@@ -77,6 +65,7 @@ final class TopologyStore {
     this.file = new AtomicFile(runtime.getDataDisk(), "topology", FileFormat.create("FTOP", 1));
     this.fileExecutor = fileExecutor;
     this.codecExecutor = runtime.createIoExecutor("topology-codec");
+    this.fetch = new TopologyFetch(codecExecutor);
   }
 
   static TopologyStore recover(
@@ -91,7 +80,10 @@ final class TopologyStore {
     }
     context
         .messenger()
-        .serve(FETCH, (_, request, responder) -> responder.accept(store.createResponse(request)));
+        .serve(
+            TopologyFetch.FETCH,
+            (_, request, responder) ->
+                store.fetch.handleRequest(store.snapshot, request, responder));
     return store;
   }
 
@@ -100,7 +92,7 @@ final class TopologyStore {
   }
 
   EncodedTopology getEncoded() {
-    return snapshot.encoded;
+    return snapshot.encoded();
   }
 
   void addListener(Consumer<Topology> listener) {
@@ -120,12 +112,17 @@ final class TopologyStore {
   }
 
   void install(Topology newTopology, EncodedTopology encoded) {
-    if (refuseIfIdsAreLost(newTopology)) {
+    install(TopologySnapshot.create(newTopology, encoded));
+  }
+
+  private void install(TopologySnapshot newSnapshot) {
+    if (refuseIfIdsAreLost(newSnapshot.topology())) {
       return;
     }
-    applyTopology(newTopology);
-    if (encoded.version() > snapshot.encoded.version()) {
-      snapshot = new Snapshot(newTopology, encoded);
+    applyTopology(newSnapshot.topology());
+    if (newSnapshot.encoded().version() > snapshot.encoded().version()) {
+      snapshot = newSnapshot;
+      fetch.addSnapshot(snapshot);
       encodingListeners.forEach(Runnable::run);
       saveLatest();
     }
@@ -170,21 +167,21 @@ final class TopologyStore {
             || nowNanos - lastFetchNanos >= context.tuning().callTimeoutNanos();
     if (due && fetchSourceNodeIds.add(nodeId)) {
       lastFetchNanos = nowNanos;
-      Snapshot base = snapshot;
+      TopologySnapshot base = snapshot;
       context
           .messenger()
           .call(
               nodeId,
-              FETCH,
-              new FetchRequest(
-                  TopologyDelta.BaseId.create(base.topology), base.encoded.topicsVersion()),
+              TopologyFetch.FETCH,
+              TopologyFetch.createRequest(base, context.messenger().getFormatVersion()),
               context.tuning().bulkTimeoutNanos(),
               response -> handleFetchResponse(nodeId, base, response));
     }
   }
 
-  private void handleFetchResponse(int nodeId, Snapshot base, @Nullable FetchResponse response) {
-    if (response == null || response.encoded.version() <= topology.version()) {
+  private void handleFetchResponse(
+      int nodeId, TopologySnapshot base, TopologyFetch.@Nullable FetchResponse response) {
+    if (response == null || response.encoded().version() <= topology.version()) {
       fetchSourceNodeIds.remove(nodeId);
       if (offeringNodeId != nodeId) {
         offerVersion(offeringNodeId, offeredVersion);
@@ -192,38 +189,12 @@ final class TopologyStore {
       return;
     }
     codecExecutor.submit(
-        () -> decodeResponse(base, response),
+        () -> TopologyFetch.decodeResponse(base, response),
         fetched -> {
           fetchSourceNodeIds.remove(nodeId);
-          install(fetched.topology, fetched.encoded);
+          install(fetched);
           offerVersion(offeringNodeId, offeredVersion);
         });
-  }
-
-  private static Snapshot decodeResponse(Snapshot base, FetchResponse response) {
-    boolean sameTopics = response.encoded.topicsVersion() == base.encoded.topicsVersion();
-    EncodedTopology encoded =
-        sameTopics ? response.encoded.withTopics(base.encoded.topics()) : response.encoded;
-    List<Topic> topics = sameTopics ? base.topology.topics() : encoded.decodeTopics();
-    if (response.delta == null) {
-      return new Snapshot(
-          TopologyDelta.reuseElements(base.topology, encoded.decodeLayout(topics)), encoded);
-    }
-    Topology fetched =
-        TopologyDelta.reuseElements(base.topology, response.delta.applyTo(base.topology, topics));
-    return new Snapshot(fetched, EncodedTopology.encodeLayout(fetched, encoded.topics()));
-  }
-
-  private FetchResponse createResponse(FetchRequest request) {
-    EncodedTopology encoded = snapshot.encoded;
-    TopologyDelta delta = history.findDelta(request.baseId, snapshot.topology);
-    return new FetchResponse(
-        new EncodedTopology(
-            encoded.version(),
-            encoded.topicsVersion(),
-            delta == null ? encoded.layout() : new byte[0],
-            request.topicsVersion == encoded.topicsVersion() ? new byte[0] : encoded.topics()),
-        delta);
   }
 
   /**
@@ -258,7 +229,6 @@ final class TopologyStore {
       }
     }
     topology = newTopology;
-    history.addTopology(topology);
     List.copyOf(listeners).forEach(listener -> listener.accept(topology));
     completeWaiters();
   }
@@ -273,26 +243,28 @@ final class TopologyStore {
 
   private void encodeLatest() {
     Topology latest = topology;
-    EncodedTopology base = snapshot.encoded;
+    EncodedTopology base = snapshot.encoded();
     if (encoding || latest.version() <= base.version()) {
       return;
     }
     encoding = true;
     codecExecutor.submit(
         () ->
-            latest.topicsVersion() == base.topicsVersion()
-                ? EncodedTopology.encodeLayout(latest, base.topics())
-                : EncodedTopology.encode(latest),
+            TopologySnapshot.create(
+                latest,
+                latest.topicsVersion() == base.topicsVersion()
+                    ? EncodedTopology.encodeLayout(latest, base.topics())
+                    : EncodedTopology.encode(latest)),
         encoded -> {
           encoding = false;
-          install(latest, encoded);
+          install(encoded);
           encodeLatest();
         });
   }
 
   /** Version 0 is never written, because it follows from the founding record. */
   private void saveLatest() {
-    EncodedTopology encoded = snapshot.encoded;
+    EncodedTopology encoded = snapshot.encoded();
     long clusterId = identity.getClusterId();
     if (saving || encoded.version() <= savedVersion) {
       return;

@@ -31,10 +31,10 @@ final class TopologyDeltaTest {
   @Test
   void hasNoDeltaForAnotherBaseWithTheSameVersion() {
     var history = new TopologyHistory();
-    history.addTopology(base);
+    history.addTopology(TopologyDelta.BaseId.create(base), base);
     Topology other = createTopology(5, base.nodes(), target.groups());
-    assertThat(history.findDelta(TopologyDelta.BaseId.create(base), target)).isNotNull();
-    assertThat(history.findDelta(TopologyDelta.BaseId.create(other), target)).isNull();
+    assertThat(history.findDelta(TopologyDelta.BaseId.create(base), target, false)).isNotNull();
+    assertThat(history.findDelta(TopologyDelta.BaseId.create(other), target, false)).isNull();
   }
 
   private static NodeInfo createNode(int nodeId, long directoryId) {

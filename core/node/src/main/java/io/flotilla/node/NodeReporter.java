@@ -156,7 +156,7 @@ final class NodeReporter {
                 && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()));
     context
         .getGroupClient()
-        .call(
+        .callFromEveryNode(
             Topology.CATALOG_GROUP_ID,
             ControlEndpoints.REPORT,
             report,

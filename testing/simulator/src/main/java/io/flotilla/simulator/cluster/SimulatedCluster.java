@@ -38,10 +38,14 @@ public final class SimulatedCluster {
   }
 
   public SimulatedCluster(Simulation simulation, SimulationLog log, int initialFormatVersion) {
+    this(simulation, log, NodeTuning.createSmall(simulation.getRandom(), initialFormatVersion));
+  }
+
+  public SimulatedCluster(Simulation simulation, SimulationLog log, NodeTuning tuning) {
     this.simulation = simulation;
     this.log = log;
-    this.initialFormatVersion = initialFormatVersion;
-    this.tuning = NodeTuning.createSmall(simulation.getRandom(), initialFormatVersion);
+    this.initialFormatVersion = tuning.cluster().initialFormatVersion();
+    this.tuning = tuning;
   }
 
   public Simulation getSimulation() {

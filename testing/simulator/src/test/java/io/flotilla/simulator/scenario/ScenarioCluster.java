@@ -1,5 +1,7 @@
 package io.flotilla.simulator.scenario;
 
+import java.util.random.RandomGenerator;
+import java.util.function.Function;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,11 +66,15 @@ final class ScenarioCluster {
   }
 
   ScenarioCluster(long seed, int formatVersion) {
+    this(seed, formatVersion, random -> NodeTuning.createSmall(random, formatVersion));
+  }
+
+  ScenarioCluster(long seed, int formatVersion, Function<RandomGenerator, NodeTuning> tuningFactory) {
     simulation = new Simulation(seed);
     log =
         new SimulationLog(
             simulation, Boolean.getBoolean("scenario.printLog") ? System.out::println : null);
-    cluster = new SimulatedCluster(simulation, log, formatVersion);
+    cluster = new SimulatedCluster(simulation, log, tuningFactory.apply(simulation.getRandom()));
     if (formatVersion < FormatVersion.LATEST) {
       rollbackInvariant = RollbackIsPossible.install(cluster);
     }
@@ -133,6 +139,10 @@ final class ScenarioCluster {
 
   List<SimulatedNode> listNodes() {
     return cluster.listNodes();
+  }
+
+  List<SimulatedNode> startNewNodes(int count) {
+    return cluster.addNodes(count);
   }
 
   /** Starts {@code count} nodes, and gives them time to register. */
