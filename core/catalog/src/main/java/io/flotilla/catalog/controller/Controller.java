@@ -86,6 +86,7 @@ public final class Controller {
             context.stoppedGroups()::reconcile,
             membership::reconcile,
             new RecoveryReconciler(context)::reconcile,
+            suspendDuringRecovery(new CatalogSizer(context)::reconcile),
             voterCounts::reconcile,
             replacements::reconcile,
             suspendDuringRecovery(new ZoneSpreadRepair(context, replacements)::reconcile),

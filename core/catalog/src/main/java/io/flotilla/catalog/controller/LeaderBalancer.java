@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.catalog.state.NodeGroupTable;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.state.CatalogGroup;
@@ -130,6 +131,7 @@ final class LeaderBalancer {
         leaderCounts.addTo(leader.nodeId(), 1);
       }
     }
+    addCatalogLoad(leaderCounts, groups.size());
     IntSet usedNodeIds = new IntOpenHashSet();
     for (CatalogGroup group : groups) {
       NodeMonitor.Leader leader = nodes.findLeader(group.groupId());
@@ -150,6 +152,20 @@ final class LeaderBalancer {
                 usedNodeIds.add(voter.nodeId());
                 transferLeadership(group, voter);
               });
+    }
+  }
+
+  /**
+   * In a large cluster, relaying counts as a leadership. The catalog's leader counts as more than
+   * any other node can have, so it leads only a group that no other voter can take.
+   */
+  private void addCatalogLoad(Int2IntOpenHashMap leaderCounts, int groupCount) {
+    NodeGroupTable table = context.getNodeGroupTable();
+    if (table.isLarge()) {
+      for (Member voter : table.getGroup(CATALOG_GROUP_ID).configuration().voters()) {
+        boolean local = voter.nodeId() == context.steps().getMessenger().getLocalNodeId();
+        leaderCounts.addTo(voter.nodeId(), local ? groupCount + 1 : 1);
+      }
     }
   }
 

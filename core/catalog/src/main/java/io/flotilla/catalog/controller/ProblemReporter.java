@@ -292,7 +292,7 @@ final class ProblemReporter {
         && (change == null || voterCount < change.previousCount())) {
       problems.addProblem(
           AdminResponse.ProblemKind.MISSING_VOTER,
-          "After a recovery or a cancelled resize, %s has %d of %d voters. %s"
+          "After a recovery, a cancelled resize or the growth of the cluster, %s has %d of %d voters. %s"
               .formatted(
                   name,
                   voterCount,

@@ -29,7 +29,7 @@ final class VoterCountPlanner {
       }
       int voterCount =
           groupId == CATALOG_GROUP_ID
-              ? Topology.getCatalogVoterCount(replicationFactor)
+              ? state.getNodeGroupTable().computeCatalogVoterCount(replicationFactor)
               : replicationFactor;
       if (voterCount != group.getTargetVoterCount()
           || voterCount != group.configuration().voters().size()) {

@@ -278,6 +278,11 @@ public sealed interface CatalogCommand {
   @Tag(0xaae69ef6)
   record ResumePartitions(List<Integer> partitionIds) implements CatalogCommand {}
 
+  /** Has no effect while an operation changes the catalog's voter count. */
+  @Tag(6300)
+  @Since(4)
+  record SetCatalogVoterCount(int voterCount) implements CatalogCommand {}
+
   /** Gives a group one of the voters that it lacks. */
   @Tag(0x11270ea5)
   record BeginAddition(int groupId, int targetNodeId) implements CatalogCommand {}

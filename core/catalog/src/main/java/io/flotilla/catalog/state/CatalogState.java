@@ -311,6 +311,7 @@ public final class CatalogState {
         firstLeaderEpoch = Math.max(firstLeaderEpoch, c.firstLeaderEpoch());
       }
       case CatalogCommand.ResumePartitions c -> recovery.resumePartitions(c);
+      case CatalogCommand.SetCatalogVoterCount c -> nodeGroupCommands.setCatalogVoterCount(c);
       case CatalogCommand.BeginAddition c -> nodeGroupCommands.beginAddition(c);
       case CatalogCommand.RecordHandoff c -> operationCommands.recordHandoff(index, c);
       case CatalogCommand.FinishOperation c -> operationCommands.finishOperation(c);
@@ -347,6 +348,7 @@ public final class CatalogState {
         || command instanceof CatalogCommand.ReinstateNodes
         || command instanceof CatalogCommand.ChangeAccess
         || command instanceof CatalogCommand.SetDecoyKey
+        || command instanceof CatalogCommand.SetCatalogVoterCount
         || command instanceof CatalogCommand.RecordConfiguration
         || command instanceof CatalogCommand.RecreateGroup
         || command instanceof CatalogCommand.DeleteGroup

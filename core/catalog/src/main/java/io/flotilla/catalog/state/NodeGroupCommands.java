@@ -79,6 +79,13 @@ final class NodeGroupCommands {
     }
   }
 
+  void setCatalogVoterCount(CatalogCommand.SetCatalogVoterCount command) {
+    if (operations.findVoterChanger(CATALOG_GROUP_ID) == null) {
+      nodeGroupTable.putGroup(
+          nodeGroupTable.getGroup(CATALOG_GROUP_ID).withChangedVoterCount(command.voterCount()));
+    }
+  }
+
   void beginAddition(CatalogCommand.BeginAddition command) {
     CatalogGroup group = nodeGroupTable.findGroup(command.groupId());
     if (group == null || !group.needsAddition() || !acceptsReplicas(command.targetNodeId())) {

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.state;
 
+import io.flotilla.cluster.protocol.Topology;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +25,9 @@ public final class NodeGroupTable {
     static final Snapshot EMPTY =
         new Snapshot(List.of(), List.of(), CATALOG_GROUP_ID + 1, 1, Map.of());
   }
+
+  private static final int LARGE_CLUSTER_HOST_COUNT = 30;
+  private static final int SMALL_CLUSTER_HOST_COUNT = 20;
 
   private final SortedMap<Integer, CatalogNode> nodes = new TreeMap<>();
   private final NavigableMap<Integer, CatalogGroup> groups = new TreeMap<>();
@@ -111,6 +115,39 @@ public final class NodeGroupTable {
         .mapToInt(CatalogGroup::getTargetVoterCount)
         .max()
         .orElseThrow();
+  }
+
+  /** Counts retired nodes too. */
+  public boolean hasEverBeenLarge() {
+    return nodes.size() >= LARGE_CLUSTER_HOST_COUNT;
+  }
+
+  /** Returns whether the catalog's members have a load that counts, because they serve all nodes. */
+  public boolean isLarge() {
+    return hasEverBeenLarge() && countHosts() >= LARGE_CLUSTER_HOST_COUNT;
+  }
+
+  /** Between a small and a large cluster the count stays, so that it does not oscillate. */
+  public int computeCatalogVoterCount(int replicationFactor) {
+    int minCount = Topology.getCatalogVoterCount(replicationFactor);
+    int hostCount = countHosts();
+    if (hostCount >= LARGE_CLUSTER_HOST_COUNT) {
+      return Topology.MAX_CATALOG_VOTER_COUNT;
+    }
+    return hostCount > SMALL_CLUSTER_HOST_COUNT && hasEverBeenLarge()
+        ? Math.max(minCount, getGroup(Topology.CATALOG_GROUP_ID).getTargetVoterCount())
+        : minCount;
+  }
+
+  /** Counts the hosts of the nodes that are not retired, up to those of a large cluster. */
+  private int countHosts() {
+    return (int)
+        nodes.values().stream()
+            .filter(node -> !node.retired())
+            .map(node -> node.info().host())
+            .distinct()
+            .limit(LARGE_CLUSTER_HOST_COUNT)
+            .count();
   }
 
   /** Returns whether the node of {@code member} has lost the directory that held the replica. */

@@ -31,7 +31,7 @@ public record Topology(
     @Since(3) List<ChangeId> versionVector) {
   public static final int CATALOG_GROUP_ID = 0;
 
-  private static final int MAX_CATALOG_VOTER_COUNT = 5;
+  public static final int MAX_CATALOG_VOTER_COUNT = 5;
 
   public static int getCatalogVoterCount(int replicationFactor) {
     return Math.min(replicationFactor, MAX_CATALOG_VOTER_COUNT);

@@ -55,6 +55,7 @@ class ScaleScenarioTest {
     cluster.initializeNodes(NODE_COUNT, NODE_COUNT / 3);
     List<ScenarioClient> clients = cluster.createTopic("events", 100 * NODE_COUNT);
     cluster.runFor(ofSeconds(8));
+    assertThat(getStatus().catalog().voters()).hasSize(5);
     cluster.getNetwork().setFrameFilter((address, _, _, frame) -> countFrame(address, frame));
     long term = getStatus().catalog().term();
     cluster.runFor(ofSeconds(2));
