@@ -39,13 +39,16 @@ class DamagedSurvivorScenarioTest extends RecoveryScenarioBase {
     // Before the transfer, so that the new leader does not make this voter the learner's relay.
     frames.dropFrames(
         frame -> frame.hasEndpoint("raft-replication") && frame.isAddressedTo(voters.getLast()));
+    cluster.isolateNode(voters.getLast());
     cluster.transferLeadership(DESTINATION, voters.get(1));
     // The transfer starts a checkpoint, which must not capture the last batch.
     cluster.waitUntil(() -> !Arrays.equals(readManifestHeader(learner), idleHeader));
     frames.dropFrames(PeerFrames.Frame::isSegmentChunk);
     client.appendBatches(1);
     cluster.runFor(checkpointsLastBatch ? CHECKPOINT_DURATION : ofMillis(100));
+    assertThat(cluster.isCaughtUp(learner, DESTINATION)).isTrue();
     voters.subList(0, 2).forEach(node -> node.getMachine().crashProcess());
+    cluster.getNetwork().heal();
     restartWithTruncatedFile(learner, openId, 0);
 
     assertThat(requestRecovery(DESTINATION, false, AdminResponse.RecoveryPlan.class).node())
