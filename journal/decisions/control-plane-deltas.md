@@ -41,6 +41,18 @@ only the whole health summary and the rotating poll remain for release 0.3.
 | Delivery of a route meanwhile | 48 ms | 79 ms |
 | Bytes per node when a relay with 20,000 routes restarts | 106,935 | 4,968 |
 
+`ScaleScenarioTest` with `-Dscale.nodeCount=1000` runs production nodes: 333 groups, 100,000 partitions, three catalog voters (the run preceded the five), no client load.
+One node joins every 50 ms, the cluster grows to 366 groups, and then 110 nodes with the catalog's leader lose power. The run took 15 minutes with a heap of 14 GB.
+
+| Phase | Frames of the busiest node in its busiest second | Bytes | Result |
+| --- | --- | --- | --- |
+| Idle | 5,082 | 0.3 MB | |
+| 100 nodes join | 14,590 (an [earlier simulation](../bugs/0.2/elections-at-scale.md): 56,000) | 16 MB | No election of the catalog |
+| Resize | 18,367 | 5 MB | No election of the catalog |
+| A tenth fails | 8,540 | 17 MB | Every group with a majority has appended, and all nodes have its route, after 1.3 s. `status` then takes 0.2 s |
+
+Tasks take no simulated time, so this shows nothing about CPU. Topology fetches and the controller's calls are not paced.
+
 ## Options that were not built
 
 - **The topology's delta inside the watch's answer.** It saves two frames per change, but each of five relays would send it, and a large one would

@@ -1,9 +1,9 @@
 package io.flotilla.catalog.controller;
 
-import io.flotilla.catalog.state.NodeGroupTable;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 
 import io.flotilla.catalog.state.CatalogGroup;
+import io.flotilla.catalog.state.NodeGroupTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.raft.Member;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;

@@ -5,7 +5,6 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Plan;
-import io.flotilla.cluster.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
 

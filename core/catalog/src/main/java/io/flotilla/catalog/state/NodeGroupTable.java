@@ -1,9 +1,9 @@
 package io.flotilla.catalog.state;
 
-import io.flotilla.cluster.protocol.Topology;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.raft.Member;
 import io.flotilla.schema.Since;
 import java.util.HashMap;
@@ -122,7 +122,9 @@ public final class NodeGroupTable {
     return nodes.size() >= LARGE_CLUSTER_HOST_COUNT;
   }
 
-  /** Returns whether the catalog's members have a load that counts, because they serve all nodes. */
+  /**
+   * Returns whether the catalog's members have a load that counts, because they serve all nodes.
+   */
   public boolean isLarge() {
     return hasEverBeenLarge() && countHosts() >= LARGE_CLUSTER_HOST_COUNT;
   }

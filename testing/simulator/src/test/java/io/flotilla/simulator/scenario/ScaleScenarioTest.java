@@ -1,7 +1,5 @@
 package io.flotilla.simulator.scenario;
 
-import java.util.random.RandomGenerator;
-import java.lang.reflect.RecordComponent;
 import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +12,7 @@ import io.flotilla.common.runtime.OpenFileLimits;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.schema.FormatVersion;
 import io.flotilla.simulator.cluster.SimulatedNode;
+import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,10 +43,7 @@ class ScaleScenarioTest {
   private record SenderSecond(String address, long second) {}
 
   private final ScenarioCluster cluster =
-      new ScenarioCluster(
-          1,
-          FormatVersion.LATEST,
-          ScaleScenarioTest::createTuning);
+      new ScenarioCluster(1, FormatVersion.LATEST, ScaleScenarioTest::createTuning);
   private final Map<SenderSecond, Long> frameCounts = new HashMap<>();
   private final Map<SenderSecond, Long> byteCounts = new HashMap<>();
 

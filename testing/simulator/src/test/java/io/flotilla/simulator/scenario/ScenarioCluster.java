@@ -1,7 +1,5 @@
 package io.flotilla.simulator.scenario;
 
-import java.util.random.RandomGenerator;
-import java.util.function.Function;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Drives a {@link SimulatedCluster} step by step. All durations are in simulated time. */
@@ -69,7 +69,8 @@ final class ScenarioCluster {
     this(seed, formatVersion, random -> NodeTuning.createSmall(random, formatVersion));
   }
 
-  ScenarioCluster(long seed, int formatVersion, Function<RandomGenerator, NodeTuning> tuningFactory) {
+  ScenarioCluster(
+      long seed, int formatVersion, Function<RandomGenerator, NodeTuning> tuningFactory) {
     simulation = new Simulation(seed);
     log =
         new SimulationLog(
