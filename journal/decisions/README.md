@@ -5,8 +5,10 @@ Each entry has the problem, the options with their measurements, and what failed
 ## Replication, operations and routing
 
 - [A window for appends that follows the node's rate](append-window.md)
+- [Five catalog voters in large clusters](catalog-of-large-clusters.md)
 - [Founding a cluster](cluster-init.md)
 - [The cleaner sends its output through the group's log](compaction.md)
+- [A control plane whose cost follows the change](control-plane-deltas.md)
 - [The controller and the planner](controller-and-planner.md)
 - [Balance that converges, and planning off the node thread](converging-balance.md)
 - [Copies leave the node thread, and lose their default cap](copy-pipeline.md)

@@ -101,7 +101,7 @@ class ScaleScenarioTest {
       }
       return (NodeTuning) NodeTuning.class.getConstructors()[0].newInstance(values.toArray());
     } catch (ReflectiveOperationException e) {
-      throw new AssertionError("Cannot create a NodeTuning", e);
+      throw new LinkageError("Cannot create a NodeTuning", e);
     }
   }
 
