@@ -41,3 +41,20 @@ The earlier slices were chained with `Scheduler.execute`. The event loop has a q
 ## Cost
 
 A checkpoint takes one more hand-off between threads. A retention step that concerns thousands of partitions takes one entry and one confirmation by the catalog per 128 of them.
+
+## Result
+
+`scripts/node-tasks --steady-seconds 35` on 16 CPUs beside other work, one verified run each. The second had all changes except those of the retention, the report, the load meter and the download's last check.
+Task durations are wall-clock time of seven nodes, so they include preemption.
+
+| Phase | Tasks over 1 ms | Over 10 ms | Append p99, ms | Longest append, ms |
+| --- | --- | --- | --- | --- |
+| Steady, with a checkpoint | 2,735 → 571 | 35 → 14 | 23 → 17 | 56 → 38 |
+| Moving 50 partitions | 1,355 → 458 | 29 → 8 | 55 → 21 | 102 → 43 |
+| Replacing a node | 2,901 → 562 | 45 → 5 | 49 → 25 | 133 → 61 |
+| Restarting a node | 606 → 217 | 9 → 1 | 24 → 16 | 49 → 29 |
+
+The machine's load differed between the runs, so the counts overstate the gain. The sampler is better evidence: the capture, the search, the installation, the readiness and the ages left its list of the 40 costliest tasks.
+
+**The goal of 1 ms is missed.** These still visit everything in one task: the syncer's steps over the files of one checkpoint (12 ms), the deletion of many segments (15 ms), the descriptions of partitions (11 ms),
+the routes of a new leader (11 ms), and the report of a replica that lacks segments. Each commit of the inventory rewrites all its entries, on the sync thread.

@@ -23,7 +23,7 @@ The rate is that of the first round. The whole operation takes 1.5 to 2 s longer
 | The same, chunks of 1 MiB and a window of 8 MiB | 687 | 6.2 | 4.6 |
 
 Two runs of `scripts/replacement-speed` on that machine, with 4 GB on the disk and 10 GB in memory, exceeded the two minutes that I had allowed each.
-**So no member of 10 GB was measured,** and release 0.3 was not run beside it.
+Release 0.3 was not run beside it. [A later run](#a-member-of-10-gb) had 10 GB.
 
 ## The cause
 
@@ -57,3 +57,23 @@ With 55 MB the p99 was 100 ms on 0.3 and 61 ms on 0.4, so the noise hides any di
 ## Wrong guess
 
 A simulation with paused processes did not reproduce the slow copies of a busy machine: it kept 46 to 78% of the cap before the growth was changed. Only a trace on that machine showed the causes.
+
+## A member of 10 GB
+
+The same kind of machine and load, with a disk that wrote 2,245 MB/s and copied 1,105 MB/s. Six followers were replaced in this order, one run each, and the rate is that of the whole operation.
+The machine's CPUs waited 208 s in all for the host's. The load's history was verified, but **my timeout ended the verification of the 10 GB,** so these are no accepted figures.
+
+| Chunk, MiB | Window, MiB | Writeback, MiB | Sync interval, MiB | GB | MB/s | p99 before; during, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 (default) | 4 | 8 | 64 | 10.2 | 564 | 7.6; 12.8 |
+| 1 | 8 | 8 | 64 | 10.4 | 403 | 7.3; 16.3 |
+| 2 | 16 | 16 | 128 | 10.6 | 285 | 9.0; 20.9 |
+| 1 | 8 | 32 | 256 | 10.9 | 334 | 4.5; 17.5 |
+| 4 | 32 | 64 | 256 | 11.2 | 337 | 8.1; 23.4 |
+| 2 | 16 | 64 | 256 | 11.4 | 284 | 7.3; 28.4 |
+
+The default is 51% of the disk's limit. Larger requests were slower and delayed appends more, so the defaults stay. The 687 MB/s above was measured without delay feedback, and the likely reason for the
+difference is that the pacer backs off from the queues of larger requests. That was not isolated, and the order is a confounder, because the default ran only once and first.
+
+Each receiver had a heap of 2 GB and a peak resident size of 2.6 GiB, and `fincore` found less than 1 MiB of its segments in the page cache afterwards. So a copy needs no memory in proportion to the member.
+No memory limit was enforced on the process.

@@ -15,3 +15,20 @@ The suspension of learners without a relay keeps the former limit.
 **Cost.** While the quorum is slow, a learner can be promoted with that much more lag. A learner that is slow by itself is refused as before.
 
 **Tests.** `LeaderProgressTest.promotionLimitFollowsNetworkDelayOfQuorum`, `PromotionScenarioTest`, and the cases of `busy_learners`.
+
+## On real processes
+
+Four nodes with TLS and 4 CPUs each, beside other work, with the leader being replaced. The kernel had no netem, so a TUN device delayed the packets between nodes by 1 ms,
+and stalled each direction of each link for 30 to 130 ms about once per second. One run each, with the fix:
+
+| Appends/s | Further delay | Result |
+| --- | --- | --- |
+| 30,000 | None | Replaced, and verified |
+| 60,000 | None | Replaced in 15.7 s, after six rounds that began with 346 MB. Verified, no failed append, p99 240 ms |
+| 30,000 | 130 ms each way | **Not replaced in 60 s.** It is an expected failure |
+
+In the last row the group itself was overloaded, with a median of 24 s and several elections. The learner copied about 13 MB/s, close to its window of 4 MiB per round trip, while the group appended about 11 MB/s.
+Its rounds did not get below 62 MB. A window that grows with the round trip needs a memory budget that grows with the heap, and was not built.
+
+**A wrong first setup** forwarded packets of 1,500 bytes in Python, which overloaded the emulator and the group. The old code then failed with "has not kept up", and once copied at the pacer's floor, 0.5 MB/s above the
+append rate. So a learner on a link that is really congested still gains only 512 KiB/s.
