@@ -39,12 +39,12 @@ FLOODS = {
 }
 
 
-def flood_connection(node, kind, request_count):
+def flood_connection(node, kind, request_count, tls_context=None):
     request, depth = FLOODS[kind]
     while True:
         with (
             contextlib.suppress(OSError),
-            wire.KafkaConnection(node, 10, client_id="flood") as connection,
+            wire.KafkaConnection(node, 10, tls_context, client_id="flood") as connection,
         ):
             connection.socket.setsockopt(
                 socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)

@@ -43,12 +43,12 @@ class CaseCluster:
             self.nodes[node_id] = Machine(node_id, self.directory)
         return self.nodes[node_id]
 
-    def enable_tls(self):
+    def enable_tls(self, max_node_id=MAX_SECURE_NODE_ID):
         """Each certificate is valid for the clients' host too, where a proxy can listen."""
         self.tls_directory = self.directory / "tls"
         flags = " ".join(
             f"--node={network.get_host(node_id)},{network.CLIENT_HOST}"
-            for node_id in range(1, MAX_SECURE_NODE_ID + 1)
+            for node_id in range(1, max_node_id + 1)
         )
         self.run_command(f"tls init --directory {self.tls_directory} {flags}")
 
