@@ -26,5 +26,6 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Changed tests, and three failures on an overloaded machine](review-of-changed-tests.md)
 - [Review of the features](review-of-features.md)
 - [Review of the second release](review-of-the-second-release.md)
+- [A secure season through a zone outage, a killed leader, a surge and a flood](season-through-faults.md)
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)

@@ -51,10 +51,21 @@ def test_parallel_requests(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_pipelined_extensions(cluster):
-    """One admin client extends 25 topics in concurrent calls, or in a control run in one call."""
     cluster.initialize(3, 1)
+    check_pipelined_extensions(cluster)
+
+
+@mark_slow
+@mark_expected_failure
+def test_pipelined_extensions_beside_dead_node(cluster):
+    cluster.initialize(4, 1)
+    cluster.kill_nodes([4])
+    check_pipelined_extensions(cluster)
+
+
+def check_pipelined_extensions(cluster):
+    """One admin client extends 25 topics in concurrent calls, or in a control run in one call."""
     names = [f"topic-{index}" for index in range(25)]
     cluster.run_command(f"topic create {' '.join(names)}")
     admin = AdminClient({"bootstrap.servers": cluster.get_bootstrap()})

@@ -147,6 +147,6 @@ def test_secure_season(cluster):
     failed_phases = [
         phase
         for phase in phases.values()
-        if phase["error_count"] or float(phase["max_ms"]) > MAX_LATENCY_MS
+        if phase["acknowledged_count"] < phase["append_count"] or phase["max_ms"] > MAX_LATENCY_MS
     ]
     check_equal(failed_phases, [])

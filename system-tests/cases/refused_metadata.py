@@ -1,4 +1,4 @@
-"""kafka-python leaves a node that is cut off from its peers. A control run cuts no link."""
+"""Stock clients leave a node that is cut off from its peers. A control run cuts no link."""
 
 import itertools
 import sys
@@ -71,3 +71,22 @@ def test_members_with_one_address(cluster):
         start_thread(lambda d=driver: lines.append(d.read_line()))
     poll_until(lambda: len(lines) == 6, 20)
     check_equal(f"reading_count={len(lines)}", "reading_count=6")
+
+
+def test_kcat_member_at_cut_off_node(cluster):
+    """kcat has librdkafka 2.0, which sends Metadata 4. It starts with that node's address only."""
+    cluster.initialize(3, 1)
+    cluster.create_topic("auth")
+    wire.create_consumer_group(cluster, "first", "auth")
+    RecordingProducer(cluster, "auth").start_load(10)
+    node_id = cluster.list_followers()[0].node_id
+    if not cluster.is_control:
+        cluster.cut_links([node_id])
+    time.sleep(3)
+    lines = []
+    for index in range(12):
+        flags = ["-u", "-f", r"%o\n", "-X", "auto.offset.reset=earliest", "-G", f"group-{index}"]
+        driver = Driver("kcat", "-b", cluster.get_bootstrap([node_id]), *flags, "auth")
+        start_thread(lambda d=driver: lines.append(d.read_line()))
+    poll_until(lambda: len(lines) == 12, 30)
+    check_equal(f"reading_count={len(lines)}", "reading_count=12")

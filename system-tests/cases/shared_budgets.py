@@ -4,7 +4,7 @@ import struct
 import time
 
 from harness import network, wire
-from harness.promise import check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_promise, mark_slow
 from harness.support import check_condition, start_thread
 
 PARTITION_COUNT = 1000
@@ -114,7 +114,6 @@ def test_timestamp_lookup_of_unreachable_history(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_two_timestamp_lookups_of_unreachable_history(cluster):
     durations = measure_local_lookups(cluster, 2)
     check_promise(max(seconds for _, seconds in durations) < 1, "lookups within 1 s", durations)

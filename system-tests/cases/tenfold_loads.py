@@ -7,14 +7,7 @@ from cases import memory_limits, restarts
 from harness import users, wire
 from harness.drivers import JavaAdmin
 from harness.librdkafka import RecordingProducer
-from harness.promise import (
-    check_equal,
-    check_no_exit,
-    check_promise,
-    mark_expected_failure,
-    mark_slow,
-    mark_timed,
-)
+from harness.promise import check_equal, check_no_exit, check_promise, mark_slow, mark_timed
 from harness.support import log_event, poll_until
 
 pytestmark = mark_timed
@@ -139,7 +132,7 @@ def check_timestamp_lookups(cluster, load_factor):
     memory_limits.test_timestamp_lookups(cluster, load_factor)
 
 
-test_offset_fetch_for_all_groups = mark_expected_failure(create_case(check_offsets_of_all_groups))
+test_offset_fetch_for_all_groups = create_case(check_offsets_of_all_groups)
 test_many_users = create_case(memory_limits.test_many_users)
 test_topics_after_many_grants = create_case(memory_limits.test_topics_after_many_grants)
 test_unreadable_segments = create_sector_case(find_segment_sectors)
@@ -151,7 +144,7 @@ test_replay_of_large_records = create_case(
 )
 test_many_repairs = create_case(restarts.test_many_repairs)
 test_open_file_limit = create_case(restarts.test_open_file_limit)
-test_timestamp_lookups = mark_expected_failure(create_case(check_timestamp_lookups))
+test_timestamp_lookups = create_case(check_timestamp_lookups)
 test_waiting_fetches = create_case(memory_limits.test_waiting_fetches)
 test_authorizer_cache = create_case(memory_limits.test_authorizer_cache)
 test_unread_metadata = create_case(memory_limits.test_unread_metadata)

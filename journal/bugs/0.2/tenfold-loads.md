@@ -1,6 +1,7 @@
 # The cases of crashes at ten times their load
 
 A model-made check that the fixes of the crashes are bounds, and not only room for the load that found them.
+Both expected failures were [fixed in 0.4](../0.4/outages-of-plain-use.md).
 
 **Method.** The module `tenfold_loads` runs a case of `restarts` or `memory_limits` with `load_factor=10`, on that case's heap. Another producer appends
 50 records per second to its own topic. It must get an acknowledgment at least every 10 s, or 60 s where all nodes are killed, and its records are read back.

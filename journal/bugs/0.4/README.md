@@ -4,6 +4,7 @@
 - [The graceful stop of a leader took 20 s with few clients](graceful-stop-takes-20-seconds.md)
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
+- [Outages that took only plain use or one fault](outages-of-plain-use.md)
 - [The learner of an overloaded group was never promoted](promotion-across-slow-links.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)

@@ -54,7 +54,7 @@ final class TopicChangeCall {
   private long topicsVersion;
 
   /** Until then, a node that has just been cut off can report a former partition count. */
-  private long earliestAnswerNanos;
+  private long recencyEndNanos;
 
   TopicChangeCall(
       Cluster cluster,
@@ -72,7 +72,7 @@ final class TopicChangeCall {
     this.validateOnly = validateOnly;
     this.callback = callback;
     deadlineNanos = scheduler.getNanoTime() + TIMEOUT_NANOS;
-    earliestAnswerNanos = scheduler.getNanoTime();
+    recencyEndNanos = scheduler.getNanoTime();
   }
 
   void startCall(List<TopicChange> changes) {
@@ -186,9 +186,7 @@ final class TopicChangeCall {
                 "The topic has that many partitions, but nodes %s have not confirmed the count; send the request again"
                     .formatted(missingNodeIds));
           }
-          scheduler.schedule(
-              Math.max(0, earliestAnswerNanos - scheduler.getNanoTime()),
-              () -> callback.accept(results));
+          barrier.waitForAllNodes(topicsVersion, recencyEndNanos, _ -> callback.accept(results));
         });
   }
 
@@ -226,7 +224,7 @@ final class TopicChangeCall {
           && change.action() instanceof TopicChange.Extend
           && !validateOnly) {
         unroutedChanges.put(index, change);
-        earliestAnswerNanos = scheduler.getNanoTime() + ClusterView.RECENCY_NANOS;
+        recencyEndNanos = scheduler.getNanoTime() + ClusterView.RECENCY_NANOS;
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.Topologies;
+import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
@@ -32,6 +33,13 @@ final class TopologyBarrier {
   /** Exceeds the time after which cut-off nodes without any group's majority count as isolated. */
   private static final long ISOLATION_NANOS = SECONDS.toNanos(5);
 
+  /** What a call waits for. The confirmations of all nodes end each call. */
+  private enum Condition {
+    MAJORITIES,
+    MAJORITIES_AND_EXPIRY,
+    ALL_NODES
+  }
+
   private final Cluster cluster;
   private final Messenger messenger;
   private final Scheduler scheduler;
@@ -45,7 +53,7 @@ final class TopologyBarrier {
 
   /** Waits until enough nodes answer for {@link #waitForVersion} to succeed. */
   void waitForContact(long deadlineNanos, Consumer<List<Integer>> callback) {
-    new Call(/* version= */ 0, /* waitsForExpiry= */ false, deadlineNanos, callback).checkNodes();
+    new Call(/* version= */ 0, Condition.MAJORITIES, deadlineNanos, callback).checkNodes();
   }
 
   void waitForVersion(long version, long deadlineNanos, Consumer<List<Integer>> callback) {
@@ -60,7 +68,12 @@ final class TopologyBarrier {
           }
           callback.accept(missingNodeIds);
         };
-    new Call(version, /* waitsForExpiry= */ true, deadlineNanos, completion).checkNodes();
+    new Call(version, Condition.MAJORITIES_AND_EXPIRY, deadlineNanos, completion).checkNodes();
+  }
+
+  /** Waits until every node has {@code version}. A retired node can still answer Metadata. */
+  void waitForAllNodes(long version, long deadlineNanos, Consumer<List<Integer>> callback) {
+    new Call(version, Condition.ALL_NODES, deadlineNanos, callback).checkNodes();
   }
 
   /** Returns how long that many nodes can keep serving their view without any other node. */
@@ -70,38 +83,35 @@ final class TopologyBarrier {
 
   private final class Call {
     private final long version;
-    private final boolean waitsForExpiry;
+    private final Condition condition;
     private final long deadlineNanos;
     private final Consumer<List<Integer>> callback;
     private final Set<Integer> queriedNodeIds = new HashSet<>();
     private final Set<Integer> confirmedNodeIds = new HashSet<>();
     private long lastConfirmationNanos = scheduler.getNanoTime();
 
-    Call(
-        long version,
-        boolean waitsForExpiry,
-        long deadlineNanos,
-        Consumer<List<Integer>> callback) {
+    Call(long version, Condition condition, long deadlineNanos, Consumer<List<Integer>> callback) {
       this.version = version;
-      this.waitsForExpiry = waitsForExpiry;
+      this.condition = condition;
       this.deadlineNanos = deadlineNanos;
       this.callback = callback;
     }
 
     void checkNodes() {
       Topology topology = cluster.getTopology();
-      // A retired node can still be a voter.
       List<Integer> missingNodeIds =
-          Stream.concat(
-                  Topologies.listUnretiredNodeIds(topology).stream(),
-                  topology.groups().stream().flatMap(group -> group.voterNodeIds().stream()))
+          streamNodeIds(topology)
               .distinct()
               .filter(nodeId -> !confirmedNodeIds.contains(nodeId))
               .toList();
       long nowNanos = scheduler.getNanoTime();
       boolean delayElapsed =
-          !waitsForExpiry
-              || nowNanos - lastConfirmationNanos >= getExpiryNanos(missingNodeIds.size());
+          switch (condition) {
+            case MAJORITIES -> true;
+            case MAJORITIES_AND_EXPIRY ->
+                nowNanos - lastConfirmationNanos >= getExpiryNanos(missingNodeIds.size());
+            case ALL_NODES -> false;
+          };
       if (missingNodeIds.isEmpty()
           || (delayElapsed && topology.groups().stream().noneMatch(this::hasUnconfirmedMajority))) {
         callback.accept(List.of());
@@ -111,6 +121,16 @@ final class TopologyBarrier {
         missingNodeIds.forEach(this::queryNode);
         scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkNodes);
       }
+    }
+
+    private Stream<Integer> streamNodeIds(Topology topology) {
+      if (condition == Condition.ALL_NODES) {
+        return topology.nodes().stream().map(NodeInfo::nodeId);
+      }
+      // A retired node can still be a voter.
+      return Stream.concat(
+          Topologies.listUnretiredNodeIds(topology).stream(),
+          topology.groups().stream().flatMap(group -> group.voterNodeIds().stream()));
     }
 
     private boolean hasUnconfirmedMajority(Topology.Group group) {

@@ -1,10 +1,11 @@
 package io.flotilla.coordinator;
 
+import io.flotilla.common.consumer.OffsetsTopic;
 import java.time.Duration;
 
 /**
- * The limits of one partition of the offsets topic. They do not depend on the heap, because any
- * node must be able to load what another has stored.
+ * The limits of one partition of the offsets topic. They restrict only growth, so a node loads
+ * whatever another has stored.
  *
  * @param maxStateBytes the estimated memory of all its groups, beyond which none can grow
  * @param minCompactionBytes the log growth below which no compaction starts
@@ -28,4 +29,13 @@ public record CoordinatorLimits(
   static final int MAX_PROTOCOL_COUNT = 32;
   static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
   static final int MAX_SESSION_TIMEOUT_MILLIS = 30 * 60 * 1000;
+
+  /** After elections and moves, one node can lead all partitions. They fit a third of its heap. */
+  public static CoordinatorLimits createDefault(long maxHeapBytes) {
+    return new CoordinatorLimits(
+        Math.min(DEFAULT.maxStateBytes, maxHeapBytes / 3 / OffsetsTopic.PARTITION_COUNT),
+        DEFAULT.minCompactionBytes,
+        DEFAULT.retention,
+        DEFAULT.expiryInterval);
+  }
 }

@@ -79,6 +79,11 @@ record NodeLogService(
   }
 
   @Override
+  public boolean hasLocalHistory(int partitionId) {
+    return reads.hasLocalHistory(partitionId);
+  }
+
+  @Override
   public void findEpochEnd(
       int partitionId, int expectedLeaderEpoch, int leaderEpoch, Consumer<Offsets> callback) {
     reads.findEpochEnd(partitionId, expectedLeaderEpoch, leaderEpoch, callback);

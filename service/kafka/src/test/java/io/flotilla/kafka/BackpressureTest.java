@@ -220,6 +220,28 @@ class BackpressureTest {
     assertThat(servers.connectClient().readUntilClosed()).isZero();
   }
 
+  @Test
+  void refusalClosesAnIdleConnectionButNoneWithAPendingRequest() throws Exception {
+    cluster.holdAppends = true;
+    List<RawClient> producers = new ArrayList<>();
+    for (int i = 1; i < MAX_CONNECTION_COUNT; i++) {
+      producers.add(startClient(createProduce("auth", 0, createBatch(10)), 11, 1));
+    }
+    RawClient idleClient = servers.connectClient();
+    await().until(() -> cluster.getHeldAppendCount() == producers.size());
+    Thread.sleep(Duration.ofSeconds(6));
+
+    assertThat(servers.connectClient().readUntilClosed()).isZero();
+
+    assertThat(idleClient.readUntilClosed()).isZero();
+    cluster.releaseAppends();
+    for (RawClient producer : producers) {
+      assertThat(producer.receiveAppendResult().errorCode()).isZero();
+    }
+    assertThat(servers.connectClient().appendBatch("auth", 0, createBatch(10)).errorCode())
+        .isZero();
+  }
+
   /** Sends from another thread, because the server stops reading. */
   private RawClient startClient(ApiMessage request, int version, int requestCount)
       throws IOException {

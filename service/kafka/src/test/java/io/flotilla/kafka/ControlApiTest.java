@@ -181,6 +181,26 @@ class ControlApiTest {
   }
 
   @Test
+  void nodeThatIsCutOffRefusesProducersButNotConsumersOfLibrdkafka() throws IOException {
+    cluster.extendTopicUnnoticed(topic);
+    cluster.catalogAvailable = false;
+    var versions =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.0.2");
+    client.call(versions, 3, ApiVersionsResponseData.class);
+
+    var consumerRequest = createMetadata("auth").setAllowAutoTopicCreation(false);
+    assertThat(client.call(consumerRequest, 4, MetadataResponseData.class).topics())
+        .extracting(described -> described.partitions().size())
+        .containsExactly(200);
+    var producerRequest = createMetadata("auth").setAllowAutoTopicCreation(true);
+    assertThat(client.call(producerRequest, 4, MetadataResponseData.class).topics())
+        .extracting(MetadataResponseTopic::errorCode)
+        .containsExactly(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  @Test
   void nodeThatIsCutOffListsTopicsWithoutPartitionCounts() throws IOException {
     cluster.extendTopicUnnoticed(topic);
     cluster.catalogAvailable = false;

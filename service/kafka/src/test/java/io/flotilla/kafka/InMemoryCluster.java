@@ -129,6 +129,7 @@ final class InMemoryCluster implements TopicService {
   volatile LogError readError = LogError.NONE;
 
   volatile boolean holdAppends;
+  volatile int remoteHistoryPartitionId = -1;
   volatile boolean holdTimestampLookups;
   final AtomicInteger timestampLookupCount = new AtomicInteger();
   volatile boolean catalogAvailable = true;
@@ -473,6 +474,11 @@ final class InMemoryCluster implements TopicService {
             error == LogError.NONE
                 ? new Offsets(error, 0, partition.findEpochEndOffset(leaderEpoch), partition.route)
                 : new Offsets(error, -1, -1, partition.route));
+      }
+
+      @Override
+      public boolean hasLocalHistory(int partitionId) {
+        return partitionId != remoteHistoryPartitionId;
       }
 
       @Override

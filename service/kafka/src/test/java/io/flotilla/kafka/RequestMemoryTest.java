@@ -99,6 +99,34 @@ class RequestMemoryTest {
   }
 
   @Test
+  void lookupsInUnreachableHistoryDelayNoLocalLookup() throws IOException {
+    cluster.remoteHistoryPartitionId = cluster.createTopic("moved", 1).partitionIds()[0];
+    cluster.holdTimestampLookups = true;
+    startClients(5, TestRequests.createListOffsets("moved", 0), 7);
+    await().atMost(TIMEOUT).until(() -> cluster.getHeldAppendCount() == 1);
+
+    startClients(1, TestRequests.createListOffsets("auth", 0), 7);
+
+    await().atMost(TIMEOUT).until(() -> cluster.getHeldAppendCount() == 2);
+  }
+
+  @Test
+  void waitingTimestampLookupEndsWhenItsClientHasGone() throws IOException {
+    cluster.holdTimestampLookups = true;
+    RawClient first = startClients(1, TestRequests.createListOffsets("auth", 0), 7).getFirst();
+    await().atMost(TIMEOUT).until(() -> cluster.getHeldAppendCount() > 0);
+    RawClient second = servers.connectClient();
+    second.sendRequest(TestRequests.createListOffsets("auth", 0), 7);
+
+    second.shutDownOutput();
+
+    assertThat(second.readUntilClosed()).isZero();
+    cluster.releaseAppends();
+    first.receiveResponse(ListOffsetsResponseData.class);
+    assertThat(cluster.timestampLookupCount).hasValue(1);
+  }
+
+  @Test
   void unavailableTimestampLookupYieldsItsReservation() throws IOException {
     cluster.holdTimestampLookups = true;
     startClients(1, createWideListOffsets(0), 7);

@@ -111,6 +111,11 @@ public interface LogService extends PartitionService {
   void findEpochEnd(
       int partitionId, int expectedLeaderEpoch, int leaderEpoch, Consumer<Offsets> callback);
 
+  /** Returns whether this node leads the partition, and its group has copied all the history. */
+  default boolean hasLocalHistory(int partitionId) {
+    return true;
+  }
+
   /** Commits valid imports in their order, and reports their results in the same order. */
   void importBatches(List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback);
 

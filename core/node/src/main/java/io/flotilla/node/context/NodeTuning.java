@@ -68,7 +68,7 @@ public record NodeTuning(
         TransferOptions.createDefault(),
         ClusterTuning.createDefault(),
         CatalogTuning.createDefault(maxHeapBytes),
-        CoordinatorLimits.DEFAULT,
+        CoordinatorLimits.createDefault(maxHeapBytes),
         /* tickIntervalNanos= */ MILLISECONDS.toNanos(10),
         /* idleTickIntervalNanos= */ MILLISECONDS.toNanos(25),
         /* holdTimeoutNanos= */ MILLISECONDS.toNanos(250),

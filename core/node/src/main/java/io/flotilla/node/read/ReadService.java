@@ -59,6 +59,13 @@ public final class ReadService {
                     group.getRoute(partitionId))));
   }
 
+  /** See {@link LogService#hasLocalHistory}. */
+  public boolean hasLocalHistory(int partitionId) {
+    ServingGroup group = router.findServingGroup(partitionId);
+    OwnedPartition partition = group == null ? null : group.getState().findPartition(partitionId);
+    return partition != null && partition.getRemoteHistory().isEmpty();
+  }
+
   /** See {@link LogService#findEpochEnd}. */
   public void findEpochEnd(
       int partitionId,

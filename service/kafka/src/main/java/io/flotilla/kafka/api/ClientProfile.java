@@ -140,6 +140,11 @@ public final class ClientProfile {
       // Sarama routes by a listing. Java and librdkafka producers name their topics.
       return !isSoftwareNamed() && !dropsTopicsWithErrors(version, topicCreationAllowed);
     }
+    if (software == Software.LIBRDKAFKA) {
+      // Consumers disallow topic creation. After an error, their group leader assigns no partition
+      // of the topic, and keeps that assignment.
+      return topicCreationAllowed;
+    }
     // Admin tools disallow topic creation. So do kafkajs, which has no flexible version, and our
     // own client, which sends no ApiVersions.
     return !Api.METADATA.isFlexible(version) || topicCreationAllowed || !isSoftwareNamed();

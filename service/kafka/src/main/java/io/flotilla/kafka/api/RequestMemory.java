@@ -128,6 +128,14 @@ public final class RequestMemory {
                         step.accept(reservation);
                       }
                     })));
+    if (reservations.getLast().isWaiting()) {
+      connection.checkAbandonment();
+    }
+  }
+
+  /** Returns whether an exhausted budget delays a step of the current request. */
+  public boolean isWaiting() {
+    return reservations.stream().anyMatch(Reservation::isWaiting);
   }
 
   /** Runs {@code step} once a response of about {@code sizeBytes} may be encoded. */

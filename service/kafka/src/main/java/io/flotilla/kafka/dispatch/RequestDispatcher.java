@@ -106,6 +106,11 @@ final class RequestDispatcher implements RequestProcessor {
   }
 
   @Override
+  public boolean isWaitingForMemory() {
+    return client.memory.isWaiting();
+  }
+
+  @Override
   public void close() {
     fetchHandler.close();
     client.memory.close();

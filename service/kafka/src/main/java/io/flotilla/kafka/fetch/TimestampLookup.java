@@ -7,16 +7,19 @@ import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
 import io.flotilla.kafka.batch.TimestampSearch;
 import io.flotilla.kafka.network.SharedBudget;
+import io.flotilla.kafka.network.SharedBudgets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +65,6 @@ public final class TimestampLookup {
       onComplete.run();
       return;
     }
-    Iterator<Query> remaining = queries.iterator();
     var pendingCount = new AtomicInteger(queries.size());
     Runnable onAnswer =
         () -> {
@@ -70,23 +72,45 @@ public final class TimestampLookup {
             onComplete.run();
           }
         };
-    SharedBudget budget = request.getConnection().getSharedBudgets().timestampBatches();
+    SharedBudgets budgets = request.getConnection().getSharedBudgets();
+    request.<Map<SharedBudget, List<Query>>>callNode(
+        callback -> callback.accept(groupByBudget(queries, budgets)),
+        queriesByBudget ->
+            queriesByBudget.forEach(
+                (budget, part) -> startQueries(request, budget, part, onAnswer)));
+  }
+
+  /** Called on the node thread. */
+  private Map<SharedBudget, List<Query>> groupByBudget(List<Query> queries, SharedBudgets budgets) {
+    return queries.stream()
+        .collect(
+            Collectors.groupingBy(
+                query ->
+                    backend.logService().hasLocalHistory(query.partitionId())
+                        ? budgets.timestampBatches()
+                        : budgets.remoteTimestampBatches()));
+  }
+
+  private void startQueries(
+      Request request, SharedBudget budget, List<Query> queries, Runnable onAnswer) {
+    Iterator<Query> remaining = queries.iterator();
     // Half the budget at most, because the queries can be waiting for an unreachable peer.
     int reservationCount =
         Math.clamp(budget.getCapacityBytes() / 2 / QUERY_BYTES, 1, MAX_CONCURRENT_QUERIES);
     for (int i = 0; i < Math.min(reservationCount, queries.size()); i++) {
-      reserveNextQuery(request, remaining, onAnswer);
+      reserveNextQuery(request, budget, remaining, onAnswer);
     }
   }
 
-  private void reserveNextQuery(Request request, Iterator<Query> remaining, Runnable onAnswer) {
+  private void reserveNextQuery(
+      Request request, SharedBudget budget, Iterator<Query> remaining, Runnable onAnswer) {
     request
         .client()
         .memory
         .reserveBytes(
-            request.getConnection().getSharedBudgets().timestampBatches(),
+            budget,
             QUERY_BYTES,
-            reservation -> startNextQuery(request, remaining, reservation, onAnswer));
+            reservation -> startNextQuery(request, budget, remaining, reservation, onAnswer));
   }
 
   /**
@@ -95,6 +119,7 @@ public final class TimestampLookup {
    */
   private void startNextQuery(
       Request request,
+      SharedBudget budget,
       Iterator<Query> remaining,
       SharedBudget.Reservation reservation,
       Runnable onAnswer) {
@@ -110,9 +135,9 @@ public final class TimestampLookup {
           if (error == LogError.UNAVAILABLE && remaining.hasNext()) {
             // Each further query can wait for the same unreachable peer.
             reservation.release();
-            reserveNextQuery(request, remaining, onAnswer);
+            reserveNextQuery(request, budget, remaining, onAnswer);
           } else {
-            startNextQuery(request, remaining, reservation, onAnswer);
+            startNextQuery(request, budget, remaining, reservation, onAnswer);
           }
         });
   }

@@ -55,7 +55,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private long lastProduceNanos = System.nanoTime();
 
   /** The earliest time at which the oldest unprocessed input can have arrived. */
-  private long inputArrivalNanos;
+  private long inputArrivalNanos = System.nanoTime();
 
   /** The same for the request that is being processed. */
   private long requestArrivalNanos;
@@ -398,11 +398,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Called when a request may have begun to wait, which ends it if the client has gone. */
+  public void checkAbandonment() {
+    if (inputShutDown) {
+      scheduleService();
+    }
+  }
+
   /** Returns whether only requests remain that an overload delays, and that need a response. */
   private boolean isAbandoned() {
     return responses.getEntryCount() == 0
         && !responses.isBlocked()
         && (memoryRequested
+            || processor.isWaitingForMemory()
             || (appendAdmission.isWaiting() && input.findProduceTimeoutMillis() > 0));
   }
 
@@ -413,6 +421,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean isIdle() {
     return !hasPendingWork() && !input.hasCompleteFrame();
+  }
+
+  /** Returns whether no request has been in progress since {@code cutoffNanos}. */
+  boolean isIdleSince(long cutoffNanos) {
+    return !hasPendingWork()
+        && input.isEmpty()
+        && inputArrivalNanos - cutoffNanos < 0
+        && !responses.hasFlushedSince(cutoffNanos);
   }
 
   private boolean hasPendingWork() {

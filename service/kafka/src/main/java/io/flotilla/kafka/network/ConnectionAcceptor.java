@@ -32,6 +32,7 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
   private final Map<EventExecutor, Target> targetsByEventLoop = new HashMap<>();
   private final List<ConnectionHandover> servingLoops = new ArrayList<>();
   private final AtomicInteger handoverCount = new AtomicInteger();
+  private final AtomicInteger refusalCount = new AtomicInteger();
   private final ConnectionCounter connections;
   private final UnauthenticatedChannels unauthenticated =
       new UnauthenticatedChannels(Duration.ofSeconds(1));
@@ -82,6 +83,8 @@ public final class ConnectionAcceptor extends ChannelInitializer<Channel> {
       connections.addConnection(address);
     } else if (refusalReason != null) {
       target.group().logClosure(channel.remoteAddress(), refusalReason);
+      int loopIndex = Math.floorMod(refusalCount.getAndIncrement(), servingLoops.size());
+      servingLoops.get(loopIndex).group().evictor.recordRefusal(address);
       var _ = channel.close();
       return;
     }

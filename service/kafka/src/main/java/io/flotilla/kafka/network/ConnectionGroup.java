@@ -55,6 +55,7 @@ public final class ConnectionGroup {
   /** The account of the connections before their first request. */
   final ClientAccount unidentifiedAccount;
 
+  final IdleConnectionEvictor evictor = new IdleConnectionEvictor();
   final AppendWindow appendWindow;
   final FairWaiters<ClientAccount> appendWaiters = new FairWaiters<>();
 
@@ -141,6 +142,7 @@ public final class ConnectionGroup {
     appendWindow.checkProgress(System.nanoTime());
     scheduleAppendTurns();
     closeStalledConnections();
+    evictor.evictConnections(connections);
   }
 
   void addConnection(Connection connection) {

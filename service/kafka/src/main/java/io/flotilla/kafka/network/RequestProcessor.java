@@ -35,6 +35,9 @@ public interface RequestProcessor {
   /** Returns whether the current request waits for records that may never be appended. */
   boolean isLongPolling();
 
+  /** Returns whether an exhausted budget delays a step of the current request. */
+  boolean isWaitingForMemory();
+
   /** Frees the state of the connection, which has closed. */
   void close();
 }

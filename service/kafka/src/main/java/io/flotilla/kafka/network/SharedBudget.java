@@ -30,6 +30,12 @@ public final class SharedBudget {
       this.grantListener = grantListener;
     }
 
+    public boolean isWaiting() {
+      synchronized (SharedBudget.this) {
+        return holder.waiters.contains(this);
+      }
+    }
+
     /** Replaces the estimate of a granted reservation, without waiting. */
     public void setSize(long newSizeBytes) {
       synchronized (SharedBudget.this) {

@@ -2,13 +2,14 @@ package io.flotilla.kafka.network;
 
 /**
  * The node-wide budgets of requests other than Produce. A request takes at most one of the first
- * three, then one of the next two, and then the last, so requests cannot wait for each other in a
- * cycle.
+ * three, then some of the next three, which it holds while it waits for no other, and then the
+ * last. So requests cannot wait for each other in a cycle.
  *
  * @param fetchRequests parsed Fetch requests
  * @param catalogRequests parsed requests that always wait for the catalog, which can be unavailable
  * @param otherRequests all other parsed requests
- * @param timestampBatches the batches that lookups by timestamp read
+ * @param timestampBatches the batches that lookups by timestamp read from the local store
+ * @param remoteTimestampBatches those that they read from other nodes, which can be unreachable
  * @param copiedState what requests copy from consumer groups and partitions
  * @param largeResponses unwritten responses, other than those of Produce and Fetch
  * @param turns of the expensive requests, which get theirs before any reservation
@@ -18,12 +19,14 @@ public record SharedBudgets(
     SharedBudget catalogRequests,
     SharedBudget otherRequests,
     SharedBudget timestampBatches,
+    SharedBudget remoteTimestampBatches,
     SharedBudget copiedState,
     SharedBudget largeResponses,
     TurnQueues turns) {
   public static SharedBudgets createBudgets(ConnectionLimits limits) {
     long capacityBytes = limits.budgetBytes() / 2;
     return new SharedBudgets(
+        new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),
         new SharedBudget(capacityBytes),

@@ -54,6 +54,16 @@ class ViewRecencyScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void extensionIsAnsweredAsSoonAsAllNodesHaveIt() {
+    CompletableFuture<AdminResponse> response = startExtension();
+
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(response).isCompletedWithValueMatching(AdminResponse.TopicList.class::isInstance);
+    assertThat(cluster.listNodes()).allMatch(node -> getPartitionCount(node) == 4);
+  }
+
+  @Test
   void extensionIsNotAppliedWhileMajorityOfAnyGroupIsCutOff() {
     cutOffNodes(cluster.listVoters(DESTINATION).subList(0, 2));
 
