@@ -1,6 +1,7 @@
 # Bugs examined for release 0.4
 
 - [The audit failed in CI, and passed elsewhere](audit-failures-in-ci.md)
+- [A saturated leader counted as a slow disk](degraded-busy-leader.md)
 - [The graceful stop of a leader took 20 s with few clients](graceful-stop-takes-20-seconds.md)
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)

@@ -18,6 +18,7 @@ final class BatchWriter {
   private final byte[] integerBytes = new byte[Integer.BYTES];
   private final ByteBuffer integerBuffer = ByteBuffer.wrap(integerBytes);
   private final ArrayDeque<SpareFile> spareFiles = new ArrayDeque<>();
+  private final WriteTimer timer;
   private SpareFile currentFile;
   private long fileFirstSequence;
   private long position;
@@ -28,7 +29,8 @@ final class BatchWriter {
   private long nextSequence;
   private boolean rollRequested;
 
-  BatchWriter(ByteBuffer buffer, SpareFile firstFile, long nextSequence) {
+  BatchWriter(ByteBuffer buffer, SpareFile firstFile, long nextSequence, WriteTimer timer) {
+    this.timer = timer;
     this.buffer = buffer;
     this.currentFile = firstFile;
     this.fileFirstSequence = nextSequence;
@@ -121,6 +123,7 @@ final class BatchWriter {
     for (int start = 0; start < bytes.length; ) {
       if (!buffer.hasRemaining()) {
         writeBuffer();
+        timer.finishStep();
       }
       int byteCount = Math.min(buffer.remaining(), bytes.length - start);
       buffer.put(bytes, start, byteCount);

@@ -52,6 +52,7 @@ public final class Wal {
 
   private final Marker marker;
   private final BatchWriter writer;
+  private final WriteTimer writeTimer;
   private final FilePool filePool;
   private final CommitQueue commitQueue = new CommitQueue();
   private final DurationHistogram syncLatencies = new DurationHistogram();
@@ -86,7 +87,9 @@ public final class Wal {
     this.durableSequence = syncedMarkerValue.durableSequence();
     this.flushedSequence = durableSequence;
     this.nextSequence = durableSequence + 1;
-    this.writer = new BatchWriter(log.buffer(), log.spareFiles().getFirst(), nextSequence);
+    this.writeTimer = new WriteTimer(scheduler::getNanoTime);
+    this.writer =
+        new BatchWriter(log.buffer(), log.spareFiles().getFirst(), nextSequence, writeTimer);
     this.filePool =
         new FilePool(log.directory(), options, scheduler, backgroundExecutor, this::addSpareFile);
     log.spareFiles().stream().skip(1).forEach(writer::addSpareFile);
@@ -280,8 +283,8 @@ public final class Wal {
   }
 
   /**
-   * Returns the longest time from the submission of a batch to the end of its sync, among the
-   * batches that have ended since the previous call, or 0 if there is none.
+   * Returns the {@linkplain WriteTimer slowest step} of the batches that have ended since the
+   * previous call, or 0 if there is none.
    */
   public long takeMaxSyncLatencyNanos() {
     long latencyNanos = maxLatencyNanos;
@@ -304,12 +307,13 @@ public final class Wal {
     if (batch.records().isEmpty()) {
       return Optional.empty();
     }
+    writeTimer.startBatch(submitNanos);
     UsedFile file = writer.writeBatch(currentIdentity, batch.records(), batch.payloadBytes());
     commitQueue.removeBatch();
     long sequence = writer.getDurableSequence();
     marker.writeMapped(currentIdentity, sequence);
     // Measured here, so that it excludes the delays of a busy node thread.
-    long latencyNanos = scheduler.getNanoTime() - submitNanos;
+    long latencyNanos = writeTimer.finishBatch();
     return Optional.of(
         new Commit(sequence, batch.payloadBytes(), file, commitQueue.hasBacklog(), latencyNanos));
   }
