@@ -32,8 +32,11 @@ public final class RetentionDriver {
    */
   private static final int CHECKS_PER_PURGE = 24;
 
-  /** Every replica closes the segments of one entry in one task. */
-  private static final int MAX_EXPIRIES_PER_ENTRY = 128;
+  /** Every replica closes the segments of one entry in one task, so a check uses several entries. */
+private static final int MIN_BATCH_SIZE = 128;
+
+/** Each entry waits for the previous one, which takes long in an overloaded group. */
+private static final int MAX_ENTRIES_PER_CHECK = 8;
 
   private record Candidate(UUID topicId, int partitionId) {}
 
@@ -44,6 +47,7 @@ public final class RetentionDriver {
   private final TopicService catalog;
   private long lastCheckNanos;
   private long checkCount;
+private int batchSize;
   private boolean expiring;
 
   public RetentionDriver(
@@ -83,7 +87,10 @@ public final class RetentionDriver {
             });
       }
     }
-    search.addStep(() -> expireCandidates(candidates));
+    search.addStep(() -> {
+batchSize = Math.max(MIN_BATCH_SIZE, Math.ceilDiv(candidates.size(), MAX_ENTRIES_PER_CHECK));
+expireCandidates(candidates);
+});
     search.runInSlices();
   }
 
@@ -101,9 +108,9 @@ public final class RetentionDriver {
   }
 
   private void proposeExpiries(List<Candidate> candidates) {
-    int batchSize = Math.min(candidates.size(), MAX_EXPIRIES_PER_ENTRY);
-    List<Candidate> remaining = candidates.subList(batchSize, candidates.size());
-    List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, batchSize));
+    int endIndex = Math.min(candidates.size(), batchSize);
+List<Candidate> remaining = candidates.subList(endIndex, candidates.size());
+List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, endIndex));
     if (state.get().getRecovery().isSuspended()) {
       expiring = false;
     } else if (expiries.isEmpty()) {
