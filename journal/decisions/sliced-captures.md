@@ -9,7 +9,7 @@ per replica. A stack sampler, which is not in the repository, then showed these 
 | --- | --- | --- |
 | Installing a snapshot | 40 | It is decoded on the snapshot thread |
 | A checkpoint's capture and sync request | 31 | A copy-on-write capture in slices. The manifest thread lists the segments, and the store looks them up in slices |
-| The retention's search; applying its entry | 23; 17 | Slices; at most 128 partitions per entry |
+| The retention's search; applying its entry | 23; 17 | Slices; up to eight entries per check |
 | The search for unreferenced segments | 21 | Point queries in slices |
 | The start of a catch-up round; a download's last check | 21; 13 | Slices, and the set of IDs comes from the snapshot thread |
 | The node's report | 12 | It no longer visits all segments during each reconciliation of the history copier |
@@ -40,7 +40,8 @@ The earlier slices were chained with `Scheduler.execute`. The event loop has a q
 
 ## Cost
 
-A checkpoint takes one more hand-off between threads. A retention step that concerns thousands of partitions takes one entry and one confirmation by the catalog per 128 of them.
+A checkpoint takes one more hand-off between threads. A check of the retention that concerns over 128 partitions takes up to eight entries, each with a confirmation by the catalog.
+A first version had 128 partitions in every entry. With 10,000 partitions in a busy group it closed fewer than 2 of the 12 expected segments per partition, probably because each of its 79 entries waited for the previous commit.
 
 ## Result
 

@@ -32,11 +32,13 @@ public final class RetentionDriver {
    */
   private static final int CHECKS_PER_PURGE = 24;
 
-  /** Every replica closes the segments of one entry in one task, so a check uses several entries. */
-private static final int MIN_BATCH_SIZE = 128;
+  /**
+   * Every replica closes the segments of one entry in one task, so a check uses several entries.
+   */
+  private static final int MIN_BATCH_SIZE = 128;
 
-/** Each entry waits for the previous one, which takes long in an overloaded group. */
-private static final int MAX_ENTRIES_PER_CHECK = 8;
+  /** Each entry waits for the previous one, which takes long in an overloaded group. */
+  private static final int MAX_ENTRIES_PER_CHECK = 8;
 
   private record Candidate(UUID topicId, int partitionId) {}
 
@@ -47,7 +49,7 @@ private static final int MAX_ENTRIES_PER_CHECK = 8;
   private final TopicService catalog;
   private long lastCheckNanos;
   private long checkCount;
-private int batchSize;
+  private int batchSize;
   private boolean expiring;
 
   public RetentionDriver(
@@ -87,10 +89,12 @@ private int batchSize;
             });
       }
     }
-    search.addStep(() -> {
-batchSize = Math.max(MIN_BATCH_SIZE, Math.ceilDiv(candidates.size(), MAX_ENTRIES_PER_CHECK));
-expireCandidates(candidates);
-});
+    search.addStep(
+        () -> {
+          batchSize =
+              Math.max(MIN_BATCH_SIZE, Math.ceilDiv(candidates.size(), MAX_ENTRIES_PER_CHECK));
+          expireCandidates(candidates);
+        });
     search.runInSlices();
   }
 
@@ -109,8 +113,8 @@ expireCandidates(candidates);
 
   private void proposeExpiries(List<Candidate> candidates) {
     int endIndex = Math.min(candidates.size(), batchSize);
-List<Candidate> remaining = candidates.subList(endIndex, candidates.size());
-List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, endIndex));
+    List<Candidate> remaining = candidates.subList(endIndex, candidates.size());
+    List<GroupCommand.Expiry> expiries = findExpiries(candidates.subList(0, endIndex));
     if (state.get().getRecovery().isSuspended()) {
       expiring = false;
     } else if (expiries.isEmpty()) {
