@@ -7,6 +7,7 @@
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Outages that took only plain use or one fault](outages-of-plain-use.md)
 - [The learner of an overloaded group was never promoted](promotion-across-slow-links.md)
+- [A recovery deleted the last copy of released history](released-history-on-an-outdated-replica.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)

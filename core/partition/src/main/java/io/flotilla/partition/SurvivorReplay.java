@@ -139,6 +139,11 @@ public final class SurvivorReplay {
     }
   }
 
+  /** Holds those of {@code segments} that are stored. The reconciliation drops redundant copies. */
+  public void holdCopy(PartitionEpoch copy, List<SegmentInfo> segments) {
+    state.getMoveTable().holdSegments(copy, segments);
+  }
+
   /** Call after the last entry. */
   public void finishReplay() {
     state.skipProducerIds(PRODUCER_ID_MARGIN);

@@ -27,6 +27,7 @@ import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupListener;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.partition.StateCapture;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.raft.Entry;
@@ -328,7 +329,11 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
 
   @Override
   public void replaySurvivingEntries(
-      List<Entry> entries, long commitIndex, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
+      List<Entry> entries,
+      long commitIndex,
+      int fenceEpoch,
+      List<SegmentInfo> intactPrefixes,
+      List<Recovery.Copy> releasedCopies) {
     SurvivorReplay replay =
         SurvivorReplay.begin(
             state, context.getStore(), replica.getGroupId(), fenceEpoch, intactPrefixes);
@@ -340,7 +345,27 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
             part -> applyCommand(entry.index(), entry.term(), part));
       }
     }
+    releasedCopies.forEach(
+        copy ->
+            replay.holdCopy(new PartitionEpoch(copy.partitionId(), copy.epoch()), copy.segments()));
     replay.finishReplay();
+  }
+
+  @Override
+  public List<Recovery.Copy> listCopies() {
+    return StateSegments.listCopies(state, replica.getGroupId());
+  }
+
+  @Override
+  public boolean hasReleased(Recovery.Copy copy) {
+    return StateSegments.hasReleased(state, new PartitionEpoch(copy.partitionId(), copy.epoch()));
+  }
+
+  @Override
+  public List<Integer> listServedPartitionIds() {
+    return state.getRecovery().isSuspended()
+        ? List.of()
+        : state.getPartitions().stream().map(OwnedPartition::getPartitionId).toList();
   }
 
   @Override

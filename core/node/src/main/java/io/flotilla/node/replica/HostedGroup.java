@@ -97,11 +97,31 @@ public interface HostedGroup extends StateMachine {
 
   /**
    * On the survivor of the recovery with {@code fenceEpoch}: applies the rest of its log. {@code
-   * intactPrefixes} are those of its incomplete or damaged segments.
+   * intactPrefixes} are those of its incomplete or damaged segments, and {@code releasedCopies} are
+   * held again.
    */
   default void replaySurvivingEntries(
-      List<Entry> entries, long commitIndex, int fenceEpoch, List<SegmentInfo> intactPrefixes) {
+      List<Entry> entries,
+      long commitIndex,
+      int fenceEpoch,
+      List<SegmentInfo> intactPrefixes,
+      List<Recovery.Copy> releasedCopies) {
     applyEntries(entries);
+  }
+
+  /** Returns the held copies, and the local segments of each owned partition as another. */
+  default List<Recovery.Copy> listCopies() {
+    return List.of();
+  }
+
+  /** Returns whether the group has given up {@code copy}, and has not adopted its records again. */
+  default boolean hasReleased(Recovery.Copy copy) {
+    return false;
+  }
+
+  /** Returns the owned partitions, or none while the group is suspended by its recovery. */
+  default List<Integer> listServedPartitionIds() {
+    return List.of();
   }
 
   /** Applies the commands in {@code entries} to the state of a closed replica. */

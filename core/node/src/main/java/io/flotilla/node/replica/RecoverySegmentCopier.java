@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.SearchTimeout;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.partition.SurvivorReplay;
 import io.flotilla.storage.segment.SegmentId;
@@ -43,12 +44,22 @@ final class RecoverySegmentCopier {
   /** The peers are queried again after this duration, so a failed source blocks no recovery. */
   private static final long DOWNLOAD_DURATION_NANOS = SECONDS.toNanos(4);
 
+  /**
+   * @param intactPrefixes the intact parts of the segments that remain incomplete or damaged, and
+   *     of those that can be ahead of a survivor that was set aside
+   * @param releasedCopies see {@link ReleasedCopySearch}
+   */
+  record Result(List<SegmentInfo> intactPrefixes, List<Recovery.Copy> releasedCopies) {
+    static final Result EMPTY = new Result(List.of(), List.of());
+  }
+
   private record Round(
       int groupId,
       long branchId,
       Recovery.SegmentQueries request,
       List<Recovery.SegmentQuery> continuationQueries,
-      Consumer<@Nullable List<SegmentInfo>> callback) {}
+      List<Recovery.Copy> releasedCopies,
+      Consumer<@Nullable Result> callback) {}
 
   private final NodeContext context;
   private final Checkpointer checkpointer;
@@ -62,23 +73,41 @@ final class RecoverySegmentCopier {
 
   /**
    * Runs one round of copying. {@code callback} gets null if a further round is needed. Once no
-   * reachable peer has bytes that {@code survivor} lacks, it gets the intact parts of the segments
-   * that remain incomplete or damaged, and of those that can be ahead of a {@code setAside}
-   * survivor.
+   * reachable peer has bytes that {@code survivor} lacks, it gets the result.
    */
   void copyMissingSegments(
+      Replica survivor, int fenceEpoch, boolean setAside, Consumer<@Nullable Result> callback) {
+    if (!busyGroupIds.add(survivor.getGroupId())) {
+      callback.accept(null);
+    } else if (survivor.getGroupId() == Topology.CATALOG_GROUP_ID) {
+      startRound(survivor, fenceEpoch, setAside, List.of(), callback);
+    } else {
+      ReleasedCopySearch.findCopies(
+          context,
+          survivor,
+          copies -> startRound(survivor, fenceEpoch, setAside, copies, callback));
+    }
+  }
+
+  private void startRound(
       Replica survivor,
       int fenceEpoch,
       boolean setAside,
-      Consumer<@Nullable List<SegmentInfo>> callback) {
+      List<Recovery.Copy> releasedCopies,
+      Consumer<@Nullable Result> callback) {
     int groupId = survivor.getGroupId();
-    if (!busyGroupIds.add(groupId)) {
-      callback.accept(null);
-      return;
-    }
+    List<SegmentInfo> releasedSegments =
+        releasedCopies.stream().flatMap(copy -> copy.segments().stream()).toList();
+    checkpointer.pinSegments(groupId, releasedSegments.stream().map(SegmentInfo::id).toList());
     Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(context);
     List<SegmentInfo> segments =
-        survivor.getGroup().listSurvivorSegments(survivor.getRaft().listUnappliedEntries());
+        StateSegments.selectLongest(
+            Stream.concat(
+                survivor
+                    .getGroup()
+                    .listSurvivorSegments(survivor.getRaft().listUnappliedEntries())
+                    .stream(),
+                releasedSegments.stream()));
     List<Recovery.SegmentQuery> queries =
         segments.stream()
             .filter(segment -> isIncomplete(segment) || isDamaged.test(segment.id()))
@@ -91,6 +120,7 @@ final class RecoverySegmentCopier {
             branchId,
             new Recovery.SegmentQueries(queries),
             setAside ? createContinuationQueries(survivor, segments, branchId) : List.of(),
+            releasedCopies,
             callback);
     if (queries.isEmpty()) {
       finishRound(round, List.of());
@@ -146,7 +176,9 @@ final class RecoverySegmentCopier {
           busyGroupIds.remove(round.groupId);
           timeoutsByGroup.remove(round.groupId);
           round.callback.accept(
-              Stream.concat(intactPrefixes.stream(), continuations.stream()).toList());
+              new Result(
+                  Stream.concat(intactPrefixes.stream(), continuations.stream()).toList(),
+                  round.releasedCopies));
         };
     if (round.continuationQueries.isEmpty()) {
       finish.accept(List.of());

@@ -70,8 +70,7 @@ public final class ReplicaRecovery {
         (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
     messenger.serve(
         Recovery.RECOVER,
-        (_, request, responder) ->
-            recovery.handleRequest(request, /* intactPrefixes= */ null, responder));
+        (_, request, responder) -> recovery.handleRequest(request, /* salvage= */ null, responder));
     messenger.serve(
         Recovery.CLOSE,
         (_, request, responder) -> responder.accept(recovery.closeReplica(request)));
@@ -80,6 +79,7 @@ public final class ReplicaRecovery {
         (_, request, responder) ->
             SegmentSearch.findSegments(
                 context, host, quarantinedReplicas, request.queries(), responder));
+    ReleasedCopySearch.serveQueries(context, host, quarantinedReplicas);
     messenger.serve(
         Recovery.LIST_OFFSETS,
         (_, _, responder) ->
@@ -181,20 +181,19 @@ public final class ReplicaRecovery {
         : new EntryId(entries.getLast().term(), entries.getLast().index());
   }
 
-  /** {@code intactPrefixes} is null until {@link RecoverySegmentCopier} has finished. */
+  /** {@code salvage} is null until {@link RecoverySegmentCopier} has finished. */
   private void handleRequest(
       Recovery.RecoverReplica request,
-      @Nullable List<SegmentInfo> intactPrefixes,
+      RecoverySegmentCopier.@Nullable Result salvage,
       Consumer<GroupResponse> responder) {
     quarantinedReplicas.loadManifest(
-        request.groupId(),
-        setAside -> recoverReplica(request, setAside, intactPrefixes, responder));
+        request.groupId(), setAside -> recoverReplica(request, setAside, salvage, responder));
   }
 
   private void recoverReplica(
       Recovery.RecoverReplica request,
       @Nullable Manifest setAside,
-      @Nullable List<SegmentInfo> intactPrefixes,
+      RecoverySegmentCopier.@Nullable Result salvage,
       Consumer<GroupResponse> responder) {
     Member member = request.configuration().voters().getFirst();
     long index = request.configuration().index();
@@ -209,14 +208,14 @@ public final class ReplicaRecovery {
             && ((old.isFrozen() && !old.isClosed()) || old.getRaft().getLastIndex() >= index))) {
       responder.accept(
           new GroupResponse.Refused("The replica is busy or has changed: member=" + member));
-    } else if (intactPrefixes == null) {
+    } else if (salvage == null) {
       copySegmentsAndRecover(request, old, setAside, responder);
     } else {
       LOGGER.warn(
           "Recovering a group: groupId={} configuration={}",
           request.groupId(),
           request.configuration());
-      Replica recovered = substituteReplica(request, old, setAside, intactPrefixes);
+      Replica recovered = substituteReplica(request, old, setAside, salvage);
       host.publishSubstitution(
           old, recovered, () -> responder.accept(new GroupResponse.Accepted()));
     }
@@ -243,7 +242,7 @@ public final class ReplicaRecovery {
       Consumer<GroupResponse> responder) {
     Replica survivor = setAside == null ? old : host.createClosedReplica(setAside);
     if (survivor == null) {
-      recoverReplica(request, setAside, /* intactPrefixes= */ List.of(), responder);
+      recoverReplica(request, setAside, RecoverySegmentCopier.Result.EMPTY, responder);
       return;
     }
     if (old != null && isOnlyVoter(old)) {
@@ -254,9 +253,9 @@ public final class ReplicaRecovery {
         survivor,
         request.fenceEpoch(),
         /* setAside= */ setAside != null,
-        intactPrefixes -> {
-          if (intactPrefixes != null) {
-            handleRequest(request, intactPrefixes, responder);
+        salvage -> {
+          if (salvage != null) {
+            handleRequest(request, salvage, responder);
           } else {
             responder.accept(
                 new GroupResponse.Refused(
@@ -269,7 +268,7 @@ public final class ReplicaRecovery {
       Recovery.RecoverReplica request,
       @Nullable Replica old,
       @Nullable Manifest setAside,
-      List<SegmentInfo> intactPrefixes) {
+      RecoverySegmentCopier.Result salvage) {
     if (old != null) {
       old.close();
     }
@@ -284,7 +283,7 @@ public final class ReplicaRecovery {
       // The verifier ends the repairs of the bytes that the recovery gives up.
       host.getVerifier()
           .addSegments(
-              intactPrefixes.stream()
+              salvage.intactPrefixes().stream()
                   .map(SegmentInfo::id)
                   .filter(context.getTransfer()::isRepairing)
                   .toList());
@@ -294,7 +293,8 @@ public final class ReplicaRecovery {
               entries,
               SupersededEntries.findCommitIndex(survivor, request.committedEntries()),
               request.fenceEpoch(),
-              intactPrefixes);
+              salvage.intactPrefixes(),
+              salvage.releasedCopies());
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();

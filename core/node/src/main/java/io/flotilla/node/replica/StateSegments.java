@@ -1,9 +1,11 @@
 package io.flotilla.node.replica;
 
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.partition.AppendCommand;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.partition.PartitionSegments;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
@@ -17,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Lists the segments that the state of a data group refers to. */
@@ -64,15 +65,41 @@ public final class StateSegments {
     return segments.stream().anyMatch(segment -> segment.id().equals(id));
   }
 
+  /** See {@link HostedGroup#listCopies}. */
+  public static List<Recovery.Copy> listCopies(GroupState state, int groupId) {
+    List<Recovery.Copy> copies = new ArrayList<>();
+    for (OwnedPartition partition : state.getPartitions()) {
+      List<SegmentInfo> segments = new ArrayList<>(partition.getClosedSegments());
+      ActiveSegment active = partition.getActiveSegment();
+      if (active != null) {
+        segments.add(SegmentInfo.createPrefix(active.capture()));
+      }
+      copies.add(
+          new Recovery.Copy(
+              partition.getPartitionId(), groupId, partition.getOwnership().epoch(), segments));
+    }
+    state
+        .getMoveTable()
+        .getHeldCopies()
+        .forEach(
+            (copy, segments) ->
+                copies.add(new Recovery.Copy(copy.partitionId(), groupId, copy.epoch(), segments)));
+    return copies;
+  }
+
+  /** See {@link HostedGroup#hasReleased}. */
+  public static boolean hasReleased(GroupState state, PartitionEpoch copy) {
+    OwnedPartition partition = state.findPartition(copy.partitionId());
+    var seal = state.getMoveTable().getSealedLogs().get(copy.partitionId());
+    return seal != null
+        && seal.epoch() >= copy.epoch()
+        && !state.getMoveTable().getHeldCopies().containsKey(copy)
+        && (partition == null || !partition.getRemoteHistory().isEmpty());
+  }
+
   /** See {@link HostedGroup#listSurvivorSegments}. */
   public static List<SegmentInfo> listSurvivorSegments(GroupState state, List<Entry> entries) {
-    Map<SegmentId, SegmentInfo> segmentsById = new LinkedHashMap<>();
-    Consumer<SegmentInfo> collector =
-        segment ->
-            segmentsById.merge(
-                segment.id(),
-                segment,
-                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes)));
+    Stream.Builder<SegmentInfo> collector = Stream.builder();
     Stream.concat(listStoredSegments(state).stream(), listIncomingSegments(state).stream())
         .map(
             segment ->
@@ -89,6 +116,18 @@ public final class StateSegments {
             .forEach(range -> range.segments().forEach(collector));
       }
     }
+    return selectLongest(collector.build());
+  }
+
+  /** Returns one segment for each ID. */
+  static List<SegmentInfo> selectLongest(Stream<SegmentInfo> segments) {
+    Map<SegmentId, SegmentInfo> segmentsById = new LinkedHashMap<>();
+    segments.forEachOrdered(
+        segment ->
+            segmentsById.merge(
+                segment.id(),
+                segment,
+                BinaryOperator.maxBy(Comparator.comparingLong(SegmentInfo::sizeBytes))));
     return List.copyOf(segmentsById.values());
   }
 }

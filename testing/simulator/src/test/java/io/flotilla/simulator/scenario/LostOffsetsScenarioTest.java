@@ -59,6 +59,21 @@ final class LostOffsetsScenarioTest extends RecoveredHistoryScenarioBase {
     client = cluster.createTopic("later", 1).getFirst();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsReleasedHistoryThatOnlyOlderBackupOfSourceHas(boolean recoversSourceFirst) {
+    restoreBackupsAroundMove(/* checkpointsRelease= */ true, /* earlySourceCount= */ 1);
+    long recordCount = client.getEndOffset();
+
+    recoverGroups(
+        recoversSourceFirst ? new int[] {SOURCE, DESTINATION} : new int[] {DESTINATION, SOURCE});
+
+    assertThat(findPartition(DESTINATION).countRecordsFrom(0)).isEqualTo(recordCount);
+    assertThat(getRecovery().lostOffsets()).isEmpty();
+    resumePartitions();
+    client.changeProducerId();
+  }
+
   @Test
   void keepsHistoryWhoseReleaseIsOnlyInLogOfBackup() {
     restoreBackupsAroundMove(/* checkpointsRelease= */ false);
@@ -99,18 +114,26 @@ final class LostOffsetsScenarioTest extends RecoveredHistoryScenarioBase {
 
   /** The backups of the destination precede the move, and those of the source follow it. */
   private void restoreBackupsAroundMove(boolean checkpointsRelease) {
+    restoreBackupsAroundMove(checkpointsRelease, /* earlySourceCount= */ 0);
+  }
+
+  /** The backups of the destination, and of {@code earlySourceCount} sources, predate the move. */
+  private void restoreBackupsAroundMove(boolean checkpointsRelease, int earlySourceCount) {
     List<SimulatedNode> destinations = cluster.listVoters(DESTINATION);
     List<SimulatedNode> sources = cluster.listVoters(SOURCE);
     cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
-    List<SimulatedDisk> destinationBackups = copyDisks(destinations);
+    List<SimulatedNode> nodes = Stream.concat(destinations.stream(), sources.stream()).toList();
+    int earlyCount = destinations.size() + earlySourceCount;
+    List<SimulatedDisk> earlyBackups = copyDisks(nodes.subList(0, earlyCount));
     movePartition(DESTINATION);
     cluster.waitUntil(() -> getState(SOURCE).isDrained());
     if (checkpointsRelease) {
       cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
     }
     List<SimulatedDisk> backups =
-        Stream.concat(destinationBackups.stream(), copyDisks(sources).stream()).toList();
-    List<SimulatedNode> nodes = Stream.concat(destinations.stream(), sources.stream()).toList();
+        Stream.concat(
+                earlyBackups.stream(), copyDisks(nodes.subList(earlyCount, nodes.size())).stream())
+            .toList();
     // The next start moves the state directory ahead of the backup.
     crashNodes(nodes);
     nodes.forEach(cluster::startNode);
