@@ -41,7 +41,8 @@ The earlier slices were chained with `Scheduler.execute`. The event loop has a q
 ## Cost
 
 A checkpoint takes one more hand-off between threads. A check of the retention that concerns over 128 partitions takes up to eight entries, each with a confirmation by the catalog.
-A first version had 128 partitions in every entry. With 10,000 partitions in a busy group it closed fewer than 2 of the 12 expected segments per partition, probably because each of its 79 entries waited for the previous commit.
+A first version had 128 partitions in every entry. I blamed that when a run made 26,000 segments instead of 130,000, which was wrong: the script had filled only 4,000 of its 20,000 partitions.
+The limit of eight entries stays, because each entry waits for the previous commit. Its gain was not measured.
 
 ## Result
 
