@@ -140,6 +140,8 @@ final class HandoffScenarioTest extends ScenarioBase {
       results.add(client.sendAppend(sourceLeader, batch));
       cluster.runFor(Duration.ofNanos(100_000));
       if (results.size() == 10) {
+        // The seal can overtake appends that wait for the leader's fsync.
+        cluster.waitForResult(results.getLast());
         frames.replayFrames(prepareResponses);
       }
     }
