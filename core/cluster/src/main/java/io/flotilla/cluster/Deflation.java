@@ -6,14 +6,14 @@ import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 
-/** Compression of what is encoded once and sent to every node. */
+/** Compression of topologies. It is the fastest, because every node saves each version. */
 final class Deflation {
   private static final int MIN_GROWTH_BYTES = 64;
 
   private Deflation() {}
 
   static byte[] compressBytes(byte[] bytes) {
-    try (var deflater = new Deflater()) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
       deflater.setInput(bytes);
       deflater.finish();
       byte[] output = new byte[0];
