@@ -35,9 +35,8 @@ class DistributionCostTest {
     publishTopology(20_001, 10_001);
 
     assertThat(report("bytes per node for a topic", byteCount / 12)).isLessThan(10_000);
-    assertThat(test.getNode(9).cluster.getTopology().topics())
-        .usingRecursiveComparison()
-        .isEqualTo(test.getNode(1).cluster.getTopology().topics());
+    assertThat(EncodedTopology.encodeTopics(test.getNode(9).cluster.getTopology().topics()))
+        .isEqualTo(EncodedTopology.encodeTopics(test.getNode(1).cluster.getTopology().topics()));
     assertThat(test.getNode(9).cluster.getTopology().topics().getFirst())
         .isSameAs(unchangedTopics.getFirst());
   }

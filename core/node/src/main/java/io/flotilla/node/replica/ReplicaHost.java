@@ -263,10 +263,14 @@ public final class ReplicaHost {
         || log.getWal().getPendingBytes() > 2 * context.getTuning().maxUncommittedBytes();
   }
 
-  /** An overdue checkpoint must not keep a new leader from committing its first entry, which can follow an empty probe. */
+  /**
+   * An overdue checkpoint must not keep a new leader from committing its first entry, which can
+   * follow an empty probe.
+   */
   private boolean isOverloaded(Replica replica, RaftMessage.AppendRequest request) {
     boolean onlyBeginsTerms =
-        (!request.entries().isEmpty() || replica.getRaft().getCommittedEntry().term() < request.term())
+        (!request.entries().isEmpty()
+                || replica.getRaft().getCommittedEntry().term() < request.term())
             && request.entries().stream()
                 .allMatch(entry -> entry.payload() instanceof Payload.NoOp);
     return onlyBeginsTerms ? hasWriteBacklog() : isOverloaded(replica);
