@@ -29,3 +29,4 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [A secure season through a zone outage, a killed leader, a surge and a flood](season-through-faults.md)
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)
+- [Where the slow appends of a season wait](where-slow-appends-wait.md)
