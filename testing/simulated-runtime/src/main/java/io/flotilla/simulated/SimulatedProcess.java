@@ -84,7 +84,7 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
     wallClockOriginMillis += deltaMillis;
   }
 
-  /** Sets the latency of all current and future executors. */
+  /** Sets the latency of all current and future executors, except the planner's, which uses no file. */
   public void setIoLatency(Latency latency) {
     ioLatency = latency;
     ioExecutors.forEach(executor -> executor.setLatency(latency));
@@ -93,7 +93,11 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   /** Stalls or releases all current and future executors. */
   public void setIoStalled(boolean stalled) {
     ioStalled = stalled;
-    ioExecutors.forEach(executor -> executor.setStalled(stalled));
+    ioExecutors.forEach(this::updateStall);
+  }
+
+  private void updateStall(SimulatedIoExecutor executor) {
+    executor.setStalled(ioStalled && !executor.getName().equals("planner"));
   }
 
   /** Returns the executors in creation order. */
@@ -157,7 +161,7 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
   @Override
   public SimulatedIoExecutor createIoExecutor(String name) {
     SimulatedIoExecutor executor = new SimulatedIoExecutor(name, this, random.split(), ioLatency);
-    executor.setStalled(ioStalled);
+    updateStall(executor);
     ioExecutors.add(executor);
     return executor;
   }

@@ -105,7 +105,10 @@ final class ForwardingScenarioTest extends ScenarioBase {
             frame -> frame.hasEndpoint("forward-appends") && frame.isAddressedTo(leader));
 
     // The leader's budget is used up and released while later appends are on their way.
+    List<SimulatedNode> voters = cluster.listVoters(DESTINATION);
     for (int burst = 0; burst < 40; burst++) {
+      boolean stalled = burst < 20;
+      voters.forEach(voter -> voter.getMachine().findProcess().setIoStalled(stalled));
       for (long bytes = 0; bytes < cluster.getTuning().logTailBytes() / 4; ) {
         ProducedBatch batch = client.createBatch();
         results.put(batch, client.sendAppend(node, service::append, batch));
