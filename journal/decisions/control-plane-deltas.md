@@ -53,6 +53,21 @@ One node joins every 50 ms, the cluster grows to 366 groups, and then 110 nodes 
 
 Tasks take no simulated time, so this shows nothing about CPU. Topology fetches and the controller's calls are not paced.
 
+### Real processes
+
+One run each, on loopback and tmpfs, without TLS, with C1 only, on a machine with a load average of 40 to 75. The earlier figures are from another, less busy run of release 0.3.
+
+| | Release 0.3 | After |
+| --- | --- | --- |
+| An ordinary node's traffic for one topic beside 100 and 10,000 (9 nodes) | 7 and 475 kB | 3 and 5 kB |
+| Its CPU time for those | 6 and 30 ms | 13 and 130 ms |
+| Its TCP segments per second when idle, and without the catalog's voters | 87 and 1,168 (90 nodes) | 92 and 77 (48 nodes) |
+| Elections of the catalog while 36 nodes grow to 48 | 0 | 0 |
+
+Wrong guess: that a delta also saves CPU. A node used to save the compressed list that it received, and now compresses it itself, off the node thread.
+The compression level was then lowered to the fastest, which was not measured. A file of changes would remove that cost.
+The longest stall of that resize was 1.9 s, against at most 146 ms in the earlier run. The load of the machine was not separated from other causes.
+
 ## Options that were not built
 
 - **The topology's delta inside the watch's answer.** It saves two frames per change, but each of five relays would send it, and a large one would

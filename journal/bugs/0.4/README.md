@@ -6,6 +6,7 @@
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Outages that took only plain use or one fault](outages-of-plain-use.md)
+- [An overdue follower dropped its new leader's probe](probe-of-overdue-follower.md)
 - [The learner of an overloaded group was never promoted](promotion-across-slow-links.md)
 - [A recovery deleted the last copy of released history](released-history-on-an-outdated-replica.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)

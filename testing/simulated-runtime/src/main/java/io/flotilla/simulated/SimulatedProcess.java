@@ -84,7 +84,9 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
     wallClockOriginMillis += deltaMillis;
   }
 
-  /** Sets the latency of all current and future executors, except the planner's, which uses no file. */
+  /**
+   * Sets the latency of all current and future executors, except the planner's, which uses no file.
+   */
   public void setIoLatency(Latency latency) {
     ioLatency = latency;
     ioExecutors.forEach(executor -> executor.setLatency(latency));
