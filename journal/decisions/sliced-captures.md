@@ -60,3 +60,7 @@ The machine's load differed between the runs, so the counts overstate the gain. 
 
 **The goal of 1 ms is missed.** These still visit everything in one task: the syncer's steps over the files of one checkpoint (12 ms), the deletion of many segments (15 ms), the descriptions of partitions (11 ms),
 the routes of a new leader (11 ms), and the report of a replica that lacks segments. Each commit of the inventory rewrites all its entries, on the sync thread.
+
+**From 1,200 to 120,000 segments** a move takes 10% longer, a restart 65% longer, and the steady p99 doubles ([figures](../../docs/performance.md#large-and-busy-members); the partitions grow by the same factor).
+So "no slowdown" is missed too. With 117,901 segments, the longest tasks were the deletion of a replica's segments (118 ms), the routes of a new leader (46 ms), the syncer's steps (31 to 35 ms),
+and the copy of the store's IDs at the start of a search (23 ms). The earlier code was not run at that size.
