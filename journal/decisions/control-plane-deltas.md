@@ -65,7 +65,7 @@ One run each, on loopback and tmpfs, without TLS, with C1 only, on a machine wit
 | Elections of the catalog while 36 nodes grow to 48 | 0 | 0 |
 
 Wrong guess: that a delta also saves CPU. A node used to save the compressed list that it received, and now compresses it itself, off the node thread.
-The compression level was then lowered to the fastest, which was not measured. A file of changes would remove that cost.
+The fastest compression level then lowered the 130 ms to 74 ms. A file of changes would remove that cost.
 The longest stall of that resize was 1.9 s, against at most 146 ms in the earlier run. The load of the machine was not separated from other causes.
 
 ## Options that were not built
@@ -83,4 +83,6 @@ The longest stall of that resize was 1.9 s, against at most 146 ms in the earlie
 - A burst of more than 5 MB from one relay is paced at 50 MB/s, and new routes wait behind it.
 - A node still encodes and saves the whole list of topics after each change, off the node thread.
 - The digest of the topics is that of their compressed bytes. Between nodes whose zlib compresses differently, every second change sends the whole list.
+- Tasks on the node thread are not sliced. With 9 idle nodes and 4,000 partitions under the conditions above, 53 tasks of the catalog's leader and 26 of
+  another node took over 1 ms in 10 s. Those times include waits for a CPU, and the tasks were not identified.
 - A substitute has the load of a relay beside its data groups.
