@@ -84,4 +84,16 @@ The host took more CPU time during the first, and the table does not confirm the
 | `reference:300000`, one group, tmpfs | **289,000/s** | **220,000/s** |
 | `large-records:500`, tmpfs, on different machines | 288/s | 340/s |
 
-The fifth row can be a regression of the saturated rate. An append cost less CPU time in 0.4 (24.5 against 27.1 µs), which suggests a limit such as the append window. The cause was not isolated.
+The fifth row is a regression of the saturated rate. Six more runs of that load on one machine, in this order:
+
+| Server | Appends/s | CPU, µs |
+| --- | --- | --- |
+| 0.3, while the host took 1.6 cores | 227,000 | 35.6 |
+| 0.4 | 200,000 | 26.7 |
+| 0.4 without the three changes | 202,000 | 28.0 |
+| 0.4 with the JVM's default compiler flags | 211,000 | 28.4 |
+| 0.3 | 293,000 | 23.4 |
+| 0.4 | 215,000 | 25.2 |
+
+So one overloaded group takes about 28% fewer appends, and neither those changes nor the compiler flags are the cause. The cause was not isolated, and it is open. The append window is a suspect:
+it can shrink to its lowest size every 5 s in order to measure the base latency, and the p50 of 0.4 was far below its p99 in these runs.
