@@ -61,4 +61,5 @@ and the longest stall was 350 and 440 ms. With a silent leader they began after 
 
 With 3,000 clients the rest is cryptography: the three loops of a node with three processors were busy until 2.2 s after the failure. At the 0.46 ms of a warm server on a quiet machine,
 3,000 connections are 1.4 s of CPU. A stall of 500 ms therefore needs about five idle cores on the new leader, and more on a load generator that stands for all clients.
+`scripts/failover --secure --clients 3000 --rate 10000 --partitions 200 --warmup-seconds 12 --node-heap-mb 1024`, with 12 nodes on 16 CPUs of a busy machine, stalled for 43 ms in the stop, 844 ms in the kill and 1,252 ms with the silent leader (one verified run).
 Not built: sending the clients to all surviving nodes, which would forward their appends and share the handshakes.

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import random
 import struct
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.synchronize import Event
@@ -55,9 +56,17 @@ def send_appends(
         if error:
             errors.append(error)
         else:
-            # The library measures from produce() to the response, so a late poll() adds nothing.
             appends.append(append._replace(latency_ms=append.latency_ms + 1000 * message.latency()))
 
+    def poll_producer(producer: Producer) -> None:
+        while not flushed.is_set():
+            producer.poll(0.1)
+
+    # latency() counts until the callback runs, so each producer has a thread that waits for those.
+    flushed = threading.Event()
+    threads = [threading.Thread(target=poll_producer, args=[p], daemon=True) for p in producers.values()]
+    for thread in threads:
+        thread.start()
     weights = [1 / rank**0.99 for rank in range(1, partition_count + 1)]
     scheduled_seconds = time.monotonic()
     sequence = 0
@@ -67,7 +76,6 @@ def send_appends(
         partition = random.choices(range(partition_count), weights)[0]
         value = HEADER.pack(index, sequence) + random.randbytes(RECORD_BYTES - HEADER.size)
         scheduled_seconds += random.expovariate(rate)
-        producers[index].poll(0)
         time.sleep(max(0, scheduled_seconds - time.monotonic()))
         delay_ms = 1000 * (time.monotonic() - scheduled_seconds)
         append = Append(index, sequence, partition, scheduled_seconds, delay_ms)
@@ -76,6 +84,9 @@ def send_appends(
         sequence += 1
     for producer in producers.values():
         producer.flush(TIMEOUT_SECONDS)
+    flushed.set()
+    for thread in threads:
+        thread.join()
     check_condition(
         len(appends) == sequence,
         f"Appends have failed: sent={sequence} acknowledged={len(appends)} errors={errors[:3]}",
