@@ -82,6 +82,17 @@ final class OperationOrder {
         SpecChecks.listNamedNodes(earlier.spec()), SpecChecks.listNamedNodes(spec));
   }
 
+  /** A move that has no plan yet would later undo a move of its partitions that overtook it. */
+  private static boolean namesSamePendingPartition(
+      CatalogOperation earlier, OperationSpec spec, ControllerContext context) {
+    return earlier.plan() == null
+        && earlier.spec() instanceof OperationSpec.Move earlierMove
+        && spec instanceof OperationSpec.Move move
+        && !Collections.disjoint(
+            SpecChecks.resolveExistingPartitions(context.state(), earlierMove),
+            SpecChecks.resolveExistingPartitions(context.state(), move));
+  }
+
   private static boolean mustWaitFor(
       CatalogOperation earlier,
       OperationSpec spec,
@@ -92,7 +103,7 @@ final class OperationOrder {
             || (spec instanceof OperationSpec.RetireNodes retire
                 && retire.nodes().stream().allMatch(context.nodes()::isDown));
     if (isRepair || (blockedIds.contains(earlier.operationId()) && canOvertake(spec, context))) {
-      return namesSameNode(earlier, spec);
+      return namesSameNode(earlier, spec) || namesSamePendingPartition(earlier, spec, context);
     }
     if (spec instanceof OperationSpec.Move || earlier.spec() instanceof OperationSpec.Move) {
       return earlier.handoff() == null || earlier.state() == OperationState.PAUSED;

@@ -6,7 +6,6 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.common.log.Topic;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,16 +113,26 @@ public final class SpecChecks {
 
   /** Returns the names in an accepted {@code move}, without those of deleted partitions. */
   public static List<String> listExistingPartitions(CatalogState state, OperationSpec.Move move) {
-    List<String> names = new ArrayList<>();
+    return List.copyOf(mapExistingPartitions(state, move).keySet());
+  }
+
+  /** Returns the IDs of the named partitions that still exist. */
+  public static SortedSet<Integer> resolveExistingPartitions(
+      CatalogState state, OperationSpec.Move move) {
+    return new TreeSet<>(mapExistingPartitions(state, move).values());
+  }
+
+  private static Map<String, Integer> mapExistingPartitions(
+      CatalogState state, OperationSpec.Move move) {
+    Map<String, Integer> idsByName = new LinkedHashMap<>();
     for (String name : move.partitions()) {
       try {
-        var _ = resolvePartition(state, name);
-        names.add(name);
+        idsByName.put(name, resolvePartition(state, name));
       } catch (RefusalException _) {
         // The name was valid when the move was submitted.
       }
     }
-    return names;
+    return idsByName;
   }
 
   /** Returns the IDs of the named partitions, each once. */

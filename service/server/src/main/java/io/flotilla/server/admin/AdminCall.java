@@ -1,6 +1,7 @@
 package io.flotilla.server.admin;
 
 import io.flotilla.catalog.admin.AdminRequest;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * An admin request in HTTP form. {@link AdminRequestParser} is the inverse.
@@ -27,7 +28,16 @@ public record AdminCall(String method, String path, byte[] body) {
         route
             .path()
             .formatPath(name -> AdminJson.MAPPER.valueToTree(request).required(name).asString()),
-        route.hasBody() ? AdminJson.MAPPER.writeValueAsBytes(request) : new byte[0]);
+        route.hasBody() ? encodeBody(request) : new byte[0]);
+  }
+
+  /** Omits empty topic settings, because a node of format 3 rejects that field. */
+  private static byte[] encodeBody(AdminRequest request) {
+    ObjectNode body = AdminJson.MAPPER.valueToTree(request);
+    if (body.get("settings") instanceof ObjectNode settings && settings.isEmpty()) {
+      body.remove("settings");
+    }
+    return AdminJson.MAPPER.writeValueAsBytes(body);
   }
 
   public static AdminCall createGet(String path) {

@@ -81,6 +81,25 @@ final class StoppedGroupTest {
   }
 
   @Test
+  void laterMoveOfSamePartitionDecidesOwner() {
+    List<Integer> owners = listOwners("events");
+    int index = owners.indexOf(NEW_GROUP_ID);
+    List<String> names = List.of("events:" + index);
+    long earlierId = cluster.submitOperation(new OperationSpec.Move(names, stoppedGroupId));
+    long laterId = cluster.submitOperation(new OperationSpec.Move(names, servingGroupId));
+    cluster.runFor(ofSeconds(10));
+    // A move of another partition waits for neither.
+    assertThat(owners.lastIndexOf(NEW_GROUP_ID)).isNotEqualTo(index);
+    moveToServingGroup(owners.lastIndexOf(NEW_GROUP_ID));
+
+    stoppedNodes.forEach(cluster::startNode);
+    stoppedNodes = List.of();
+    cluster.waitForSuccess(earlierId);
+    cluster.waitForSuccess(laterId);
+    assertThat(listOwners("events").get(index)).isEqualTo(servingGroupId);
+  }
+
+  @Test
   void moveFollowsCancelledGrowth() {
     cluster.cancelOperation(resizeId);
     moveToServingGroup(listOwners("events").indexOf(NEW_GROUP_ID));
