@@ -33,3 +33,11 @@ whole mirror, on purpose, until the operator decides. A recovery of a target's g
 ## Checks
 
 `MirrorScenarioTest` has the target's rules, and `cases/mirrors.py` runs Apache Kafka 4.4 and a second Flotilla cluster as sources.
+
+## Rates
+
+The goal was twice the rate of MirrorMaker 2, and one run on a memory file system gave 1.4 times (649,000 against 461,000 records/s). Nothing was tuned.
+The lag at 400,000 offered records/s stayed below 0.4 s after the first 5 s. That run's load had ended before the target's resize began, so it says nothing about that phase.
+
+A profile of 1 GB in 10 kB records, on an overloaded machine, took 7.5 s. The command used 8 s of CPU, and paused 1.1 s in 98 young collections, because its fetches outlive
+a young generation of 64 MB. Each target node's node thread used 2 s. Two ideas are untried: a larger young generation, and a fetch that overlaps the previous import.
