@@ -126,8 +126,9 @@ final class HandoffScenarioTest extends ScenarioBase {
     cluster.waitForSuccess(operationId);
   }
 
-  @Test
-  void appendsInFlightAtSealAreStoredBeforeItOrRedirectedWithoutOffset() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsInFlightAtSealAreStoredBeforeItOrRedirectedWithoutOffset(boolean waitsForFsync) {
     SimulatedNode sourceLeader = cluster.waitForLeader(SOURCE);
     int sourceEpoch = client.getOffsets(sourceLeader).route().leaderEpoch();
     List<PeerFrames.Frame> prepareResponses = dropResponsesOfDestinationLeader();
@@ -140,8 +141,9 @@ final class HandoffScenarioTest extends ScenarioBase {
       results.add(client.sendAppend(sourceLeader, batch));
       cluster.runFor(Duration.ofNanos(100_000));
       if (results.size() == 10) {
-        // The seal can overtake appends that wait for the leader's fsync.
-        cluster.waitForResult(results.getLast());
+        if (waitsForFsync) {
+          cluster.waitForResult(results.getLast());
+        }
         frames.replayFrames(prepareResponses);
       }
     }
@@ -152,7 +154,8 @@ final class HandoffScenarioTest extends ScenarioBase {
             results.stream()
                 .takeWhile(result -> result.getNow(null).error() == LogError.NONE)
                 .count();
-    assertThat(storedCount).isBetween(10, 20);
+    // The seal can overtake appends that wait for the leader's fsync.
+    assertThat(storedCount).isBetween(waitsForFsync ? 10 : 1, 20);
     SimulatedNode destinationLeader = cluster.waitForLeader(DESTINATION);
     for (var result : results.subList(storedCount, results.size())) {
       assertThat(result.getNow(null).error()).isEqualTo(LogError.NOT_LEADER);
