@@ -84,15 +84,13 @@ public final class SimulatedProcess implements NodeRuntime, Scheduler, Transport
     wallClockOriginMillis += deltaMillis;
   }
 
-  /**
-   * Sets the latency of all current and future executors, except the planner's, which uses no file.
-   */
+  /** Sets the latency of all current and future executors. */
   public void setIoLatency(Latency latency) {
     ioLatency = latency;
     ioExecutors.forEach(executor -> executor.setLatency(latency));
   }
 
-  /** Stalls or releases all current and future executors. */
+  /** Stalls or releases all current and future executors but the planner's, which uses no file. */
   public void setIoStalled(boolean stalled) {
     ioStalled = stalled;
     ioExecutors.forEach(this::updateStall);
