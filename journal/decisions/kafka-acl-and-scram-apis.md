@@ -13,5 +13,9 @@ Kafka has eight operations on a topic, denials and hosts. Flotilla had four perm
 
 **Found by its test.** A grant of all four operations stored `create` beside `manage`, and the removal of `Delete` left `create`. Both are now one listed ACL.
 
+**Found in a later review.** Filters were compared only with the listed form. So the removal of `Write` from a user with all permissions, and that of
+`DescribeConfigs`, succeeded without a match and left the access. A filter now also finds each permission of `All`. Kafka would keep an ACL that was granted as `All`,
+but the grants do not record that, so it loses the permission too, and the response reports it.
+
 **Cost.** A listing needs the catalog, and fails without it instead of answering from an old copy. One invalid user name fails all entries of its request.
 A cluster without TLS answers `SECURITY_DISABLED`, as Kafka does without an authorizer.

@@ -135,6 +135,19 @@ final class AclBindings {
       return List.of(
           new Acl(user, grants, createBindings(pattern, principal, List.of(AclOperation.ALL))));
     }
+    return formatPermissions(user, pattern, grants);
+  }
+
+  /** Returns one ACL for each permission of {@code acl}, also if it is listed as ALL. */
+  static List<Acl> splitAcl(Acl acl) {
+    return formatPermissions(acl.user(), acl.bindings().getFirst().pattern(), acl.grants());
+  }
+
+  private static List<Acl> formatPermissions(
+      String user, ResourcePattern pattern, List<Grant> grants) {
+    ResourceType type = pattern.resourceType();
+    String principal = PRINCIPAL_PREFIX + user;
+    List<Permission> permissions = grants.stream().map(Grant::permission).toList();
     // The operations of MANAGE include that of CREATE.
     Function<Grant, Permission> listedPermission =
         grant ->

@@ -181,11 +181,13 @@ public final class AclHandlers {
     }
     var response = new DeleteAclsResponseData();
     Set<Acl> matches = new LinkedHashSet<>();
+    Map<Acl, List<Acl>> partsByAcl = new LinkedHashMap<>();
+    acls.forEach(acl -> partsByAcl.put(acl, AclBindings.splitAcl(acl)));
     for (AclBindingFilter filter : filters) {
       var result = new DeleteAclsFilterResult().setErrorMessage(null);
       response.filterResults().add(result);
-      for (Acl acl : acls) {
-        if (acl.bindings().stream().anyMatch(filter::matches) && matches.add(acl)) {
+      for (Acl acl : findMatches(partsByAcl, filter)) {
+        if (matches.add(acl)) {
           acl.bindings()
               .forEach(
                   binding ->
@@ -206,6 +208,24 @@ public final class AclHandlers {
         });
   }
 
+  /** A filter for one operation also finds that part of an ACL that is listed as ALL. */
+  private static List<Acl> findMatches(Map<Acl, List<Acl>> partsByAcl, AclBindingFilter filter) {
+    List<Acl> matches = new ArrayList<>();
+    partsByAcl.forEach(
+        (acl, parts) -> {
+          if (hasMatch(acl, filter)) {
+            matches.add(acl);
+          } else if (parts.size() > 1) {
+            parts.stream().filter(part -> hasMatch(part, filter)).forEach(matches::add);
+          }
+        });
+    return matches;
+  }
+
+  private static boolean hasMatch(Acl acl, AclBindingFilter filter) {
+    return acl.bindings().stream().anyMatch(filter::matches);
+  }
+
   private static List<UserEdit> createEdits(
       Collection<Acl> acls, BiFunction<String, List<Grant>, UserEdit> editFactory) {
     Map<String, List<Grant>> grantsByUser =
@@ -219,6 +239,7 @@ public final class AclHandlers {
   }
 
   private static AclBindingFilter parseFilter(DeleteAclsFilter filter) {
+    AclOperation operation = AclOperation.fromCode(filter.operation());
     return new AclBindingFilter(
         new ResourcePatternFilter(
             ResourceType.fromCode(filter.resourceTypeFilter()),
@@ -227,7 +248,8 @@ public final class AclHandlers {
         new AccessControlEntryFilter(
             filter.principalFilter(),
             filter.hostFilter(),
-            AclOperation.fromCode(filter.operation()),
+            // Both are stored as the permission DESCRIBE.
+            operation == AclOperation.DESCRIBE_CONFIGS ? AclOperation.DESCRIBE : operation,
             AclPermissionType.fromCode(filter.permissionType())));
   }
 

@@ -144,6 +144,25 @@ final class OperatorToolsIT {
   }
 
   @Test
+  void removalFindsAnOperationThatIsListedAsAll() throws Exception {
+    List<AclBinding> write = createAcls("frank", "c", WRITE);
+    List<AclBinding> others = createAcls("frank", "c", READ, DELETE, CREATE, ALTER, ALTER_CONFIGS);
+    operator.createAcls(write).all().get();
+    operator.createAcls(others).all().get();
+    assertThat(operator.deleteAcls(List.of(write.getFirst().toFilter())).all().get())
+        .containsExactlyElementsOf(write);
+    assertThat(describeAcls("frank")).containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  @Test
+  void removalFindsDescribeConfigs() throws Exception {
+    List<AclBinding> acls = createAcls("grace", "d", AclOperation.DESCRIBE_CONFIGS);
+    operator.createAcls(acls).all().get();
+    operator.deleteAcls(List.of(acls.getFirst().toFilter())).all().get();
+    assertThat(describeAcls("grace")).isEmpty();
+  }
+
+  @Test
   void passwordsAreReplacedAndDeletedByMechanism() throws Exception {
     for (ScramMechanism mechanism : List.of(SCRAM_SHA_256, SCRAM_SHA_512)) {
       setPassword("dave", mechanism, "former");
