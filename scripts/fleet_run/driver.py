@@ -126,7 +126,12 @@ def run_season(driver):
     host = next(node["host"] for node in status["nodes"] if node["id"] == leader_id)
     lost_node = driver.wait_for_failure(f"switch off {host}")[0]
     driver.begin_phase("replace")
-    spare_node = next(node for node in driver.list_nodes("up") if node["replica_count"] == 0)
+    # The catalog's additional voters take the empty nodes.
+    data_node_ids = {node_id for group in status["groups"] for node_id in group["voters"]}
+    spare_node = min(
+        driver.list_nodes("up"),
+        key=lambda node: (node["zone"] != lost_node["zone"], node["id"] in data_node_ids, node["replica_count"]),
+    )
     driver.run_operation({"type": "replace_node", "node": lost_node["id"], "with_node": spare_node["id"]})
     driver.begin_phase("retire-catalog")
     driver.run_operation({"type": "retire_nodes", "nodes": [driver.get_status()["catalog"]["leader"]]})
