@@ -6,9 +6,11 @@
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Outages that took only plain use or one fault](outages-of-plain-use.md)
+- [A queued move undid a later move of the same partition](overtaken-queued-move.md)
 - [An overdue follower dropped its new leader's probe](probe-of-overdue-follower.md)
 - [The learner of an overloaded group was never promoted](promotion-across-slow-links.md)
 - [A recovery deleted the last copy of released history](released-history-on-an-outdated-replica.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
+- [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)
