@@ -28,6 +28,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [Review of the second release](review-of-the-second-release.md)
 - [A secure season through a zone outage, a killed leader, a surge and a flood](season-through-faults.md)
 - [The secure season at 400,000 appends/s on separate machines](secure-season-on-a-fleet.md)
+- [1,000 real nodes that grow by 100 and lose a tenth](thousand-nodes.md)
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)
 - [Where the slow appends of a season wait](where-slow-appends-wait.md)
