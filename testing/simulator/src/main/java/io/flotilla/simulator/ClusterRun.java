@@ -141,6 +141,7 @@ public final class ClusterRun {
       if (faults.mayHaveLatentDamage()) {
         exposeDamagedMetadata();
       }
+      waitUntilDone(() -> faults.hasOutdatedNode() ? "Repair: a disk is not verified" : null);
       log.recordEvent("Recovery phase");
       new RecoveryPhase(cluster, faults, topic, workloads, this::waitUntilDone)
           .loseMajorityAndRecover();

@@ -57,15 +57,20 @@ public final class SimulatorMain implements Callable<Integer> {
           seedCount, threadCount);
       return CommandLine.ExitCode.USAGE;
     }
+    // A range that is interrupted also reports the seeds that have ended.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::printSummary));
     var startedCount = new AtomicLong();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int i = 0; i < threadCount; i++) {
         executor.execute(() -> runSeeds(startedCount));
       }
     }
+    return failureCount == 0 ? 0 : 1;
+  }
+
+  private synchronized void printSummary() {
     counters.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
     System.out.printf("%d of %d seeds failed.%n", failureCount, finishedCount);
-    return failureCount == 0 ? 0 : 1;
   }
 
   private static int replay(long seed) {

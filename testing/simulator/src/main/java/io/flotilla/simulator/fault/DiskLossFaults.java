@@ -48,9 +48,7 @@ final class DiskLossFaults {
     }
     try {
       String path = cluster.pickElement(pickDirectory(disk));
-      if (disk.getFileSize(path) > 0 && gate.tryBeginLoss(node)) {
-        // Nothing shows when a flipped bit has been repaired.
-        gate.forbidLosses();
+      if (disk.getFileSize(path) > 0 && gate.tryBeginLatentLoss(node)) {
         long position = cluster.getRandom().nextLong(Math.max(1, disk.getSizeWithoutPadding(path)));
         cluster
             .getLog()

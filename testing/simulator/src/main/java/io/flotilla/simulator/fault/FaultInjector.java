@@ -105,6 +105,13 @@ public final class FaultInjector {
     return lossGate.areLossesForbidden();
   }
 
+  /**
+   * Returns whether a node can still lack synced writes, so that its disk must not be confirmed.
+   */
+  public boolean hasOutdatedNode() {
+    return lossGate.hasOutdatedNode();
+  }
+
   /** Ends the losses of single disks, because a recovered group has only one copy at first. */
   public MajorityLoss replaceDiskLossByMajorityLoss() {
     lossGate.forbidLosses();

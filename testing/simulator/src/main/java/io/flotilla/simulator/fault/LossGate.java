@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,13 @@ final class LossGate {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SimulatedCluster cluster;
-  private final Set<SimulatedNode> outdatedNodes = new HashSet<>();
+
+  /** For each node that can lack synced writes, the start count from which it can notice that. */
+  private final Map<SimulatedNode, Integer> outdatedNodes = new HashMap<>();
+
   private long earliestRepairNanos;
   private boolean repaired;
+  private boolean lossesForbidden;
 
   /**
    * The groups at the end of the repair, while a restored node has not reached the catalog. Its
@@ -50,19 +55,33 @@ final class LossGate {
   }
 
   void markOutdated(SimulatedNode node) {
-    outdatedNodes.add(node);
+    outdatedNodes.put(node, node.getStartCount());
+    extendLoss();
+  }
+
+  /**
+   * Like {@link #tryBeginLoss}, for a flipped bit. Only the next start can take it for the end of a
+   * log. Nothing shows when a segment has been repaired, so no further loss is permitted.
+   */
+  boolean tryBeginLatentLoss(SimulatedNode node) {
+    boolean permitted = tryBeginDetectableLoss(node);
+    if (permitted) {
+      outdatedNodes.put(node, node.getStartCount() + 1);
+      forbidLosses();
+    }
+    return permitted;
   }
 
   /**
    * Returns whether the log of {@code node} can lack synced writes, so that nobody may confirm it.
    */
   boolean canBeOutdated(SimulatedNode node) {
-    return outdatedNodes.contains(node);
+    return outdatedNodes.containsKey(node);
   }
 
   /** Like {@link #tryBeginLoss}, for damage that cannot look like an older log. */
   boolean tryBeginDetectableLoss(SimulatedNode node) {
-    if (!repaired || hasUnrepairedGroup() || node.isDecommissioned()) {
+    if (lossesForbidden || !repaired || hasUnrepairedGroup() || node.isDecommissioned()) {
       return false;
     }
     if (!cluster.isFullyReplicated()) {
@@ -75,17 +94,20 @@ final class LossGate {
   /** Reports a further step of the current loss, within 2 s of the previous one. */
   void extendLoss() {
     repaired = false;
-    earliestRepairNanos = Math.max(earliestRepairNanos, cluster.getNanoTime() + MIN_INTERVAL_NANOS);
+    earliestRepairNanos = cluster.getNanoTime() + MIN_INTERVAL_NANOS;
   }
 
-  /** Permits no further loss, after one whose repair cannot be observed. */
   void forbidLosses() {
-    repaired = false;
-    earliestRepairNanos = Long.MAX_VALUE;
+    lossesForbidden = true;
   }
 
   boolean areLossesForbidden() {
-    return earliestRepairNanos == Long.MAX_VALUE;
+    return lossesForbidden;
+  }
+
+  /** Ignores the machines that are switched off. */
+  boolean hasOutdatedNode() {
+    return cluster.listNodes().stream().anyMatch(this::canBeOutdated);
   }
 
   private boolean hasUnrepairedGroup() {
@@ -98,12 +120,15 @@ final class LossGate {
   }
 
   private void pollRepair() {
-    if ((!repaired || repairedGroupIds != null)
+    if ((!repaired || repairedGroupIds != null || hasOutdatedNode())
         && cluster.getNanoTime() >= earliestRepairNanos
         && cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
         && cluster.isFullyReplicated()) {
       repaired = true;
-      outdatedNodes.clear();
+      // A lost machine can return with its restored disk.
+      cluster.listNodes().stream()
+          .filter(node -> node.getStartCount() >= outdatedNodes.getOrDefault(node, 0))
+          .forEach(outdatedNodes::remove);
       boolean awaitsCatalog =
           cluster.listNodes().stream()
               .anyMatch(
