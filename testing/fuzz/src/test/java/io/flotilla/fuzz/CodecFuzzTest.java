@@ -69,7 +69,7 @@ class CodecFuzzTest {
         .hasSizeLessThanOrEqualTo(256)
         .containsKeys(
             "io.flotilla.node.replica.RaftNetwork$Frame",
-            "io.flotilla.node.replica.WalRecord",
+            "io.flotilla.node.persistence.WalRecord",
             "io.flotilla.transfer.TransferProtocol$RangesRequest",
             "io.flotilla.cluster.protocol.NodeReport",
             "io.flotilla.catalog.admin.AdminRequest");

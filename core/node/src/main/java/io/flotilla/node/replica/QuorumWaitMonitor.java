@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * Expedites the downloads of a node while a group can commit nothing before one of its voters has
  * caught up. The pacing protects appends, and would then be what stops them.
  */
-final class QuorumWaitMonitor {
+public final class QuorumWaitMonitor {
   private static final Endpoint<QuorumQuery, QuorumStatus> QUORUM_STATUS =
       Endpoint.create("quorum-status", Lane.CONTROL, QuorumQuery.class, QuorumStatus.class);
   private static final long QUERY_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -34,19 +34,19 @@ final class QuorumWaitMonitor {
   private long lastQueryNanos;
 
   /** The first query is due after one interval, so a short catch-up sends none. */
-  QuorumWaitMonitor(NodeContext context, Replica replica) {
+  public QuorumWaitMonitor(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     lastQueryNanos = context.getNanoTime();
   }
 
-  static void serveQueries(NodeContext context, ReplicaHost host) {
+  public static void serveQueries(NodeContext context, ReplicaTable replicas) {
     context
         .getMessenger()
         .serve(
             QUORUM_STATUS,
             (senderNodeId, query, responder) -> {
-              Replica replica = host.findReplica(query.groupId);
+              Replica replica = replicas.findReplica(query.groupId);
               responder.accept(
                   new QuorumStatus(
                       replica != null && isWaitingFor(senderNodeId, replica.getStatus()),
@@ -54,7 +54,7 @@ final class QuorumWaitMonitor {
             });
   }
 
-  void queryLeader() {
+  public void queryLeader() {
     queryLeader(
         status -> {
           if (status.waitingForCatchUp) {
@@ -64,7 +64,7 @@ final class QuorumWaitMonitor {
   }
 
   /** Asks the leader, if a query is due. */
-  void queryLeader(Consumer<QuorumStatus> statusHandler) {
+  public void queryLeader(Consumer<QuorumStatus> statusHandler) {
     int leaderNodeId = replica.getLeaderNodeId();
     if (leaderNodeId == GroupResponse.NO_LEADER
         || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /**
  * Carries Raft messages. Those of one burst to one node share a frame per lane, over all groups.
  */
-final class RaftNetwork {
+public final class RaftNetwork {
   private static final Endpoint<Frame, Endpoint.Empty> CONTROL =
       Endpoint.createOneWay("raft-control", Lane.CONTROL, Frame.class);
   private static final Endpoint<Frame, Endpoint.Empty> REPLICATION =
@@ -27,7 +27,8 @@ final class RaftNetwork {
   /** Keeps a frame of the largest append requests below the transport's limit. */
   private static final int MAX_REPLICATION_ENVELOPES = 8;
 
-  record Envelope(int groupId, Member sender, long recipientReplicaId, RaftMessage message) {}
+  public record Envelope(
+      int groupId, Member sender, long recipientReplicaId, RaftMessage message) {}
 
   private record Frame(boolean senderDiskFull, List<Envelope> envelopes) {}
 
@@ -40,7 +41,8 @@ final class RaftNetwork {
   private final Int2ObjectMap<List<Envelope>> replicationByNode =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  RaftNetwork(NodeContext context, StartRegistration registration, Consumer<Envelope> receiver) {
+  public RaftNetwork(
+      NodeContext context, StartRegistration registration, Consumer<Envelope> receiver) {
     this.registration = registration;
     this.context = context;
     this.receiver = receiver;
@@ -70,7 +72,7 @@ final class RaftNetwork {
     }
   }
 
-  void sendFrames() {
+  public void sendFrames() {
     sendFrames(controlByNode, CONTROL);
     sendFrames(replicationByNode, REPLICATION);
   }

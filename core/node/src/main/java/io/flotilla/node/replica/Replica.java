@@ -7,6 +7,13 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.integrity.CopyVerifier;
+import io.flotilla.node.integrity.ReuseVerifier;
+import io.flotilla.node.persistence.CommitRecorder;
+import io.flotilla.node.persistence.Manifest;
+import io.flotilla.node.persistence.SharedLog;
+import io.flotilla.node.persistence.TermHistory;
+import io.flotilla.node.persistence.WalRecord;
 import io.flotilla.node.rollback.LocalReplica;
 import io.flotilla.raft.Configuration;
 import io.flotilla.raft.DiskStatus;
@@ -43,7 +50,11 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   private record Proposal(long index, Consumer<Boolean> callback) {}
 
   private final NodeContext context;
-  private final ReplicaHost host;
+  private final ReplicaOwner owner;
+  private final SharedLog log;
+  private final RaftNetwork network;
+  private final ReuseVerifier reuseVerifier;
+  private final CopyVerifier copyVerifier;
   private final int groupId;
   private final Member member;
   private final RaftReplica raft;
@@ -71,9 +82,21 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   /** Set only during {@link #replaceVoter}. */
   private @Nullable Member learnerWithCompleteHistory;
 
-  Replica(NodeContext context, ReplicaHost host, Manifest manifest, DiskStatus diskStatus) {
+  public Replica(
+      NodeContext context,
+      ReplicaOwner owner,
+      SharedLog log,
+      RaftNetwork network,
+      ReuseVerifier reuseVerifier,
+      CopyVerifier copyVerifier,
+      Manifest manifest,
+      DiskStatus diskStatus) {
     this.context = context;
-    this.host = host;
+    this.owner = owner;
+    this.log = log;
+    this.network = network;
+    this.reuseVerifier = reuseVerifier;
+    this.copyVerifier = copyVerifier;
     groupId = manifest.groupId();
     member = manifest.member();
     supersededPartitionIds = manifest.supersededPartitionIds();
@@ -91,7 +114,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
             new Output(),
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
-    commits = new CommitRecorder(context, host.getLog(), manifest);
+    commits = new CommitRecorder(context, log, manifest);
     admission = new ReserveAdmission(context, new QuorumWaitMonitor(context, this));
     startSequence = context.getStore().advanceVerificationSequence();
   }
@@ -179,7 +202,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   public boolean hasRoomForAppends() {
     return canPropose()
         && raft.getUncommittedBytes() < context.getTuning().maxUncommittedBytes()
-        && !host.isOverloaded(this);
+        && !owner.isOverloaded(this);
   }
 
   /**
@@ -190,7 +213,6 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     if (context.isDiskFull()) {
       return false;
     }
-    RaftNetwork network = host.getNetwork();
     if (!network.hasFullPeer()
         || appliedConfiguration.listVoters().stream()
             .noneMatch(voter -> network.isDiskFull(voter.nodeId()))) {
@@ -205,7 +227,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
         voter -> !network.isDiskFull(voter.nodeId()) && !silentMembers.contains(voter));
   }
 
-  boolean admitRequest(RaftMessage.AppendRequest request) {
+  public boolean admitRequest(RaftMessage.AppendRequest request) {
     return admission.admitRequest(request, raft.getLastIndex());
   }
 
@@ -239,7 +261,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
    * Runs {@code callback} when the entries that this replica has applied are in the durable WAL.
    */
   public void awaitDurableLog(Runnable callback) {
-    host.getLog().awaitDurable(callback);
+    log.awaitDurable(callback);
   }
 
   /**
@@ -247,16 +269,16 @@ public final class Replica implements ReplicatedLog, LocalReplica {
    * verified yet.
    */
   public long getUnverifiedBytes(SegmentExtent segment) {
-    return host.getVerifier().getUnverifiedBytes(segment);
+    return reuseVerifier.getUnverifiedBytes(segment);
   }
 
   /** See {@link CopyVerifier#requestVerification}. */
   public long requestVerification(SegmentExtent segment, long copyStartSequence) {
-    return host.getCopyVerifier().requestVerification(segment, copyStartSequence);
+    return copyVerifier.requestVerification(segment, copyStartSequence);
   }
 
   /** Like {@link #getMissingBytes}, and also counts the bytes that precede this replica's start. */
-  long requestLearnerVerification(SegmentExtent segment) {
+  public long requestLearnerVerification(SegmentExtent segment) {
     return Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()))
         + requestVerification(segment, startSequence);
   }
@@ -265,7 +287,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   public long getIncompleteBytes() {
     // Listing the segments copies the index of each open one, which would delay appends.
     if (!getGroup().mayLackStoredSegments()
-        && !host.getVerifier().hasUnverifiedSegments()
+        && !reuseVerifier.hasUnverifiedSegments()
         && !context.getTransfer().hasRepairs()) {
       return 0;
     }
@@ -286,7 +308,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
   @Override
   public void requestFlush() {
-    host.requestFlush(this);
+    owner.requestFlush(this);
   }
 
   @Override
@@ -294,15 +316,23 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return raft;
   }
 
-  CommitRecorder getCommits() {
+  public CommitRecorder getCommits() {
     return commits;
   }
 
-  EntryId getAppliedEntry() {
+  public EntryId getAppliedEntry() {
     return appliedEntry;
   }
 
-  void setGroup(HostedGroup group) {
+  /** Returns the last entry of the log, which need not be applied or committed. */
+  public EntryId findLastEntry() {
+    List<Entry> entries = raft.listUnappliedEntries();
+    return entries.isEmpty()
+        ? appliedEntry
+        : new EntryId(entries.getLast().term(), entries.getLast().index());
+  }
+
+  public void setGroup(HostedGroup group) {
     this.group = group;
   }
 
@@ -310,24 +340,24 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return frozen;
   }
 
-  void setFrozen(boolean frozen) {
+  public void setFrozen(boolean frozen) {
     this.frozen = frozen;
   }
 
   /** A leader with a full disk hands over to a voter that has space. */
-  void resignIfDiskFull() {
+  public void resignIfDiskFull() {
     if (leading && context.isDiskFull()) {
       appliedConfiguration.voters().stream()
-          .filter(voter -> !host.getNetwork().isDiskFull(voter.nodeId()))
+          .filter(voter -> !network.isDiskFull(voter.nodeId()))
           .forEach(raft::transferLeadership);
     }
   }
 
-  boolean hasUnappliedEntries() {
+  public boolean hasUnappliedEntries() {
     return raft.getCommitIndex() > raft.getAppliedIndex();
   }
 
-  void flush(boolean applyEntries) {
+  public void flush(boolean applyEntries) {
     if (!frozen) {
       getGroup().flushProposals();
       applyEnabled = applyEntries;
@@ -338,7 +368,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   }
 
   /** Returns whether the committed log of {@code peer} contradicts this one, which then stops. */
-  boolean stopIfContradicted(TermHistory peer) {
+  public boolean stopIfContradicted(TermHistory peer) {
     boolean contradicted = peer.excludesEntry(raft.getCommittedEntry());
     if (contradicted) {
       raft.handleDivergence();
@@ -348,7 +378,8 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   }
 
   /** Returns whether Raft accepted the snapshot, which then is the applied state. */
-  boolean installSnapshot(EntryId lastEntry, Configuration configuration, Runnable restoration) {
+  public boolean installSnapshot(
+      EntryId lastEntry, Configuration configuration, Runnable restoration) {
     if (!raft.installSnapshot(lastEntry, configuration)) {
       return false;
     }
@@ -359,7 +390,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return true;
   }
 
-  MembershipResult replaceVoter(
+  public MembershipResult replaceVoter(
       long configurationIndex, @Nullable Member voter, Member learner, boolean historyComplete) {
     learnerWithCompleteHistory = historyComplete ? learner : null;
     MembershipResult result = raft.replaceVoter(configurationIndex, voter, learner);
@@ -368,19 +399,19 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   }
 
   /** See {@link Manifest#supersededPartitionIds}. */
-  List<Integer> getSupersededPartitionIds() {
+  public List<Integer> getSupersededPartitionIds() {
     return supersededPartitionIds;
   }
 
-  void setSupersededPartitionIds(List<Integer> partitionIds) {
+  public void setSupersededPartitionIds(List<Integer> partitionIds) {
     supersededPartitionIds = partitionIds;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
-  void close() {
+  public void close() {
     closed = true;
     frozen = true;
     stopLeading();
@@ -395,7 +426,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
         proposals.removeFirst().callback.accept(false);
       }
       getGroup().stopLeading();
-      host.notifyChange();
+      owner.notifyChange();
     }
   }
 
@@ -409,7 +440,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
       LOGGER.info("Leading: nodeId={} groupId={} term={}", member.nodeId(), groupId, term);
       leading = true;
       getGroup().startLeading();
-      host.notifyChange();
+      owner.notifyChange();
     } else {
       context.getGroupClient().setLeaderHint(groupId, leader.nodeId());
       getGroup().handleRemoteLeader(term, leader.nodeId());
@@ -419,7 +450,6 @@ public final class Replica implements ReplicatedLog, LocalReplica {
   private final class Output implements RaftOutput {
     @Override
     public void writeLog(long sequence, @Nullable HardState hardState, List<Entry> entries) {
-      SharedLog log = host.getLog();
       if (hardState != null) {
         log.appendRecord(new WalRecord.Vote(member.replicaId(), hardState));
       }
@@ -436,18 +466,16 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
     @Override
     public void sendMessage(Member recipient, RaftMessage message) {
-      host.getNetwork()
-          .queueEnvelope(
-              recipient.nodeId(),
-              new RaftNetwork.Envelope(groupId, member, recipient.replicaId(), message));
+      network.queueEnvelope(
+          recipient.nodeId(),
+          new RaftNetwork.Envelope(groupId, member, recipient.replicaId(), message));
     }
 
     @Override
     public void relayRequest(Member leader, Member learner, RaftMessage.AppendRequest request) {
-      host.getNetwork()
-          .queueEnvelope(
-              learner.nodeId(),
-              new RaftNetwork.Envelope(groupId, leader, learner.replicaId(), request));
+      network.queueEnvelope(
+          learner.nodeId(),
+          new RaftNetwork.Envelope(groupId, leader, learner.replicaId(), request));
     }
 
     @Override
@@ -472,7 +500,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
               member.nodeId(),
               groupId,
               appliedConfiguration);
-          host.notifyChange();
+          owner.notifyChange();
         }
       }
       if (!proposals.isEmpty() && proposals.getFirst().index == entry.index()) {
@@ -496,26 +524,13 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
     @Override
     public void handleSnapshotNeeded(Member currentLeader, long minIndex) {
-      host.startCatchUp(Replica.this, currentLeader.nodeId());
+      owner.startCatchUp(Replica.this, currentLeader.nodeId());
     }
 
     @Override
     public void handleStop(Lifecycle lifecycle) {
       LOGGER.info("Replica stopped: groupId={} member={} lifecycle={}", groupId, member, lifecycle);
-      // A regressed replica stays, and reports itself to each leader, until the controller has
-      // chosen its replacement. Otherwise the group would keep a silent voter on a healthy node.
-      if (lifecycle == Lifecycle.REMOVED) {
-        context
-            .getScheduler()
-            .execute(
-                () ->
-                    host.getRemovalCheck()
-                        .deleteUnlessDiverged(groupId, member.replicaId(), () -> {}));
-      } else if (lifecycle == Lifecycle.DIVERGED) {
-        host.getDivergedReplicas().exportReplica(Replica.this);
-      } else if (lifecycle == Lifecycle.REGRESSED) {
-        host.getDiskVerifier().handleRegression(Replica.this);
-      }
+      owner.handleStop(Replica.this, lifecycle);
     }
 
     @Override
@@ -526,7 +541,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
     @Override
     public @Nullable StallCause findBlockingCause() {
-      if (host.refusesEntries(Replica.this)) {
+      if (owner.refusesEntries(Replica.this)) {
         return StallCause.WRITES;
       }
       return context.getStore().getBlockedReadNanos()

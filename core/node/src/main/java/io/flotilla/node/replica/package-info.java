@@ -1,4 +1,4 @@
-/** Hosting of Raft replicas: their messages, persistence, catch-up and membership. */
+/** One Raft replica: its connection to the WAL, the network and its state machine. */
 @NullMarked
 package io.flotilla.node.replica;
 

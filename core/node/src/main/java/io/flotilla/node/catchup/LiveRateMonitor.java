@@ -1,0 +1,75 @@
+package io.flotilla.node.catchup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.cluster.protocol.GroupResponse;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.node.replica.ReplicaTable;
+
+/** Follows the append rate of a group during a catch-up, whose rounds can last for hours. */
+final class LiveRateMonitor {
+  private static final Endpoint<RateQuery, AppendRate> APPEND_RATE =
+      Endpoint.create("group-append-rate", Lane.CONTROL, RateQuery.class, AppendRate.class);
+  private static final long QUERY_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private record RateQuery(int groupId) {}
+
+  private record AppendRate(long bytesPerSecond) {}
+
+  private final NodeContext context;
+  private final Replica replica;
+  private long bytesPerSecond;
+  private long lastQueryNanos;
+
+  LiveRateMonitor(NodeContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    lastQueryNanos = context.getNanoTime();
+  }
+
+  static void serveQueries(NodeContext context, ReplicaTable replicas) {
+    context
+        .getMessenger()
+        .serve(
+            APPEND_RATE,
+            (_, query, responder) -> {
+              Replica replica = replicas.findReplica(query.groupId);
+              if (replica != null) {
+                responder.accept(new AppendRate(replica.getGroup().getRecentBytesPerSecond()));
+              }
+            });
+  }
+
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  void setBytesPerSecond(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Asks the leader, if a query is due. Without a response the last rate stays. */
+  void queryLeader() {
+    int leaderNodeId = replica.getLeaderNodeId();
+    if (leaderNodeId == GroupResponse.NO_LEADER
+        || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
+      return;
+    }
+    lastQueryNanos = context.getNanoTime();
+    context
+        .getMessenger()
+        .call(
+            leaderNodeId,
+            APPEND_RATE,
+            new RateQuery(replica.getGroupId()),
+            QUERY_INTERVAL_NANOS,
+            rate -> {
+              if (rate != null) {
+                bytesPerSecond = rate.bytesPerSecond;
+              }
+            });
+  }
+}

@@ -1,0 +1,105 @@
+package io.flotilla.node.divergence;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flotilla.common.log.OffsetRange;
+import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.runtime.Lane;
+import io.flotilla.node.checkpoint.SegmentReferences;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.node.replica.ReplicaTable;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Asks the owners of partitions whether a local replica has records that their logs lack. */
+final class GapSearch {
+  enum Result {
+    OVERLAP,
+    NO_OVERLAP,
+    NO_RESPONSE
+  }
+
+  private record Query(List<Integer> partitionIds) {}
+
+  private record Gaps(Map<Integer, List<OffsetRange>> rangesByPartition) {
+    boolean overlapsSegment(SegmentInfo segment) {
+      return rangesByPartition.getOrDefault(segment.id().partitionId(), List.of()).stream()
+          .anyMatch(segment.getOffsetRange()::overlapsRange);
+    }
+  }
+
+  private static final Endpoint<Query, Gaps> LIST_GAPS =
+      Endpoint.create("list-gaps", Lane.CONTROL, Query.class, Gaps.class);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private final NodeContext context;
+  private final ReplicaTable replicas;
+
+  GapSearch(NodeContext context, ReplicaTable replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  void serveQueries() {
+    context
+        .getMessenger()
+        .serve(LIST_GAPS, (_, query, responder) -> responder.accept(listGaps(query)));
+  }
+
+  void compareWithGaps(Replica replica, Consumer<Result> callback) {
+    List<SegmentInfo> segments =
+        SegmentReferences.listNamedSegments(replica).stream()
+            .filter(segment -> context.getStore().getLength(segment.id()) > 0)
+            .toList();
+    if (segments.isEmpty()) {
+      callback.accept(Result.NO_OVERLAP);
+      return;
+    }
+    List<Integer> partitionIds =
+        segments.stream().map(segment -> segment.id().partitionId()).distinct().toList();
+    Set<Integer> nodeIds = new TreeSet<>(context.listSourceNodes(replica.getGroupId()));
+    for (int partitionId : partitionIds) {
+      Route route = context.getRoutes().findRoute(partitionId);
+      if (route != null) {
+        nodeIds.add(route.leaderNodeId());
+      }
+    }
+    context
+        .getMessenger()
+        .callAll(
+            List.copyOf(nodeIds),
+            LIST_GAPS,
+            new Query(partitionIds),
+            TIMEOUT_NANOS,
+            responses -> {
+              if (responses.values().stream()
+                  .anyMatch(gaps -> segments.stream().anyMatch(gaps::overlapsSegment))) {
+                callback.accept(Result.OVERLAP);
+              } else if (responses.keySet().stream().allMatch(id -> id == context.getNodeId())) {
+                callback.accept(Result.NO_RESPONSE);
+              } else {
+                callback.accept(Result.NO_OVERLAP);
+              }
+            });
+  }
+
+  private Gaps listGaps(Query query) {
+    Map<Integer, List<OffsetRange>> rangesByPartition = new TreeMap<>();
+    for (Replica replica : replicas.listReplicas()) {
+      for (int partitionId : replica.isClosed() ? List.<Integer>of() : query.partitionIds) {
+        for (OffsetRange gap : replica.getGroup().listGaps(partitionId)) {
+          rangesByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(gap);
+        }
+      }
+    }
+    return new Gaps(rangesByPartition);
+  }
+}

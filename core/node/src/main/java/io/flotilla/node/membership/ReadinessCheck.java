@@ -1,0 +1,59 @@
+package io.flotilla.node.membership;
+
+import io.flotilla.common.runtime.SlicedWork;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.replica.Replica;
+import io.flotilla.partition.StateCapture;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Determines, in short tasks, what a learner lacks of the segments of its applied state. */
+final class ReadinessCheck {
+  private final NodeContext context;
+  private final Replica replica;
+  private final List<SegmentId> unsyncedIds = new ArrayList<>();
+  private long missingBytes;
+
+  /** {@code copyBytes} is what a running catch-up has yet to copy. */
+  ReadinessCheck(NodeContext context, Replica replica, long copyBytes) {
+    this.context = context;
+    this.replica = replica;
+    missingBytes = copyBytes;
+  }
+
+  /** Passes the missing bytes to {@code callback}: 0 only when the state is also durable. */
+  void start(LongConsumer callback) {
+    StateCapture state = replica.getGroup().beginCapture(/* withSnapshot= */ false);
+    state.completeInSlices(
+        context.getScheduler(),
+        () -> {
+          var work = new SlicedWork(context.getScheduler());
+          work.addLoop(state.listStoredSegments(), this::checkSegment);
+          work.addStep(() -> finishCheck(callback));
+          work.runInSlices();
+        });
+  }
+
+  private void checkSegment(SegmentExtent segment) {
+    missingBytes += replica.requestLearnerVerification(segment);
+    // The bytes of an open segment are synced or can be replayed from the WAL.
+    if (segment instanceof SegmentInfo
+        && context.getStore().getDurableLength(segment.id()) < segment.sizeBytes()) {
+      unsyncedIds.add(segment.id());
+    }
+  }
+
+  private void finishCheck(LongConsumer callback) {
+    if (missingBytes > 0 || replica.getAppliedIndex() == 0) {
+      callback.accept(missingBytes);
+    } else {
+      context
+          .getStore()
+          .syncUrgently(unsyncedIds, () -> replica.awaitDurableLog(() -> callback.accept(0)));
+    }
+  }
+}
