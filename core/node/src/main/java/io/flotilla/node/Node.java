@@ -27,7 +27,9 @@ import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.cleaner.LogCleaner;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.divergence.SetAsideRetention;
 import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.forward.ForwardingContext;
@@ -74,6 +76,8 @@ public final class Node {
 
   private final NodeContext context;
   private final Cluster cluster;
+  private final SegmentReads segmentReads;
+  private final GroupCommandClient commandClient;
   private final ReplicaHost host;
   private final PartitionRouter router;
   private final AppendService appends;
@@ -89,6 +93,15 @@ public final class Node {
   private Node(NodeContext context, Cluster cluster, RecoveredStorage storage) {
     this.context = context;
     this.cluster = cluster;
+    segmentReads =
+        new SegmentReads(
+            context.getScheduler(),
+            context.getStore(),
+            context.getTransfer(),
+            context.getClusterInfo());
+    commandClient =
+        new GroupCommandClient(
+            context.getScheduler(), context.getGroupClient(), context.getClusterInfo());
     var diskVerifier =
         new DiskVerifier(
             context.getRuntime(),
@@ -97,11 +110,33 @@ public final class Node {
             storage.getVerificationFiles(),
             storage.getWal());
     host = new ReplicaHost(context, storage, diskVerifier);
-    router = new PartitionRouter(context, host::findReplica);
-    appends = AppendService.create(context, router, host::findReplica);
-    membership = new MembershipHandler(context, host);
+    router = new PartitionRouter(context.getNodeId(), context.getRoutes(), host::findReplica);
+    appends =
+        AppendService.create(
+            context.getScheduler(),
+            context.getSteadyClock(),
+            context.getTuning(),
+            context.getMetrics(),
+            context.getMessenger(),
+            context.getProducerBudget(),
+            segmentReads,
+            router,
+            host::findReplica);
+    membership =
+        new MembershipHandler(
+            context.getScheduler(), context.getMessenger(), context.getStore(), host);
     observer = new NodeObserver(context, cluster, host, storage.getWal());
-    ReadService reads = ReadService.create(context, router);
+    ReadService reads =
+        ReadService.create(
+            context.getRuntime(),
+            context.getScheduler(),
+            context.getTuning(),
+            context.getMetrics(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getTransfer(),
+            segmentReads,
+            router);
     var forwarding =
         new ForwardingContext(
             context.getScheduler(),
@@ -122,14 +157,27 @@ public final class Node {
             context.getTuning().catalog());
     logService =
         new NodeLogService(
-            context,
+            context.getSettings(),
+            context.getDiskMonitor(),
             host,
             appends,
             new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
             RecordDeleter.start(context.getMessenger(), router),
-            new LogCleaner(context, router, catalog.getAdminClient()),
+            new LogCleaner(
+                context.getRuntime(),
+                context.getScheduler(),
+                context.getRuntime().getRandom(),
+                context.getTuning(),
+                context.getClusterInfo(),
+                segmentReads,
+                router,
+                catalog.getAdminClient()),
             reads,
-            new ProducerIdAllocator(context),
+            new ProducerIdAllocator(
+                context.getScheduler(),
+                context.getRuntime().getRandom(),
+                context.getClusterInfo(),
+                commandClient),
             forwarder);
     consumerGroups =
         Coordinator.start(
@@ -150,8 +198,7 @@ public final class Node {
             context.getScheduler(), consumerGroups, logService, cluster::getView);
     LagSurvey.serveEndpoint(context.getMessenger(), lagSource);
     reporter =
-        new NodeReporter(
-            context, host, storage.getWal(), cluster.getProcessId(), consumerGroups, forwarder);
+        new NodeReporter(context, cluster, host, storage.getWal(), consumerGroups, forwarder);
   }
 
   /** See {@link NodeStarter#startNode}. */
@@ -163,7 +210,7 @@ public final class Node {
 
     NodeContext context =
         new NodeContext(tuning, runtime, messenger, cluster, store, storage.getWal());
-    context.monitorDiskSpace();
+    context.getDiskMonitor().start();
     Node node = new Node(context, cluster, storage);
     node.startServices(storage);
     runtime.finishStart();
@@ -214,7 +261,7 @@ public final class Node {
 
   /** Returns the ID of the data directory, for inspection. */
   public long getDirectoryId() {
-    return context.getNodeInfo().directoryId();
+    return context.getClusterInfo().getNodeInfo().directoryId();
   }
 
   /** Returns the segment store, for inspection. */
@@ -252,7 +299,7 @@ public final class Node {
     messenger.serve(
         ControlEndpoints.CREATE_REPLICA,
         (_, request, responder) -> host.createReplica(request, responder));
-    DataRequestHandler.serveEndpoints(context, host::findReplica);
+    DataRequestHandler.serveEndpoints(context.getMessenger(), host::findReplica);
     new OwnershipQueryHandler(host::findReplica, router).serveEndpoint(messenger);
     context
         .getRoutes()
@@ -263,8 +310,24 @@ public final class Node {
     host.start(storage, this::createGroup, reporter::requestReport);
     host.getDiskVerifier().start(host::listReplicas, getTopicService());
     QuarantinedReplicas quarantinedReplicas =
-        QuarantinedReplicas.readReplicas(context, host, storage);
-    new RebuildMonitor(context, host, cluster, getTopicService(), quarantinedReplicas).start();
+        QuarantinedReplicas.readReplicas(
+            context.getRuntime(),
+            context.getTuning(),
+            context.getNodeId(),
+            context.getClusterInfo(),
+            host,
+            storage);
+    new RebuildMonitor(
+            context.getScheduler(),
+            context.getMessenger(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getDiskMonitor(),
+            host,
+            cluster,
+            getTopicService(),
+            quarantinedReplicas)
+        .start();
     new SetAsideRetention(
             context.getRuntime(),
             cluster,
@@ -273,7 +336,15 @@ public final class Node {
             SET_ASIDE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos(),
             host::hasRetainedSegments)
         .scheduleCheck();
-    ReplicaRecovery.serveEndpoints(context, host, cluster, quarantinedReplicas);
+    ReplicaRecovery.serveEndpoints(
+        context.getScheduler(),
+        context.getMessenger(),
+        context.getClusterInfo(),
+        context.getStore(),
+        context.getTransfer(),
+        host,
+        cluster,
+        quarantinedReplicas);
     cluster.start(
         new Cluster.Listener() {
           @Override
@@ -299,7 +370,8 @@ public final class Node {
   private HostedGroup createGroup(Replica replica) {
     return replica.getGroupId() == Topology.CATALOG_GROUP_ID
         ? new HostedCatalog(catalog.createService(replica))
-        : new DataGroup(context, replica, router, appends, getTopicService());
+        : new DataGroup(
+            context, segmentReads, commandClient, replica, router, appends, getTopicService());
   }
 
   private void handleGroupRequest(GroupRequest request, Consumer<GroupResponse> responder) {

@@ -12,7 +12,8 @@ import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.BatchImporter;
 import io.flotilla.node.append.ProducerIdAllocator;
 import io.flotilla.node.cleaner.LogCleaner;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.DiskSpaceMonitor;
+import io.flotilla.node.context.NodeSettings;
 import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.host.ReplicaHost;
@@ -27,7 +28,8 @@ import java.util.function.Consumer;
 
 /** The data interface of a node, composed of its append, read and producer ID parts. */
 record NodeLogService(
-    NodeContext context,
+    NodeSettings settings,
+    DiskSpaceMonitor diskMonitor,
     ReplicaHost host,
     AppendService appends,
     BatchImporter importer,
@@ -102,7 +104,7 @@ record NodeLogService(
 
   @Override
   public long getSetting(ClusterSetting setting) {
-    return context.getSettings().getOrDefault(setting, setting.getDefaultValue());
+    return settings.getValue(setting);
   }
 
   @Override
@@ -119,7 +121,9 @@ record NodeLogService(
       }
     }
     return new DiskUsage(
-        context.getDiskSpace().totalBytes(), context.getDiskSpace().freeBytes(), partitionBytes);
+        diskMonitor.getDiskSpace().totalBytes(),
+        diskMonitor.getDiskSpace().freeBytes(),
+        partitionBytes);
   }
 
   @Override

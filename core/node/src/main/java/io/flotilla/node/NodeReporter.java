@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
@@ -44,7 +45,7 @@ final class NodeReporter {
 
   private final NodeContext context;
   private final ReplicaHost host;
-  private final long processId;
+  private final Cluster cluster;
   private final Wal wal;
   private final Coordinator coordinator;
   private final Forwarder forwarder;
@@ -58,22 +59,22 @@ final class NodeReporter {
 
   NodeReporter(
       NodeContext context,
+      Cluster cluster,
       ReplicaHost host,
       Wal wal,
-      long processId,
       Coordinator coordinator,
       Forwarder forwarder) {
     this.forwarder = forwarder;
     this.wal = wal;
     this.context = context;
     this.host = host;
-    this.processId = processId;
+    this.cluster = cluster;
     this.coordinator = coordinator;
   }
 
   void start() {
     context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::finishInterval);
-    context.monitorHealth(this::getVoterStatuses);
+    cluster.monitorHealth(this::getVoterStatuses);
     context
         .getMessenger()
         .serve(
@@ -135,12 +136,12 @@ final class NodeReporter {
     }
     NodeReport report =
         new NodeReport(
-            context.getNodeInfo(),
-            processId,
+            context.getClusterInfo().getNodeInfo(),
+            cluster.getProcessId(),
             ++sequence,
             stopping,
-            context.getDiskSpace().freeBytes(),
-            context.getDiskSpace().totalBytes(),
+            context.getDiskMonitor().getDiskSpace().freeBytes(),
+            context.getDiskMonitor().getDiskSpace().totalBytes(),
             context.getTuning().reservedDiskBytes(),
             syncLatencyNanos,
             Release.CURRENT,
@@ -165,7 +166,7 @@ final class NodeReporter {
   }
 
   private TopologySummary summarizeTopology() {
-    Topology topology = context.getTopology();
+    Topology topology = context.getClusterInfo().getTopology();
     if (topologySummary == null || topologySummary.version() != topology.version()) {
       topologySummary = TopologySummary.create(topology);
     }
@@ -177,7 +178,7 @@ final class NodeReporter {
       ControlEndpoints.Settings settings = ControlEndpoints.Settings.CODEC.decode(bytes);
       forwarder.getDrain().setDraining(settings.draining());
       Map<ClusterSetting, Long> values = settings.values();
-      context.setSettings(values);
+      context.getSettings().setValues(values);
       context.getProducerBudget().applySettings(values);
       context
           .getTransfer()

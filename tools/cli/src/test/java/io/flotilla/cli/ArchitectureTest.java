@@ -21,6 +21,12 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.flotilla.node.Node;
+import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.group.DataGroup;
+import io.flotilla.node.host.ReplicaHost;
+import io.flotilla.node.monitoring.NodeObserver;
+import io.flotilla.node.replica.Replica;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -95,6 +101,24 @@ final class ArchitectureTest {
   @Test
   void nodePackagesHaveNoCycle() {
     slices().matching("io.flotilla.node.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlyAssemblersAndReportersUseNodeContext() {
+    noClasses()
+        .that(
+            not(
+                belongToAnyOf(
+                    NodeContext.class,
+                    Node.class,
+                    ReplicaHost.class,
+                    Replica.class,
+                    DataGroup.class,
+                    NodeObserver.class)))
+        .and(not(name("io.flotilla.node.NodeReporter")))
+        .should()
+        .dependOnClassesThat(belongToAnyOf(NodeContext.class))
+        .check(CLASSES);
   }
 
   @Test

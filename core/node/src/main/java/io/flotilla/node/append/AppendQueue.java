@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeMetrics;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.context.SteadyClock;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.AppendCommand;
 import io.flotilla.partition.OwnedPartition;
@@ -52,7 +55,10 @@ public final class AppendQueue {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SteadyClock steadyClock;
+  private final NodeTuning tuning;
+  private final NodeMetrics metrics;
   private final Replica replica;
   private final AppendService service;
   private final ProducerLimiter producerLimiter;
@@ -75,11 +81,17 @@ public final class AppendQueue {
   private int newProducerCount;
 
   AppendQueue(
-      NodeContext context,
+      Scheduler scheduler,
+      SteadyClock steadyClock,
+      NodeTuning tuning,
+      NodeMetrics metrics,
       Replica replica,
       AppendService service,
       ProducerLimiter producerLimiter) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.steadyClock = steadyClock;
+    this.tuning = tuning;
+    this.metrics = metrics;
     this.replica = replica;
     this.service = service;
     this.producerLimiter = producerLimiter;
@@ -93,15 +105,15 @@ public final class AppendQueue {
     boolean newProducer = producerLimiter.isNewProducer(partitionId, batch);
     if (isBacklogTooLong(callback.getTimeoutNanos())
         || (newProducer && !producerLimiter.admitProducer(partitionId))) {
-      context.getMetrics().recordAppendErrors(LogError.UNAVAILABLE, 1);
+      metrics.recordAppendErrors(LogError.UNAVAILABLE, 1);
       callback.completeAppend(LogError.UNAVAILABLE, -1, -1, null);
       return;
     }
     Burst burst = unproposed.peekLast();
-    if (burst == null || burst.command.getSizeBytes() >= context.getTuning().maxEntryBytes()) {
+    if (burst == null || burst.command.getSizeBytes() >= tuning.maxEntryBytes()) {
       burst = new Burst();
       burst.precedingBytes = enqueuedBytes;
-      burst.createdNanos = context.getNanoTime();
+      burst.createdNanos = scheduler.getNanoTime();
       burst.deadlineNanos = burst.createdNanos + COMMIT_TIMEOUT_NANOS;
       unproposed.add(burst);
       replica.requestFlush();
@@ -125,8 +137,8 @@ public final class AppendQueue {
   private boolean isBacklogTooLong(long timeoutNanos) {
     Burst oldest = proposed.isEmpty() ? unproposed.peekFirst() : proposed.getFirst();
     return oldest != null
-        && context.getNanoTime() - oldest.createdNanos > timeoutNanos / TIMEOUT_TO_DELAY_RATIO
-        && enqueuedBytes - oldest.precedingBytes > context.getTuning().maxUncommittedBytes() / 8;
+        && scheduler.getNanoTime() - oldest.createdNanos > timeoutNanos / TIMEOUT_TO_DELAY_RATIO
+        && enqueuedBytes - oldest.precedingBytes > tuning.maxUncommittedBytes() / 8;
   }
 
   /** Returns the number of unapplied appends that will add a producer to a partition. */
@@ -153,12 +165,11 @@ public final class AppendQueue {
         failBurst(burst, LogError.UNAVAILABLE);
         continue;
       }
-      burst.proposedAtMillis = context.getScheduler().getWallClockMillis();
+      burst.proposedAtMillis = scheduler.getWallClockMillis();
       burst.term = replica.getTerm();
       burst.index =
           replica.proposeEntry(
-              burst.command.encode(
-                  context.getSteadyClockMillis(), context.getTuning().segmentBytes()));
+              burst.command.encode(steadyClock.getMillis(), tuning.segmentBytes()));
       while (!proposed.isEmpty() && proposed.getLast().index >= burst.index) {
         failBurst(proposed.removeLast(), LogError.OUTCOME_UNKNOWN);
       }
@@ -201,13 +212,11 @@ public final class AppendQueue {
       if (burst.index == index && burst.term == term) {
         releaseBurst(burst);
         applying = burst;
-        context
-            .getMetrics()
-            .recordAppends(
-                burst.proposedAtMillis,
-                context.getNanoTime() - burst.createdNanos,
-                burst.callbacks.size(),
-                burst.command.getSizeBytes());
+        metrics.recordAppends(
+            burst.proposedAtMillis,
+            scheduler.getNanoTime() - burst.createdNanos,
+            burst.callbacks.size(),
+            burst.command.getSizeBytes());
       } else {
         failBurst(burst, LogError.OUTCOME_UNKNOWN);
       }
@@ -228,7 +237,7 @@ public final class AppendQueue {
       redirectAppend(applying, batchIndex);
     } else {
       if (error != LogError.NONE) {
-        context.getMetrics().recordAppendErrors(error, 1);
+        metrics.recordAppendErrors(error, 1);
       }
       applying
           .callbacks
@@ -251,7 +260,7 @@ public final class AppendQueue {
   }
 
   public void handleLeadershipLoss() {
-    long deadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    long deadlineNanos = scheduler.getNanoTime() + tuning.holdTimeoutNanos();
     proposed.forEach(burst -> burst.deadlineNanos = deadlineNanos);
     while (!unproposed.isEmpty()) {
       Burst burst = unproposed.removeFirst();
@@ -263,7 +272,7 @@ public final class AppendQueue {
   }
 
   public void expireBursts() {
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     // A forwarded append waits for its outcome also after the loss of the leadership.
     proposed.stream()
         .takeWhile(burst -> burst.deadlineNanos - nowNanos <= 0)
@@ -304,7 +313,7 @@ public final class AppendQueue {
       LogService.AppendCallback callback = burst.callbacks.get(batchIndex);
       if (!(callback instanceof ForwardedAppendCallback)) {
         burst.callbacks.set(batchIndex, (_, _, _, _) -> {});
-        context.getMetrics().recordAppendErrors(LogError.OUTCOME_UNKNOWN, 1);
+        metrics.recordAppendErrors(LogError.OUTCOME_UNKNOWN, 1);
         callback.completeAppend(LogError.OUTCOME_UNKNOWN, -1, -1, null);
       }
     }
@@ -318,7 +327,7 @@ public final class AppendQueue {
 
   private void failBurst(Burst burst, LogError error) {
     releaseBurst(burst);
-    context.getMetrics().recordAppendErrors(error, burst.countOpenAppends());
+    metrics.recordAppendErrors(error, burst.countOpenAppends());
     burst.callbacks.forEach(callback -> callback.completeAppend(error, -1, -1, null));
   }
 }

@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.NodeMetrics;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.context.ProducerBudget;
+import io.flotilla.node.context.SteadyClock;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.node.replica.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -22,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  * serves its partition, holds it while a new leader is imminent, or answers with a route.
  */
 public final class AppendService {
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SteadyClock steadyClock;
+  private final NodeTuning tuning;
+  private final NodeMetrics metrics;
+  private final Messenger messenger;
+  private final ProducerBudget producerBudget;
   private final PartitionRouter router;
   private final RetryVerifier retryVerifier;
   private final DuplicateFilter duplicateFilter;
@@ -34,19 +44,52 @@ public final class AppendService {
 
   private Scheduler.@Nullable Timer holdTimer;
 
-  private AppendService(NodeContext context, PartitionRouter router) {
-    this.context = context;
+  private AppendService(
+      Scheduler scheduler,
+      SteadyClock steadyClock,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      Messenger messenger,
+      ProducerBudget producerBudget,
+      SegmentReads segmentReads,
+      PartitionRouter router) {
+    this.scheduler = scheduler;
+    this.steadyClock = steadyClock;
+    this.tuning = tuning;
+    this.metrics = metrics;
+    this.messenger = messenger;
+    this.producerBudget = producerBudget;
     this.router = router;
-    retryVerifier = new RetryVerifier(context, router);
-    duplicateFilter = new DuplicateFilter(context, this);
+    retryVerifier = new RetryVerifier(scheduler, metrics, segmentReads, router);
+    duplicateFilter = new DuplicateFilter(scheduler, metrics, messenger, segmentReads, this);
   }
 
   public static AppendService create(
-      NodeContext context, PartitionRouter router, PartitionRouter.ReplicaLookup replicas) {
-    var service = new AppendService(context, router);
+      Scheduler scheduler,
+      SteadyClock steadyClock,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      Messenger messenger,
+      ProducerBudget producerBudget,
+      SegmentReads segmentReads,
+      PartitionRouter router,
+      PartitionRouter.ReplicaLookup replicas) {
+    var service =
+        new AppendService(
+            scheduler,
+            steadyClock,
+            tuning,
+            metrics,
+            messenger,
+            producerBudget,
+            segmentReads,
+            router);
     router.addRouteListener(service::releaseAppends);
     ProducerLimiter.serveEndpoint(
-        context, groupId -> service.findProducerLimiter(replicas.findReplica(groupId)));
+        scheduler,
+        messenger,
+        producerBudget,
+        groupId -> service.findProducerLimiter(replicas.findReplica(groupId)));
     return service;
   }
 
@@ -54,10 +97,19 @@ public final class AppendService {
   public AppendQueue openQueue(ServingGroup group) {
     var queue =
         new AppendQueue(
-            context,
+            scheduler,
+            steadyClock,
+            tuning,
+            metrics,
             group.getReplica(),
             this,
-            new ProducerLimiter(context, group.getReplica(), group::getState));
+            new ProducerLimiter(
+                scheduler,
+                steadyClock,
+                messenger,
+                producerBudget,
+                group.getReplica(),
+                group::getState));
     queues.put(group, queue);
     return queue;
   }
@@ -121,7 +173,7 @@ public final class AppendService {
 
   private void holdAppend(
       int partitionId, byte[] batch, LogService.AppendCallback callback, boolean refused) {
-    long deadlineNanos = context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    long deadlineNanos = scheduler.getNanoTime() + tuning.holdTimeoutNanos();
     heldAppends
         .computeIfAbsent(partitionId, _ -> new ArrayDeque<>())
         .add(new PendingAppend(batch, callback, refused, deadlineNanos));
@@ -136,7 +188,7 @@ public final class AppendService {
     }
     ServingGroup group = router.findServingGroup(partitionId);
     boolean holding = group == null && router.shouldHold(partitionId);
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     while (!queue.isEmpty() && !(holding && queue.getFirst().deadlineNanos() - nowNanos > 0)) {
       releaseAppend(group, partitionId, queue.removeFirst());
     }
@@ -151,17 +203,14 @@ public final class AppendService {
     } else {
       Route route =
           group == null ? router.findRemoteRoute(partitionId) : group.getRoute(partitionId);
-      context.getMetrics().recordAppendErrors(LogError.NOT_LEADER, 1);
+      metrics.recordAppendErrors(LogError.NOT_LEADER, 1);
       append.callback().completeAppend(LogError.NOT_LEADER, -1, -1, route);
     }
   }
 
   private void startHoldTimer() {
     if (holdTimer == null && !heldAppends.isEmpty()) {
-      holdTimer =
-          context
-              .getScheduler()
-              .schedule(context.getTuning().holdTimeoutNanos() / 25, this::releaseAllAppends);
+      holdTimer = scheduler.schedule(tuning.holdTimeoutNanos() / 25, this::releaseAllAppends);
     }
   }
 

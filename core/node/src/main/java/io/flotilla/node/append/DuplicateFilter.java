@@ -6,8 +6,9 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.NodeMetrics;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.GroupCommand;
@@ -34,7 +35,10 @@ final class DuplicateFilter {
 
   private record Key(int partitionId, long producerId) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeMetrics metrics;
+  private final Messenger messenger;
+  private final SegmentReads segmentReads;
   private final AppendService service;
 
   /** The producers with a running check. Their later batches must not overtake it. */
@@ -42,8 +46,16 @@ final class DuplicateFilter {
 
   private int searchCount;
 
-  DuplicateFilter(NodeContext context, AppendService service) {
-    this.context = context;
+  DuplicateFilter(
+      Scheduler scheduler,
+      NodeMetrics metrics,
+      Messenger messenger,
+      SegmentReads segmentReads,
+      AppendService service) {
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+    this.messenger = messenger;
+    this.segmentReads = segmentReads;
     this.service = service;
   }
 
@@ -86,7 +98,7 @@ final class DuplicateFilter {
     ProducerWindow window = partition.getProducerWindow(producerId);
     // Before format version 4, a proposed retry is stored if an expiry precedes it in the log.
     return beginsEpoch(batch, Math.max(0, window.getEpoch()))
-        || (context.getMessenger().getFormatVersion() < 4
+        || (messenger.getFormatVersion() < 4
             && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
   }
 
@@ -96,7 +108,7 @@ final class DuplicateFilter {
   }
 
   private void refuseAppend(LogService.AppendCallback callback, LogError error) {
-    context.getMetrics().recordAppendErrors(error, 1);
+    metrics.recordAppendErrors(error, 1);
     callback.completeAppend(error, -1, -1, null);
   }
 
@@ -130,7 +142,7 @@ final class DuplicateFilter {
       this.partition = partition;
       this.batch = batch;
       this.callback = callback;
-      log = new LogScanner(context, group, partition);
+      log = new LogScanner(scheduler, segmentReads, group, partition);
       key = new Key(partition.getPartitionId(), RecordBatches.getProducerId(batch, 0));
       checkedProducers.add(key);
     }
@@ -153,8 +165,7 @@ final class DuplicateFilter {
         return;
       }
       searchCount++;
-      Scheduler.Timer timer =
-          context.getScheduler().schedule(ANSWER_TIMEOUT_NANOS, this::reportUnknownOutcome);
+      Scheduler.Timer timer = scheduler.schedule(ANSWER_TIMEOUT_NANOS, this::reportUnknownOutcome);
       new ProducerSearch(
               log,
               key.producerId,
@@ -224,8 +235,7 @@ final class DuplicateFilter {
         resumeAppend();
         return;
       }
-      SegmentReads.readBatches(
-          context,
+      segmentReads.readBatches(
           group.getReplica(),
           partition,
           offset,

@@ -1,6 +1,6 @@
 package io.flotilla.node.append;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
@@ -11,13 +11,19 @@ import java.util.function.Consumer;
 final class LogScanner {
   private static final int READ_BYTES = 256 * 1024;
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentReads segmentReads;
   private final ServingGroup group;
   private final OwnedPartition partition;
   private final long term;
 
-  LogScanner(NodeContext context, ServingGroup group, OwnedPartition partition) {
-    this.context = context;
+  LogScanner(
+      Scheduler scheduler,
+      SegmentReads segmentReads,
+      ServingGroup group,
+      OwnedPartition partition) {
+    this.scheduler = scheduler;
+    this.segmentReads = segmentReads;
     this.group = group;
     this.partition = partition;
     term = group.getReplica().getTerm();
@@ -40,13 +46,12 @@ final class LogScanner {
       callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
       return;
     }
-    SegmentReads.readBatches(
-        context,
+    segmentReads.readBatches(
         group.getReplica(),
         partition,
         offset,
         READ_BYTES,
         // A read from memory completes at once, so the search would recurse and not yield.
-        result -> context.getScheduler().schedule(0, () -> callback.accept(result)));
+        result -> scheduler.schedule(0, () -> callback.accept(result)));
   }
 }

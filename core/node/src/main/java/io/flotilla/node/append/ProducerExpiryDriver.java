@@ -2,8 +2,10 @@ package io.flotilla.node.append;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.ProducerBudget;
+import io.flotilla.node.context.SteadyClock;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -20,29 +22,40 @@ final class ProducerExpiryDriver {
   /** As many as a partition can have rows. A move carries them in one entry. */
   private static final int MAX_EXPIRED_COUNT = 65_536;
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SteadyClock steadyClock;
+  private final Messenger messenger;
+  private final ProducerBudget producerBudget;
   private final Replica replica;
   private boolean proposing;
   private long nextClockNanos;
 
-  ProducerExpiryDriver(NodeContext context, Replica replica) {
-    this.context = context;
+  ProducerExpiryDriver(
+      Scheduler scheduler,
+      SteadyClock steadyClock,
+      Messenger messenger,
+      ProducerBudget producerBudget,
+      Replica replica) {
+    this.scheduler = scheduler;
+    this.steadyClock = steadyClock;
+    this.messenger = messenger;
+    this.producerBudget = producerBudget;
     this.replica = replica;
-    nextClockNanos = context.getNanoTime();
+    nextClockNanos = scheduler.getNanoTime();
   }
 
   /** On the leader, proposes the next step unless one is in progress. */
   void expireProducers(GroupState state, boolean memoryLow) {
-    boolean clockDue = context.getNanoTime() - nextClockNanos >= 0;
+    boolean clockDue = scheduler.getNanoTime() - nextClockNanos >= 0;
     if (proposing || !replica.isLeading() || !replica.hasDiskSpace() || !(memoryLow || clockDue)) {
       return;
     }
     if (clockDue) {
-      nextClockNanos = context.getNanoTime() + CLOCK_INTERVAL_NANOS;
+      nextClockNanos = scheduler.getNanoTime() + CLOCK_INTERVAL_NANOS;
     }
-    ProducerBudget budget = context.getProducerBudget();
+    ProducerBudget budget = producerBudget;
     Integer maxExpiredCount =
-        context.getMessenger().getFormatVersion() < 4
+        messenger.getFormatVersion() < 4
             ? null
             : Math.clamp(
                 budget.getMaxExpiredCount() / Math.max(1, state.getPartitions().size()),
@@ -50,7 +63,7 @@ final class ProducerExpiryDriver {
                 MAX_EXPIRED_COUNT);
     GroupCommand.ExpireProducers command =
         new ProducerExpiryPolicy(budget.getMinIdleMillis(), memoryLow, maxExpiredCount)
-            .planExpiry(state, context.getSteadyClockMillis());
+            .planExpiry(state, steadyClock.getMillis());
     boolean refusing =
         memoryLow || state.getPartitions().stream().anyMatch(OwnedPartition::isProducerTableFull);
     if (command.partitionIds().length > 0 || (clockDue && refusing)) {

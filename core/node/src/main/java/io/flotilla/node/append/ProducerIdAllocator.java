@@ -2,14 +2,16 @@ package io.flotilla.node.append;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataEndpoints;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Hands out producer IDs from a block that a data group has committed. The rest of a block is
@@ -19,19 +21,29 @@ public final class ProducerIdAllocator {
   /** An ID from an old block can be below those of expired producers, and cause a search. */
   private static final long BLOCK_LIFETIME_NANOS = MINUTES.toNanos(5);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final ClusterInfo clusterInfo;
+  private final GroupCommandClient commandClient;
   private final ArrayDeque<Consumer<OptionalLong>> callbacks = new ArrayDeque<>();
   private long nextId;
   private int remainingCount;
   private long blockStartNanos;
   private boolean requesting;
 
-  public ProducerIdAllocator(NodeContext context) {
-    this.context = context;
+  public ProducerIdAllocator(
+      Scheduler scheduler,
+      RandomGenerator random,
+      ClusterInfo clusterInfo,
+      GroupCommandClient commandClient) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.clusterInfo = clusterInfo;
+    this.commandClient = commandClient;
   }
 
   public void allocateProducerId(Consumer<OptionalLong> callback) {
-    if (context.getNanoTime() - blockStartNanos > BLOCK_LIFETIME_NANOS) {
+    if (scheduler.getNanoTime() - blockStartNanos > BLOCK_LIFETIME_NANOS) {
       remainingCount = 0;
     }
     callbacks.add(callback);
@@ -51,23 +63,22 @@ public final class ProducerIdAllocator {
   }
 
   private void requestBlock() {
-    List<Integer> groupIds = context.listDataGroupIds();
+    List<Integer> groupIds = clusterInfo.listDataGroupIds();
     if (groupIds.isEmpty()) {
       failCallbacks();
       return;
     }
     requesting = true;
-    DataEndpoints.commitCommand(
-        context,
-        groupIds.get(context.getRuntime().getRandom().nextInt(groupIds.size())),
+    commandClient.commitCommand(
+        groupIds.get(random.nextInt(groupIds.size())),
         /* minGeneration= */ 0,
-        new GroupCommand.AllocateProducerIds(context.getScheduler().getWallClockMillis()),
+        new GroupCommand.AllocateProducerIds(scheduler.getWallClockMillis()),
         result -> {
           requesting = false;
           if (result == null) {
             failCallbacks();
           } else {
-            blockStartNanos = context.getNanoTime();
+            blockStartNanos = scheduler.getNanoTime();
             nextId = result.firstProducerId();
             remainingCount = GroupState.PRODUCER_ID_BLOCK_SIZE;
             serveCallbacks();

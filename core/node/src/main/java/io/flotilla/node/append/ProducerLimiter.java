@@ -9,9 +9,10 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.node.context.ProducerBudget.Limits;
+import io.flotilla.node.context.SteadyClock;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -57,10 +58,11 @@ public final class ProducerLimiter {
 
   private record Reservation(boolean granted) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final ProducerBudget producerBudget;
   private final Replica replica;
   private final Supplier<GroupState> state;
-  private final ProducerBudget budget;
   private final ProducerExpiryDriver expiry;
 
   /** By node ID. The limits of an unreachable member stay, because it catches up later. */
@@ -79,43 +81,47 @@ public final class ProducerLimiter {
   private long nextFullTableNanos;
   private boolean closed;
 
-  ProducerLimiter(NodeContext context, Replica replica, Supplier<GroupState> state) {
-    this.context = context;
+  ProducerLimiter(
+      Scheduler scheduler,
+      SteadyClock steadyClock,
+      Messenger messenger,
+      ProducerBudget producerBudget,
+      Replica replica,
+      Supplier<GroupState> state) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.producerBudget = producerBudget;
     this.replica = replica;
     this.state = state;
-    expiry = new ProducerExpiryDriver(context, replica);
-    budget = context.getProducerBudget();
-    budget.addReplica();
-    localLimits = budget.computeInitialLimits();
+    expiry = new ProducerExpiryDriver(scheduler, steadyClock, messenger, producerBudget, replica);
+    producerBudget.addReplica();
+    localLimits = producerBudget.computeInitialLimits();
     limits = localLimits;
-    nextSendNanos = context.getNanoTime();
+    nextSendNanos = scheduler.getNanoTime();
     nextWarningNanos = nextSendNanos;
     nextFullTableNanos = nextSendNanos;
   }
 
   public static void serveEndpoint(
-      NodeContext context, IntFunction<@Nullable ProducerLimiter> limitersByGroupId) {
-    context
-        .getMessenger()
-        .serve(
-            RESERVE_MOVE,
-            (_, request, responder) ->
-                responder.accept(
-                    new Reservation(
-                        context
-                            .getProducerBudget()
-                            .tryReserveMove(
-                                request.groupId, request.rowCount, context.getNanoTime()))));
-    context
-        .getMessenger()
-        .serve(
-            LIMITS,
-            (senderNodeId, message, _) -> {
-              ProducerLimiter limiter = limitersByGroupId.apply(message.groupId);
-              if (limiter != null) {
-                limiter.peerLimits.put(senderNodeId, message.limits);
-              }
-            });
+      Scheduler scheduler,
+      Messenger messenger,
+      ProducerBudget producerBudget,
+      IntFunction<@Nullable ProducerLimiter> limitersByGroupId) {
+    messenger.serve(
+        RESERVE_MOVE,
+        (_, request, responder) ->
+            responder.accept(
+                new Reservation(
+                    producerBudget.tryReserveMove(
+                        request.groupId, request.rowCount, scheduler.getNanoTime()))));
+    messenger.serve(
+        LIMITS,
+        (senderNodeId, message, _) -> {
+          ProducerLimiter limiter = limitersByGroupId.apply(message.groupId);
+          if (limiter != null) {
+            limiter.peerLimits.put(senderNodeId, message.limits);
+          }
+        });
   }
 
   /** Returns whether storing {@code batch} would add a row. */
@@ -168,13 +174,12 @@ public final class ProducerLimiter {
     }
     admittedRowCount += movedRowCount;
     unappliedMovedRowCount += movedRowCount;
-    Messenger messenger = context.getMessenger();
     if (movedRowCount == 0 || rowCount + admittedRowCount <= limits.maxRowCount()) {
       onAdmitted.run();
       return;
     }
     List<Integer> nodeIds =
-        Stream.concat(Stream.of(context.getNodeId()), replica.listPeerNodes().stream())
+        Stream.concat(Stream.of(messenger.getLocalNodeId()), replica.listPeerNodes().stream())
             .distinct()
             .toList();
     messenger.callAll(
@@ -207,13 +212,13 @@ public final class ProducerLimiter {
     for (OwnedPartition partition : state.get().getPartitions()) {
       currentRowCount += partition.getProducerCount();
     }
-    budget.changeRowCount(replica.getGroupId(), currentRowCount - rowCount);
+    producerBudget.changeRowCount(replica.getGroupId(), currentRowCount - rowCount);
     rowCount = currentRowCount;
     admittedRowCount = pendingRowCount + unappliedMovedRowCount;
     publishLimits(
         replica.getAppliedIndex() == 0
-            ? budget.computeInitialLimits()
-            : budget.computeLimits(rowCount));
+            ? producerBudget.computeInitialLimits()
+            : producerBudget.computeLimits(rowCount));
     limits = peerLimits.values().stream().reduce(localLimits, Limits::intersectLimits);
     expiry.expireProducers(
         state.get(),
@@ -224,33 +229,33 @@ public final class ProducerLimiter {
   void close() {
     if (!closed) {
       closed = true;
-      budget.removeReplica(replica.getGroupId(), rowCount);
+      producerBudget.removeReplica(replica.getGroupId(), rowCount);
     }
   }
 
   private void publishLimits(Limits current) {
-    if (current.equals(localLimits) && context.getNanoTime() - nextSendNanos < 0) {
+    if (current.equals(localLimits) && scheduler.getNanoTime() - nextSendNanos < 0) {
       return;
     }
     localLimits = current;
-    nextSendNanos = context.getNanoTime() + RESEND_INTERVAL_NANOS;
+    nextSendNanos = scheduler.getNanoTime() + RESEND_INTERVAL_NANOS;
     var message = new GroupLimits(replica.getGroupId(), current);
     List<Integer> peerNodeIds = replica.listPeerNodes();
     peerLimits.keySet().retainAll(peerNodeIds);
-    peerNodeIds.forEach(nodeId -> context.getMessenger().send(nodeId, LIMITS, message));
+    peerNodeIds.forEach(nodeId -> messenger.send(nodeId, LIMITS, message));
   }
 
   private boolean admitToFullTable() {
-    if (context.getNanoTime() - nextFullTableNanos < 0) {
+    if (scheduler.getNanoTime() - nextFullTableNanos < 0) {
       return false;
     }
-    nextFullTableNanos = context.getNanoTime() + FULL_TABLE_INTERVAL_NANOS;
+    nextFullTableNanos = scheduler.getNanoTime() + FULL_TABLE_INTERVAL_NANOS;
     return true;
   }
 
   private void logRefusal(OwnedPartition partition, long maxRowCount) {
-    if (context.getNanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = context.getNanoTime() + WARNING_INTERVAL_NANOS;
+    if (scheduler.getNanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = scheduler.getNanoTime() + WARNING_INTERVAL_NANOS;
       LOGGER.warn(
           "Refusing new producers until others expire: groupId={} rowCount={} maxRowCount={} partitionId={} producerCount={}",
           replica.getGroupId(),

@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeMetrics;
 import io.flotilla.node.data.PartitionRouter;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
@@ -43,7 +44,9 @@ final class RetryVerifier {
 
   private record QueuedRetry(RetriedAppend retry, long deadlineNanos) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeMetrics metrics;
+  private final SegmentReads segmentReads;
   private final PartitionRouter router;
   private final ReadQueue localReads = new ReadQueue();
 
@@ -64,7 +67,7 @@ final class RetryVerifier {
     private boolean starting;
 
     void addRetry(RetriedAppend retry) {
-      retries.add(new QueuedRetry(retry, context.getNanoTime() + QUEUE_TIMEOUT_NANOS));
+      retries.add(new QueuedRetry(retry, scheduler.getNanoTime() + QUEUE_TIMEOUT_NANOS));
       startReads();
     }
 
@@ -75,7 +78,7 @@ final class RetryVerifier {
       starting = true;
       while (!retries.isEmpty() && runningCount < MAX_CONCURRENT_READS) {
         QueuedRetry next = retries.removeFirst();
-        if (next.deadlineNanos - context.getNanoTime() <= 0) {
+        if (next.deadlineNanos - scheduler.getNanoTime() <= 0) {
           failRetry(next.retry, LogError.OUTCOME_UNKNOWN);
         } else {
           readStoredBatch(next.retry);
@@ -101,8 +104,7 @@ final class RetryVerifier {
         searchLog(retry, group, partition);
       } else {
         runningCount++;
-        SegmentReads.readBatches(
-            context,
+        segmentReads.readBatches(
             group.getReplica(),
             partition,
             retry.baseOffset(),
@@ -112,11 +114,11 @@ final class RetryVerifier {
     }
 
     private void searchLog(RetriedAppend retry, ServingGroup group, OwnedPartition partition) {
-      long deadlineNanos = context.getNanoTime() + SEARCH_TIMEOUT_NANOS;
-      var log = new LogScanner(context, group, partition);
+      long deadlineNanos = scheduler.getNanoTime() + SEARCH_TIMEOUT_NANOS;
+      var log = new LogScanner(scheduler, segmentReads, group, partition);
       SequenceSearch.BatchSource source =
           (offset, callback) -> {
-            if (deadlineNanos - context.getNanoTime() <= 0) {
+            if (deadlineNanos - scheduler.getNanoTime() <= 0) {
               callback.accept(ReadResult.createFailure(ReadResult.Status.MISSING));
             } else {
               log.readBatches(offset, callback);
@@ -170,8 +172,11 @@ final class RetryVerifier {
     }
   }
 
-  RetryVerifier(NodeContext context, PartitionRouter router) {
-    this.context = context;
+  RetryVerifier(
+      Scheduler scheduler, NodeMetrics metrics, SegmentReads segmentReads, PartitionRouter router) {
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+    this.segmentReads = segmentReads;
     this.router = router;
   }
 
@@ -209,7 +214,7 @@ final class RetryVerifier {
   }
 
   private void failRetry(RetriedAppend retry, LogError error, long startOffset) {
-    context.getMetrics().recordAppendErrors(error, 1);
+    metrics.recordAppendErrors(error, 1);
     retry.callback().completeAppend(error, -1, startOffset, null);
   }
 }

@@ -7,11 +7,14 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
 import io.flotilla.node.checkpoint.Checkpointer;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.DiskSpaceMonitor;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.context.ProducerBudget;
 import io.flotilla.node.integrity.ReuseVerifier;
 import io.flotilla.node.persistence.TermHistory;
@@ -25,8 +28,10 @@ import io.flotilla.raft.EntryId;
 import io.flotilla.schema.Since;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -100,7 +105,13 @@ public final class CatchUp {
       IoExecutor snapshotExecutor,
       BiConsumer<Replica, Runnable> statePublisher) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final Messenger messenger;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private final DiskSpaceMonitor diskMonitor;
+  private final ProducerBudget producerBudget;
   private final Services services;
   private final Replica replica;
   private final Runnable endCallback;
@@ -119,43 +130,66 @@ public final class CatchUp {
   private boolean waitingForMemory;
   private boolean ended;
 
-  public CatchUp(NodeContext context, Services services, Replica replica, Runnable endCallback) {
-    this.context = context;
+  public CatchUp(
+      Scheduler scheduler,
+      NodeTuning tuning,
+      Messenger messenger,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      DiskSpaceMonitor diskMonitor,
+      ProducerBudget producerBudget,
+      Services services,
+      Replica replica,
+      Runnable endCallback) {
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.messenger = messenger;
+    this.store = store;
+    this.transfer = transfer;
+    this.diskMonitor = diskMonitor;
+    this.producerBudget = producerBudget;
     this.services = services;
     this.replica = replica;
     this.endCallback = endCallback;
-    quorumWait = new QuorumWaitMonitor(context, replica);
-    liveRate = new LiveRateMonitor(context, replica);
-    roundPreparation = new SlicedWork(context.getScheduler());
+    quorumWait = new QuorumWaitMonitor(scheduler, messenger, transfer, replica);
+    liveRate = new LiveRateMonitor(scheduler, messenger, replica);
+    roundPreparation = new SlicedWork(scheduler);
   }
 
   public static void serveCaptures(
-      NodeContext context,
+      Scheduler scheduler,
+      NodeTuning tuning,
+      Messenger messenger,
+      SegmentTransfer transfer,
+      ProducerBudget producerBudget,
       ReplicaTable replicas,
       IoExecutor snapshotExecutor,
       LogTailBudget logTailBudget) {
-    QuorumWaitMonitor.serveQueries(context, replicas);
-    LiveRateMonitor.serveQueries(context, replicas);
+    QuorumWaitMonitor.serveQueries(messenger, replicas);
+    LiveRateMonitor.serveQueries(messenger, replicas);
     SnapshotOffers offers =
-        new SnapshotOffers(
-            snapshotExecutor,
-            context.getTransfer(),
-            context.getTuning().catalog().maxHeapBytes() / 8);
-    context
-        .getMessenger()
-        .serve(
-            CAPTURE,
-            (senderNodeId, request, responder) -> {
-              var receiver = new SnapshotOffers.Receiver(senderNodeId, request.groupId);
-              offers.requestOffer(
-                  receiver,
-                  () ->
-                      prepareOffer(context, replicas, logTailBudget, receiver, request, responder));
-            });
+        new SnapshotOffers(snapshotExecutor, transfer, tuning.catalog().maxHeapBytes() / 8);
+    messenger.serve(
+        CAPTURE,
+        (senderNodeId, request, responder) -> {
+          var receiver = new SnapshotOffers.Receiver(senderNodeId, request.groupId);
+          offers.requestOffer(
+              receiver,
+              () ->
+                  prepareOffer(
+                      scheduler,
+                      producerBudget,
+                      replicas,
+                      logTailBudget,
+                      receiver,
+                      request,
+                      responder));
+        });
   }
 
   private static SnapshotOffers.@Nullable PendingOffer prepareOffer(
-      NodeContext context,
+      Scheduler scheduler,
+      ProducerBudget producerBudget,
       ReplicaTable replicas,
       LogTailBudget logTailBudget,
       SnapshotOffers.Receiver receiver,
@@ -166,7 +200,7 @@ public final class CatchUp {
       return null;
     }
     long rate = source.getGroup().getRecentBytesPerSecond();
-    long producerRowCount = context.getProducerBudget().getRowCount(request.groupId);
+    long producerRowCount = producerBudget.getRowCount(request.groupId);
     LongConsumer extendLogTail =
         request.withSnapshot
             ? sizeBytes -> logTailBudget.extendLogTail(source, receiver, sizeBytes)
@@ -175,7 +209,7 @@ public final class CatchUp {
     extendLogTail.accept(0);
     StateCapture state = source.getGroup().beginCapture(request.withSnapshot);
     return new SnapshotOffers.PendingOffer(
-        callback -> state.completeInSlices(context.getScheduler(), callback),
+        callback -> state.completeInSlices(scheduler, callback),
         captureState(source, state, request.withSnapshot),
         (blobId, sizeBytes) -> {
           extendLogTail.accept(sizeBytes);
@@ -214,7 +248,7 @@ public final class CatchUp {
 
   /** Returns the mean copy rate of the running round, or 0 while it is unknown. */
   public long getCopyBytesPerSecond() {
-    long elapsedNanos = context.getNanoTime() - roundStartNanos;
+    long elapsedNanos = scheduler.getNanoTime() - roundStartNanos;
     return download == null
             || previousMissingBytes == Long.MAX_VALUE
             || elapsedNanos < MIN_RATE_INTERVAL_NANOS
@@ -228,41 +262,37 @@ public final class CatchUp {
 
   public void startRound(int leaderNodeId) {
     download = null;
-    context
-        .getMessenger()
-        .call(
-            leaderNodeId,
-            CAPTURE,
-            new CaptureRequest(replica.getGroupId(), finalRound),
-            CAPTURE_TIMEOUT_NANOS + producerRowCount * CAPTURE_NANOS_PER_PRODUCER_ROW,
-            offer -> {
-              if (offer == null || ended) {
-                end();
-                return;
-              }
-              producerRowCount = offer.producerRowCount;
-              if (!tryReserveProducers(producerRowCount, leaderNodeId)) {
-                return;
-              }
-              liveRate.setBytesPerSecond(offer.liveBytesPerSecond);
-              setDownload(
-                  context
-                      .getTransfer()
-                      .fetchBlob(
-                          leaderNodeId,
-                          offer.blobId,
-                          offer.sizeBytes,
-                          blob -> decodeCapture(leaderNodeId, blob)));
-            });
+    messenger.call(
+        leaderNodeId,
+        CAPTURE,
+        new CaptureRequest(replica.getGroupId(), finalRound),
+        CAPTURE_TIMEOUT_NANOS + producerRowCount * CAPTURE_NANOS_PER_PRODUCER_ROW,
+        offer -> {
+          if (offer == null || ended) {
+            end();
+            return;
+          }
+          producerRowCount = offer.producerRowCount;
+          if (!tryReserveProducers(producerRowCount, leaderNodeId)) {
+            return;
+          }
+          liveRate.setBytesPerSecond(offer.liveBytesPerSecond);
+          setDownload(
+              transfer.fetchBlob(
+                  leaderNodeId,
+                  offer.blobId,
+                  offer.sizeBytes,
+                  blob -> decodeCapture(leaderNodeId, blob)));
+        });
   }
 
   /** After a refusal, another round begins later. The group expires idle producers meanwhile. */
   private boolean tryReserveProducers(long rowCount, int leaderNodeId) {
-    ProducerBudget budget = context.getProducerBudget();
+    ProducerBudget budget = producerBudget;
     boolean wasWaiting = waitingForMemory;
     waitingForMemory =
         !budget.tryReserveSnapshot(
-            replica.getGroupId(), rowCount, replica.isVoter(), context.getNanoTime());
+            replica.getGroupId(), rowCount, replica.isVoter(), scheduler.getNanoTime());
     if (!waitingForMemory) {
       return true;
     }
@@ -275,9 +305,7 @@ public final class CatchUp {
           budget.getMaxSnapshotRowCount(replica.isVoter()));
     }
     finalRound = false;
-    context
-        .getScheduler()
-        .schedule(MEMORY_RETRY_INTERVAL_NANOS, () -> startNextRound(leaderNodeId));
+    scheduler.schedule(MEMORY_RETRY_INTERVAL_NANOS, () -> startNextRound(leaderNodeId));
     return false;
   }
 
@@ -289,9 +317,9 @@ public final class CatchUp {
   }
 
   /** The catalog has no segments, and can use all of the reserve. */
-  public static boolean hasDiskSpace(NodeContext context, Replica replica) {
+  public static boolean hasDiskSpace(DiskSpaceMonitor diskMonitor, Replica replica) {
     return replica.getGroupId() == Topology.CATALOG_GROUP_ID
-        || context.hasSpaceForDownload(getPriority(replica));
+        || diskMonitor.hasSpaceForDownload(getPriority(replica));
   }
 
   private static Priority getPriority(Replica replica) {
@@ -302,11 +330,11 @@ public final class CatchUp {
     quorumWait.queryLeader();
     liveRate.queryLeader();
     long remainingBytes = download == null ? 0 : download.getRemainingBytes();
-    if (remainingBytes > 0 && !hasDiskSpace(context, replica)) {
+    if (remainingBytes > 0 && !hasDiskSpace(diskMonitor, replica)) {
       end();
     } else if (remainingBytes == 0 || remainingBytes != lastRemainingBytes) {
       lastRemainingBytes = remainingBytes;
-      lastProgressNanos = context.getNanoTime();
+      lastProgressNanos = scheduler.getNanoTime();
     } else if (hasProgressTimedOut()) {
       LOGGER.warn(
           "Catch-up stalled: groupId={} remainingBytes={}", replica.getGroupId(), remainingBytes);
@@ -315,7 +343,7 @@ public final class CatchUp {
   }
 
   private boolean hasProgressTimedOut() {
-    long idleNanos = context.getNanoTime() - lastProgressNanos;
+    long idleNanos = scheduler.getNanoTime() - lastProgressNanos;
     return idleNanos > PROGRESS_TIMEOUT_NANOS
         || (idleNanos > UNAVAILABLE_SEGMENT_TIMEOUT_NANOS
             && download != null
@@ -325,7 +353,7 @@ public final class CatchUp {
   public void cancel() {
     ended = true;
     roundPreparation.cancel();
-    context.getProducerBudget().endReservation(replica.getGroupId());
+    producerBudget.endReservation(replica.getGroupId());
     if (download != null) {
       download.cancel();
     }
@@ -333,8 +361,8 @@ public final class CatchUp {
 
   private void setDownload(Download started) {
     download = started;
-    roundStartNanos = context.getNanoTime();
-    lastProgressNanos = context.getNanoTime();
+    roundStartNanos = scheduler.getNanoTime();
+    lastProgressNanos = scheduler.getNanoTime();
   }
 
   private void decodeCapture(int leaderNodeId, byte @Nullable [] blob) {
@@ -368,8 +396,7 @@ public final class CatchUp {
     roundPreparation.addLoop(
         segments,
         segment ->
-            missingBytes[0] +=
-                Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id())));
+            missingBytes[0] += Math.max(0, segment.sizeBytes() - store.getLength(segment.id())));
     roundPreparation.addStep(() -> startDownload(leaderNodeId, capture, missingBytes[0]));
     roundPreparation.runInSlices();
   }
@@ -381,18 +408,14 @@ public final class CatchUp {
         replica.getGroupId(),
         missingBytes,
         finalRound);
-    finalRound =
-        missingBytes < context.getTuning().logTailBytes() / 4
-            || missingBytes >= previousMissingBytes;
+    finalRound = missingBytes < tuning.logTailBytes() / 4 || missingBytes >= previousMissingBytes;
     previousMissingBytes = missingBytes;
     segmentDownload =
-        context
-            .getTransfer()
-            .fetch(
-                segments,
-                replica::listPeerNodes,
-                getPriority(replica),
-                () -> finishRound(leaderNodeId, capture));
+        transfer.fetch(
+            segments,
+            replica::listPeerNodes,
+            getPriority(replica),
+            () -> finishRound(leaderNodeId, capture));
     setDownload(segmentDownload);
   }
 

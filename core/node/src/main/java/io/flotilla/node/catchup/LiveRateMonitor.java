@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;
 
@@ -19,28 +20,28 @@ final class LiveRateMonitor {
 
   private record AppendRate(long bytesPerSecond) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
   private final Replica replica;
   private long bytesPerSecond;
   private long lastQueryNanos;
 
-  LiveRateMonitor(NodeContext context, Replica replica) {
-    this.context = context;
+  LiveRateMonitor(Scheduler scheduler, Messenger messenger, Replica replica) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
     this.replica = replica;
-    lastQueryNanos = context.getNanoTime();
+    lastQueryNanos = scheduler.getNanoTime();
   }
 
-  static void serveQueries(NodeContext context, ReplicaTable replicas) {
-    context
-        .getMessenger()
-        .serve(
-            APPEND_RATE,
-            (_, query, responder) -> {
-              Replica replica = replicas.findReplica(query.groupId);
-              if (replica != null) {
-                responder.accept(new AppendRate(replica.getGroup().getRecentBytesPerSecond()));
-              }
-            });
+  static void serveQueries(Messenger messenger, ReplicaTable replicas) {
+    messenger.serve(
+        APPEND_RATE,
+        (_, query, responder) -> {
+          Replica replica = replicas.findReplica(query.groupId);
+          if (replica != null) {
+            responder.accept(new AppendRate(replica.getGroup().getRecentBytesPerSecond()));
+          }
+        });
   }
 
   long getBytesPerSecond() {
@@ -55,21 +56,19 @@ final class LiveRateMonitor {
   void queryLeader() {
     int leaderNodeId = replica.getLeaderNodeId();
     if (leaderNodeId == GroupResponse.NO_LEADER
-        || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
+        || scheduler.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
       return;
     }
-    lastQueryNanos = context.getNanoTime();
-    context
-        .getMessenger()
-        .call(
-            leaderNodeId,
-            APPEND_RATE,
-            new RateQuery(replica.getGroupId()),
-            QUERY_INTERVAL_NANOS,
-            rate -> {
-              if (rate != null) {
-                bytesPerSecond = rate.bytesPerSecond;
-              }
-            });
+    lastQueryNanos = scheduler.getNanoTime();
+    messenger.call(
+        leaderNodeId,
+        APPEND_RATE,
+        new RateQuery(replica.getGroupId()),
+        QUERY_INTERVAL_NANOS,
+        rate -> {
+          if (rate != null) {
+            bytesPerSecond = rate.bytesPerSecond;
+          }
+        });
   }
 }

@@ -1,7 +1,9 @@
 package io.flotilla.node.checkpoint;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.context.NodeTuning;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides when a round of checkpoints starts and how long it may take. Positions count the bytes
@@ -16,8 +18,10 @@ final class CheckpointSchedule {
 
   private static final int FULL_DISK_SPEEDUP = 30;
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
   private final NodeTuning tuning;
+  private final DiskSpaceMonitor diskMonitor;
   private long intervalBytes;
   private long roundStartNanos;
   private long roundStartPosition;
@@ -26,14 +30,21 @@ final class CheckpointSchedule {
   /** Random, so that the members of a group, whose WALs grow alike, do not sync together. */
   private double intervalFraction;
 
-  CheckpointSchedule(NodeContext context, long recoveredWalBytes) {
-    this.context = context;
-    tuning = context.getTuning();
+  CheckpointSchedule(
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeTuning tuning,
+      DiskSpaceMonitor diskMonitor,
+      long recoveredWalBytes) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.tuning = tuning;
+    this.diskMonitor = diskMonitor;
     intervalBytes = tuning.checkpointWalBytes();
-    roundStartNanos = context.getNanoTime();
+    roundStartNanos = scheduler.getNanoTime();
     // The recovered WAL counts toward the first checkpoint, or restarts could postpone it forever.
     roundStartPosition = -recoveredWalBytes;
-    intervalFraction = context.getRuntime().getRandom().nextDouble(0.3, 1);
+    intervalFraction = random.nextDouble(0.3, 1);
   }
 
   /** Counts the replayed entries as unreleased, or each restart could add to the next replay. */
@@ -64,8 +75,8 @@ final class CheckpointSchedule {
 
   /** On a full disk, deletions must take effect soon. */
   boolean hasIntervalElapsed() {
-    return context.getNanoTime() - roundStartNanos
-        >= tuning.checkpointIntervalNanos() / (context.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
+    return scheduler.getNanoTime() - roundStartNanos
+        >= tuning.checkpointIntervalNanos() / (diskMonitor.isDiskFull() ? FULL_DISK_SPEEDUP : 1);
   }
 
   /** Returns whether the running round does not keep up with the WAL, and must stop pausing. */
@@ -82,13 +93,13 @@ final class CheckpointSchedule {
 
   /** Returns the duration over which the round spreads its fsyncs. */
   long startRound(long position) {
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     long durationNanos =
         Math.min((nowNanos - roundStartNanos) * 2 / 5, tuning.checkpointIntervalNanos() / 12);
     roundStartNanos = nowNanos;
     roundStartPosition = position;
-    intervalFraction = context.getRuntime().getRandom().nextDouble(0.6, 1);
-    return context.isDiskFull() ? 0 : durationNanos;
+    intervalFraction = random.nextDouble(0.6, 1);
+    return diskMonitor.isDiskFull() ? 0 : durationNanos;
   }
 
   void finishRound() {

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.DiskSpaceMonitor;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.ManifestFiles;
 import io.flotilla.node.persistence.Registry;
@@ -15,6 +19,7 @@ import io.flotilla.partition.StateCapture;
 import io.flotilla.raft.EntryId;
 import io.flotilla.raft.RaftState;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.storage.wal.WalPurger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +31,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +53,10 @@ public final class Checkpointer {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final DiskSpaceMonitor diskMonitor;
   private final SharedLog log;
   private final ManifestFiles files;
   private final IoExecutor executor;
@@ -61,16 +70,30 @@ public final class Checkpointer {
   private boolean roundEscalated;
   private boolean sweepNeeded;
 
-  public Checkpointer(NodeContext context, SharedLog log, ManifestFiles files, Registry registry) {
-    this.context = context;
+  public Checkpointer(
+      NodeRuntime runtime,
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeTuning tuning,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      DiskSpaceMonitor diskMonitor,
+      SharedLog log,
+      ManifestFiles files,
+      Registry registry) {
+    this.scheduler = scheduler;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.diskMonitor = diskMonitor;
     this.log = log;
     this.files = files;
     this.registry = registry;
-    executor = context.getRuntime().createIoExecutor("manifest");
-    sweep = new SlicedWork(context.getScheduler());
-    schedule = new CheckpointSchedule(context, log.getWal().getRetainedBytes());
-    purger =
-        log.getWal().createPurger(context.getTuning().checkpointIntervalNanos(), log::writePadding);
+    executor = runtime.createIoExecutor("manifest");
+    sweep = new SlicedWork(scheduler);
+    schedule =
+        new CheckpointSchedule(
+            scheduler, random, tuning, diskMonitor, log.getWal().getRetainedBytes());
+    purger = log.getWal().createPurger(tuning.checkpointIntervalNanos(), log::writePadding);
     // The previous process can have ended between a deletion and its purge.
     if (log.getWal().getDurableSequence() > 0) {
       purger.requestPurge(log.getWal().getNextSequence());
@@ -79,7 +102,7 @@ public final class Checkpointer {
 
   public void trackReplica(Replica replica, Manifest manifest) {
     trackedReplicas.put(
-        replica, new TrackedReplica(new SegmentReferences(replica, manifest, context.getStore())));
+        replica, new TrackedReplica(new SegmentReferences(replica, manifest, store)));
   }
 
   /** Called once, when all recovered replicas are tracked. */
@@ -130,7 +153,7 @@ public final class Checkpointer {
     TrackedReplica tracked = requireNonNull(trackedReplicas.get(replica));
     startCheckpoint(
         replica,
-        context.getStore()::syncUrgently,
+        store::syncUrgently,
         () -> {
           if (!tracked.deleted) {
             callback.run();
@@ -220,7 +243,7 @@ public final class Checkpointer {
   /** Starts a round of checkpoints when one is due, and deletes unreferenced segments. */
   public void runMaintenance() {
     long position = log.getAppendedBytes();
-    schedule.setBufferedSegmentCount(context.getStore().getBufferedSegmentCount());
+    schedule.setBufferedSegmentCount(store.getBufferedSegmentCount());
     if (pendingCheckpointCount == 0) {
       long newBytes = schedule.getBytesSinceRoundStart(position);
       // A manifest contains the unapplied entries, so one taken now would copy the recovered WAL.
@@ -234,7 +257,7 @@ public final class Checkpointer {
       }
     } else if (schedule.isRoundLate(position) && !roundEscalated) {
       roundEscalated = true;
-      context.getStore().syncUrgently(context.getStore().listSegments(), () -> {});
+      store.syncUrgently(store.listSegments(), () -> {});
     }
     if (sweepNeeded && sweep.isFinished()) {
       sweepNeeded = false;
@@ -246,7 +269,7 @@ public final class Checkpointer {
   private void startSweep() {
     List<SegmentId> candidateIds = new ArrayList<>();
     sweep.addLoop(
-        context.getStore().listSegments(),
+        store.listSegments(),
         id -> {
           if (!isReferenced(id)) {
             candidateIds.add(id);
@@ -257,10 +280,10 @@ public final class Checkpointer {
   }
 
   private void deleteSegments(List<SegmentId> ids) {
-    if (context.isReserveExhausted()) {
-      context.getStore().deleteUrgently(ids);
+    if (diskMonitor.isReserveExhausted()) {
+      store.deleteUrgently(ids);
     } else {
-      context.getStore().delete(ids);
+      store.delete(ids);
     }
     if (!ids.isEmpty()) {
       purger.requestPurge(log.getWal().getNextSequence());
@@ -270,7 +293,7 @@ public final class Checkpointer {
   private void startRound() {
     long durationNanos = schedule.startRound(log.getAppendedBytes());
     BiConsumer<List<SegmentId>, Runnable> sync =
-        (ids, callback) -> context.getStore().syncGradually(ids, durationNanos, callback);
+        (ids, callback) -> store.syncGradually(ids, durationNanos, callback);
     roundEscalated = false;
     pendingCheckpointCount = 1;
     trackedReplicas.forEach(
@@ -280,7 +303,7 @@ public final class Checkpointer {
             startCheckpoint(replica, sync, this::finishRoundStep);
           }
         });
-    context.getScheduler().execute(this::finishRoundStep);
+    scheduler.execute(this::finishRoundStep);
   }
 
   private void finishRoundStep() {
@@ -336,7 +359,7 @@ public final class Checkpointer {
   private void collectSegments(
       StateCapture state, BiConsumer<ManifestCapture.Segments, List<SegmentId>> callback) {
     state.completeInSlices(
-        context.getScheduler(),
+        scheduler,
         () ->
             executor.submit(
                 () -> {
@@ -354,7 +377,7 @@ public final class Checkpointer {
     // A later capture can overtake this one, and must not be overwritten by it.
     boolean obsolete = tracked.deleted || capture.number < tracked.lastWrittenNumber;
     tracked.lastWrittenNumber = Math.max(tracked.lastWrittenNumber, capture.number);
-    long clusterId = context.getClusterId();
+    long clusterId = clusterInfo.getClusterId();
     executor.submit(
         () -> {
           if (!obsolete) {
@@ -371,7 +394,7 @@ public final class Checkpointer {
   }
 
   private void writeRegistry(@Nullable Replica deletedReplica, Runnable callback) {
-    long clusterId = context.getClusterId();
+    long clusterId = clusterInfo.getClusterId();
     Registry written = registry;
     executor.submit(
         () -> {
@@ -415,14 +438,14 @@ public final class Checkpointer {
     Set<SegmentId> retainedIds =
         new HashSet<>(registry.retainedSegments().getOrDefault(groupId, List.of()));
     return selectUnreferencedSegments(
-            context.getStore().listSegments(), registry.removeRetainedSegments(List.of(groupId)))
+            store.listSegments(), registry.removeRetainedSegments(List.of(groupId)))
         .stream()
         .filter(retainedIds::contains)
         .toList();
   }
 
   List<SegmentId> listUnreferencedSegments() {
-    return selectUnreferencedSegments(context.getStore().listSegments(), registry);
+    return selectUnreferencedSegments(store.listSegments(), registry);
   }
 
   private List<SegmentId> selectUnreferencedSegments(List<SegmentId> ids, Registry retention) {

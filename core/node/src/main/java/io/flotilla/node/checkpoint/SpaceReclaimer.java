@@ -2,12 +2,14 @@ package io.flotilla.node.checkpoint;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
@@ -47,51 +49,56 @@ public final class SpaceReclaimer {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final RouteTable routeTable;
+  private final DiskSpaceMonitor diskMonitor;
   private final ReplicaTable replicas;
   private final Checkpointer checkpointer;
   private final IntPredicate isCatchingUp;
 
   public SpaceReclaimer(
-      NodeContext context,
+      Scheduler scheduler,
+      Messenger messenger,
+      RouteTable routeTable,
+      DiskSpaceMonitor diskMonitor,
       ReplicaTable replicas,
       Checkpointer checkpointer,
       IntPredicate isCatchingUp) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.routeTable = routeTable;
+    this.diskMonitor = diskMonitor;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
     this.isCatchingUp = isCatchingUp;
   }
 
   public void start() {
-    context
-        .getMessenger()
-        .serve(
-            LIST_SEGMENTS,
-            (_, query, responder) -> {
-              Replica replica = replicas.findReplica(query.groupId);
-              if (replica != null) {
-                responder.accept(
-                    new GroupSegments(
-                        replica.getAppliedEntry(),
-                        SegmentReferences.listSegmentIds(replica),
-                        replica.getCommits().listTermEnds()));
-              }
-            });
-    context
-        .getMessenger()
-        .serve(
-            FIND_EXPIRED_SEGMENTS,
-            (_, query, responder) -> responder.accept(findExpiredSegments(query)));
-    context.getScheduler().scheduleRepeatedly(INTERVAL_NANOS, this::reclaimSpace);
+    messenger.serve(
+        LIST_SEGMENTS,
+        (_, query, responder) -> {
+          Replica replica = replicas.findReplica(query.groupId);
+          if (replica != null) {
+            responder.accept(
+                new GroupSegments(
+                    replica.getAppliedEntry(),
+                    SegmentReferences.listSegmentIds(replica),
+                    replica.getCommits().listTermEnds()));
+          }
+        });
+    messenger.serve(
+        FIND_EXPIRED_SEGMENTS,
+        (_, query, responder) -> responder.accept(findExpiredSegments(query)));
+    scheduler.scheduleRepeatedly(INTERVAL_NANOS, this::reclaimSpace);
   }
 
   private void reclaimSpace() {
-    if (context.isDiskFull()) {
+    if (diskMonitor.isDiskFull()) {
       queryLeaders();
       queryOwnersOfRetainedSegments();
     }
-    if (context.isReserveExhausted()) {
+    if (diskMonitor.isReserveExhausted()) {
       replicas.listReplicas().forEach(this::dropCapturedSegments);
     }
   }
@@ -107,21 +114,19 @@ public final class SpaceReclaimer {
   private void queryOwnersOfRetainedSegments() {
     Map<Integer, List<SegmentId>> idsByNode = new TreeMap<>();
     for (SegmentId id : checkpointer.getRegistry().listRetainedSegments()) {
-      Route route = context.getRoutes().findRoute(id.partitionId());
+      Route route = routeTable.findRoute(id.partitionId());
       if (route != null) {
         idsByNode.computeIfAbsent(route.leaderNodeId(), _ -> new ArrayList<>()).add(id);
       }
     }
     idsByNode.forEach(
         (nodeId, ids) ->
-            context
-                .getMessenger()
-                .call(
-                    nodeId,
-                    FIND_EXPIRED_SEGMENTS,
-                    new SegmentList(ids),
-                    INTERVAL_NANOS,
-                    this::releaseExpiredSegments));
+            messenger.call(
+                nodeId,
+                FIND_EXPIRED_SEGMENTS,
+                new SegmentList(ids),
+                INTERVAL_NANOS,
+                this::releaseExpiredSegments));
   }
 
   private SegmentList findExpiredSegments(SegmentList query) {
@@ -140,23 +145,17 @@ public final class SpaceReclaimer {
 
   private void queryLeaders() {
     for (Replica replica : replicas.listReplicas()) {
-      queryLeader(context, replica, segments -> dropObsoleteSegments(replica, segments));
+      queryLeader(messenger, replica, segments -> dropObsoleteSegments(replica, segments));
     }
   }
 
   /** Does nothing unless another node leads the group of {@code replica}. */
   public static void queryLeader(
-      NodeContext context, Replica replica, Messenger.Callback<GroupSegments> callback) {
+      Messenger messenger, Replica replica, Messenger.Callback<GroupSegments> callback) {
     int leaderNodeId = replica.getLeaderNodeId();
-    if (leaderNodeId != GroupResponse.NO_LEADER && leaderNodeId != context.getNodeId()) {
-      context
-          .getMessenger()
-          .call(
-              leaderNodeId,
-              LIST_SEGMENTS,
-              new Query(replica.getGroupId()),
-              INTERVAL_NANOS,
-              callback);
+    if (leaderNodeId != GroupResponse.NO_LEADER && leaderNodeId != messenger.getLocalNodeId()) {
+      messenger.call(
+          leaderNodeId, LIST_SEGMENTS, new Query(replica.getGroupId()), INTERVAL_NANOS, callback);
     }
   }
 

@@ -3,8 +3,6 @@ package io.flotilla.node.cleaner;
 import io.flotilla.common.log.RecordCompressor;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.node.context.NodeContext;
 
 /** What the passes of one node share. {@code executor} runs all parsing and compression. */
-record CleanerContext(
-    NodeContext node, TopicService catalog, RecordCompressor compressor, IoExecutor executor) {}
+record CleanerContext(TopicService catalog, RecordCompressor compressor, IoExecutor executor) {}

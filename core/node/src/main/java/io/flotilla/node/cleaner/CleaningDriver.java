@@ -7,7 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.CleaningStep;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +52,11 @@ final class CleaningDriver {
   private static final long OVERLOAD_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
   private final CleanerContext cleaner;
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final NodeTuning tuning;
+  private final ClusterInfo clusterInfo;
+  private final SegmentReads segmentReads;
   private final Topic topic;
   private final ServingGroup group;
   private final OwnedPartition partition;
@@ -73,6 +80,11 @@ final class CleaningDriver {
   private long stepStartNanos;
 
   CleaningDriver(
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeTuning tuning,
+      ClusterInfo clusterInfo,
+      SegmentReads segmentReads,
       CleanerContext cleaner,
       Topic topic,
       ServingGroup group,
@@ -80,22 +92,23 @@ final class CleaningDriver {
       CleaningPlan plan,
       Consumer<Outcome> callback) {
     this.cleaner = cleaner;
-    context = cleaner.node();
+    this.scheduler = scheduler;
+    this.random = random;
+    this.tuning = tuning;
+    this.clusterInfo = clusterInfo;
+    this.segmentReads = segmentReads;
     this.topic = topic;
     this.group = group;
     this.partition = partition;
     this.plan = plan;
     this.callback = callback;
-    long maxMapBytes =
-        Math.min(
-            context.getTuning().store().bufferBytes() / 2, 2L * context.getTuning().segmentBytes());
+    long maxMapBytes = Math.min(tuning.store().bufferBytes() / 2, 2L * tuning.segmentBytes());
     filter = new RecordFilter(plan, cleaner.compressor(), maxMapBytes);
-    passId = context.getRuntime().getRandom().nextLong();
+    passId = random.nextLong();
     term = group.getReplica().getTerm();
     maxOutputBytes =
-        Math.min(
-            context.getTuning().segmentBytes(), topic.getLongSetting(TopicSetting.SEGMENT_BYTES));
-    startNanos = context.getNanoTime();
+        Math.min(tuning.segmentBytes(), topic.getLongSetting(TopicSetting.SEGMENT_BYTES));
+    startNanos = scheduler.getNanoTime();
     stepStartNanos = startNanos;
   }
 
@@ -139,10 +152,7 @@ final class CleaningDriver {
   /** The random branch gives the ID one content, whichever leaders and recoveries follow. */
   private void beginOutput(SegmentInfo input) {
     outputId =
-        new SegmentId(
-                partition.getPartitionId(),
-                input.id().baseOffset(),
-                context.getRuntime().getRandom().nextLong())
+        new SegmentId(partition.getPartitionId(), input.id().baseOffset(), random.nextLong())
             .toSparse();
     outputBytes = 0;
   }
@@ -211,7 +221,7 @@ final class CleaningDriver {
   }
 
   private boolean hasUnchangedSettings() {
-    return context.listTopics().stream()
+    return clusterInfo.listTopics().stream()
         .anyMatch(
             listed ->
                 listed.topicId().equals(topic.topicId())
@@ -240,7 +250,7 @@ final class CleaningDriver {
                 finish.cleanEndOffset(),
                 readBytes,
                 writtenBytes,
-                NANOSECONDS.toMillis(context.getNanoTime() - startNanos));
+                NANOSECONDS.toMillis(scheduler.getNanoTime() - startNanos));
           }
           callback.accept(applied ? Outcome.FINISHED : Outcome.INTERRUPTED);
         });
@@ -252,19 +262,18 @@ final class CleaningDriver {
       abortPass(Outcome.INTERRUPTED);
       return;
     }
-    SegmentReads.readBatches(
-        context,
+    segmentReads.readBatches(
         group.getReplica(),
         partition,
         Math.max(offset, partition.getStartOffset()),
-        context.getTuning().maxEntryBytes(),
+        tuning.maxEntryBytes(),
         read -> {
           switch (read.status()) {
             case DATA -> {
               readBytes += read.batches().length;
               consumer.accept(read);
             }
-            case OVERLOADED -> context.getScheduler().schedule(OVERLOAD_PAUSE_NANOS, retry);
+            case OVERLOADED -> scheduler.schedule(OVERLOAD_PAUSE_NANOS, retry);
             case MISSING, CORRUPT -> abortPass(Outcome.INTERRUPTED);
           }
         });
@@ -291,25 +300,23 @@ final class CleaningDriver {
 
   /** Waits as long as the step has taken, so a busy disk, link or CPU slows the pass. */
   private void pause(int stepOutputBytes, Runnable nextStep) {
-    long stepNanos = context.getNanoTime() - stepStartNanos;
+    long stepNanos = scheduler.getNanoTime() - stepStartNanos;
     long pauseNanos =
         Math.max(
             stepNanos, SECONDS.toNanos(stepOutputBytes) / MAX_OUTPUT_BYTES_PER_SECOND - stepNanos);
-    context
-        .getScheduler()
-        .schedule(
-            pauseNanos,
-            () -> {
-              stepStartNanos = context.getNanoTime();
-              nextStep.run();
-            });
+    scheduler.schedule(
+        pauseNanos,
+        () -> {
+          stepStartNanos = scheduler.getNanoTime();
+          nextStep.run();
+        });
   }
 
   private void commitStep(CleaningStep step, Runnable nextStep) {
     if (!isLeadingOwner() || !group.getReplica().hasDiskSpace()) {
       abortPass(Outcome.INTERRUPTED);
     } else if (!group.getReplica().hasRoomForAppends()) {
-      context.getScheduler().schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
+      scheduler.schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
     } else {
       proposeStep(
           step,

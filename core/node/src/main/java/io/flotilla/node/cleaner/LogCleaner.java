@@ -3,13 +3,18 @@ package io.flotilla.node.cleaner;
 import io.flotilla.common.log.RecordCompressor;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /** Visits the compacted partitions that this node leads in turn, and runs one pass at a time. */
 public final class LogCleaner {
@@ -18,7 +23,12 @@ public final class LogCleaner {
 
   private record Candidate(Topic topic, int partitionId) {}
 
-  private final NodeContext context;
+  private final NodeRuntime runtime;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final NodeTuning tuning;
+  private final ClusterInfo clusterInfo;
+  private final SegmentReads segmentReads;
   private final PartitionRouter router;
   private final TopicService catalog;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
@@ -26,28 +36,37 @@ public final class LogCleaner {
   /** By partition ID. */
   private final Map<Integer, Long> retryTimesNanos = new HashMap<>();
 
-  public LogCleaner(NodeContext context, PartitionRouter router, TopicService catalog) {
-    this.context = context;
+  public LogCleaner(
+      NodeRuntime runtime,
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeTuning tuning,
+      ClusterInfo clusterInfo,
+      SegmentReads segmentReads,
+      PartitionRouter router,
+      TopicService catalog) {
+    this.runtime = runtime;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.tuning = tuning;
+    this.clusterInfo = clusterInfo;
+    this.segmentReads = segmentReads;
     this.router = router;
     this.catalog = catalog;
   }
 
   /** Called once. */
   public void startCleaning(RecordCompressor compressor) {
-    scheduleRound(
-        new CleanerContext(
-            context, catalog, compressor, context.getRuntime().createIoExecutor("cleaner")));
+    scheduleRound(new CleanerContext(catalog, compressor, runtime.createIoExecutor("cleaner")));
   }
 
   private void scheduleRound(CleanerContext cleaner) {
-    context
-        .getScheduler()
-        .schedule(context.getTuning().retentionIntervalNanos(), () -> startRound(cleaner));
+    scheduler.schedule(tuning.retentionIntervalNanos(), () -> startRound(cleaner));
   }
 
   private void startRound(CleanerContext cleaner) {
-    retryTimesNanos.values().removeIf(retryNanos -> context.getNanoTime() - retryNanos >= 0);
-    for (Topic topic : context.listTopics()) {
+    retryTimesNanos.values().removeIf(retryNanos -> scheduler.getNanoTime() - retryNanos >= 0);
+    for (Topic topic : clusterInfo.listTopics()) {
       if (topic.isCompacted()) {
         for (int partitionId : topic.partitionIds()) {
           if (router.findServingGroup(partitionId) != null
@@ -67,7 +86,7 @@ public final class LogCleaner {
       scheduleRound(cleaner);
       return;
     }
-    Runnable visitNext = () -> context.getScheduler().schedule(0, () -> visitCandidate(cleaner));
+    Runnable visitNext = () -> scheduler.schedule(0, () -> visitCandidate(cleaner));
     ServingGroup group = router.findServingGroup(candidate.partitionId);
     OwnedPartition partition =
         group == null ? null : group.getState().findPartition(candidate.partitionId);
@@ -81,6 +100,11 @@ public final class LogCleaner {
       return;
     }
     new CleaningDriver(
+            scheduler,
+            random,
+            tuning,
+            clusterInfo,
+            segmentReads,
             cleaner,
             candidate.topic,
             group,
@@ -90,8 +114,8 @@ public final class LogCleaner {
               if (outcome == CleaningDriver.Outcome.FAILED) {
                 retryTimesNanos.put(
                     candidate.partitionId,
-                    context.getNanoTime()
-                        + FAILURE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos());
+                    scheduler.getNanoTime()
+                        + FAILURE_INTERVAL_COUNT * tuning.retentionIntervalNanos());
               }
               visitNext.run();
             })

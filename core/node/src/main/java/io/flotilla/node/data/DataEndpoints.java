@@ -1,14 +1,10 @@
 package io.flotilla.node.data;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
-import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.PartitionEpoch;
 import io.flotilla.schema.Since;
@@ -28,7 +24,6 @@ public final class DataEndpoints {
           "history-progress", Lane.REPLICATION, HistoryQuery.class, HistoryProgress.class);
 
   private static final Codec<CommandResult> RESULT_CODEC = Codec.create(CommandResult.class);
-  private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private DataEndpoints() {}
 
@@ -46,6 +41,10 @@ public final class DataEndpoints {
       List<GroupCommand.PreparedMove> preparedMoves, List<Route> routes, long firstProducerId) {
     public static final CommandResult EMPTY = new CommandResult(List.of(), List.of(), -1);
 
+    static CommandResult decode(byte[] bytes) {
+      return RESULT_CODEC.decode(bytes);
+    }
+
     public GroupResponse toResponse() {
       return new GroupResponse.Encoded(RESULT_CODEC.encode(this));
     }
@@ -56,41 +55,4 @@ public final class DataEndpoints {
   /** The bytes left to copy, for each ownership that has remote history; 0 once all are durable. */
   public record HistoryProgress(
       Map<PartitionEpoch, Long> uncopiedBytes, @Since(2) int historyVersion) {}
-
-  /** Commits {@code command} in a group. {@code callback} gets null if the outcome is unknown. */
-  public static void commitCommand(
-      NodeContext context,
-      int groupId,
-      long minGeneration,
-      GroupCommand command,
-      Messenger.Callback<CommandResult> callback) {
-    context
-        .getGroupClient()
-        .call(
-            groupId,
-            COMMIT,
-            new CommandRequest(groupId, command, minGeneration),
-            COMMIT_TIMEOUT_NANOS,
-            response ->
-                callback.handleResponse(
-                    response instanceof GroupResponse.Encoded encoded
-                        ? RESULT_CODEC.decode(encoded.bytes())
-                        : null));
-  }
-
-  /**
-   * Like {@link #commitCommand}, for Activate and ReleaseRange. A deleted group counts as having
-   * committed them: it was deleted only when no move to it was open and it held nothing.
-   */
-  public static void deliverCommand(
-      NodeContext context,
-      int groupId,
-      GroupCommand command,
-      Messenger.Callback<CommandResult> callback) {
-    if (context.isGroupDeleted(groupId)) {
-      context.getScheduler().execute(() -> callback.handleResponse(CommandResult.EMPTY));
-    } else {
-      commitCommand(context, groupId, /* minGeneration= */ 0, command, callback);
-    }
-  }
 }

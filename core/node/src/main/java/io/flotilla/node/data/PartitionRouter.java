@@ -1,7 +1,7 @@
 package io.flotilla.node.data;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.common.log.Route;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * an election. The client then gets one redirect that works instead of errors and backoffs.
  */
 public final class PartitionRouter {
-  private final NodeContext context;
+  private final int localNodeId;
+  private final RouteTable routeTable;
   private final ReplicaLookup replicas;
 
   /** The partitions that a local leader owns. */
@@ -32,8 +33,9 @@ public final class PartitionRouter {
     @Nullable Replica findReplica(int groupId);
   }
 
-  public PartitionRouter(NodeContext context, ReplicaLookup replicas) {
-    this.context = context;
+  public PartitionRouter(int localNodeId, RouteTable routeTable, ReplicaLookup replicas) {
+    this.localNodeId = localNodeId;
+    this.routeTable = routeTable;
     this.replicas = replicas;
   }
 
@@ -64,8 +66,8 @@ public final class PartitionRouter {
 
   /** Returns the route if it names another node. */
   public @Nullable Route findRemoteRoute(int partitionId) {
-    Route route = context.getRoutes().findRoute(partitionId);
-    return route == null || route.leaderNodeId() == context.getNodeId() ? null : route;
+    Route route = routeTable.findRoute(partitionId);
+    return route == null || route.leaderNodeId() == localNodeId ? null : route;
   }
 
   /** For a partition that is not served here: returns whether a better route is imminent. */

@@ -3,7 +3,8 @@ package io.flotilla.node.data;
 import static java.util.Objects.requireNonNull;
 
 import io.flotilla.common.log.RecordBatches;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.HistoryRange;
 import io.flotilla.partition.OwnedPartition;
@@ -12,6 +13,8 @@ import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,10 +22,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads an offset of a partition from the local store or, failing that, from other nodes. */
 public final class SegmentReads {
-  private SegmentReads() {}
 
   /** A closed segment and the group that must have it, if that is not the owner. */
   private record Location(SegmentInfo segment, @Nullable Integer holderGroupId) {}
+
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private final ClusterInfo clusterInfo;
+  private final RemoteReadQueue remoteReads;
+
+  public SegmentReads(
+      Scheduler scheduler, SegmentStore store, SegmentTransfer transfer, ClusterInfo clusterInfo) {
+    this.store = store;
+    this.transfer = transfer;
+    this.clusterInfo = clusterInfo;
+    remoteReads = new RemoteReadQueue(scheduler);
+  }
 
   /**
    * Estimates the bytes from {@code offset} to the end of its segment, from the mean record size.
@@ -51,8 +66,7 @@ public final class SegmentReads {
    * {@code offset} must lie between the start offset and the end offset of {@code partition}. In a
    * gap, the result is an empty batch at {@code offset}, and its next offset is the end of the gap.
    */
-  public static void readBatches(
-      NodeContext context,
+  public void readBatches(
       Replica replica,
       OwnedPartition partition,
       long offset,
@@ -75,34 +89,27 @@ public final class SegmentReads {
             return;
           }
           List<Integer> sources =
-              listSources(context, replica, location == null ? null : location.holderGroupId);
+              listSources(replica, location == null ? null : location.holderGroupId);
           SegmentExtent extent =
               location == null ? requireNonNull(active).capture() : location.segment;
-          context
-              .getRemoteReads()
-              .submitRead(
-                  Math.clamp(
-                      extent.sizeBytes(), 1, Math.max(maxBytes, RecordBatches.MAX_BATCH_BYTES)),
-                  sources,
-                  finish ->
-                      context
-                          .getTransfer()
-                          .readRemoteBatches(extent, offset, maxBytes, sources, finish),
-                  callback);
+          remoteReads.submitRead(
+              Math.clamp(extent.sizeBytes(), 1, Math.max(maxBytes, RecordBatches.MAX_BATCH_BYTES)),
+              sources,
+              finish -> transfer.readRemoteBatches(extent, offset, maxBytes, sources, finish),
+              callback);
         };
     if (location == null) {
-      context.getStore().readBatches(requireNonNull(active), offset, maxBytes, localCallback);
+      store.readBatches(requireNonNull(active), offset, maxBytes, localCallback);
     } else {
-      context.getStore().readBatches(location.segment, offset, maxBytes, localCallback);
+      store.readBatches(location.segment, offset, maxBytes, localCallback);
     }
   }
 
   /** Returns the nodes that can have a segment: those of its holder, if any, then the owner's. */
-  public static List<Integer> listSources(
-      NodeContext context, Replica replica, @Nullable Integer holderGroupId) {
+  public List<Integer> listSources(Replica replica, @Nullable Integer holderGroupId) {
     List<Integer> sources = new ArrayList<>();
     if (holderGroupId != null) {
-      sources.addAll(context.listSourceNodes(holderGroupId));
+      sources.addAll(clusterInfo.listSourceNodes(holderGroupId));
     }
     sources.addAll(replica.listPeerNodes());
     return sources;

@@ -6,9 +6,12 @@ import io.flotilla.cluster.protocol.NodeReport.DivergedReplica;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.checkpoint.Checkpointer;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.divergence.ExportFiles.Export;
 import io.flotilla.node.divergence.ExportFiles.LogFile;
 import io.flotilla.node.integrity.ReuseVerifier;
@@ -48,30 +51,38 @@ public final class DivergedReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergedReplicas.class);
   private static final long REMOVAL_POLL_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final DiskSpaceMonitor diskMonitor;
   private final ReplicaRemover host;
   private final Checkpointer checkpointer;
   private final SharedLog log;
   private final ReuseVerifier verifier;
-  private final SegmentStore store;
   private final ExportFiles files;
   private final IoExecutor executor;
   private final Map<String, DivergedReplica> replicasByDirectory = new TreeMap<>();
 
   public DivergedReplicas(
-      NodeContext context,
+      NodeRuntime runtime,
+      Scheduler scheduler,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      DiskSpaceMonitor diskMonitor,
       ReplicaRemover host,
       Checkpointer checkpointer,
       SharedLog log,
       ReuseVerifier verifier) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.diskMonitor = diskMonitor;
     this.host = host;
     this.checkpointer = checkpointer;
     this.log = log;
     this.verifier = verifier;
-    store = context.getStore();
-    files = new ExportFiles(context.getRuntime().getDataDisk());
-    executor = context.getRuntime().createIoExecutor("export");
+    files = new ExportFiles(runtime.getDataDisk());
+    executor = runtime.createIoExecutor("export");
   }
 
   /** Reads the exports, which blocks, and continues the incomplete ones. */
@@ -161,7 +172,7 @@ public final class DivergedReplicas {
   }
 
   private void beginExport(Export export) {
-    long clusterId = context.getClusterId();
+    long clusterId = clusterInfo.getClusterId();
     store.syncUrgently(
         export.listSegmentIds(),
         () ->
@@ -180,7 +191,7 @@ public final class DivergedReplicas {
   private List<LogFile> listLogFiles(
       Replica replica, List<SegmentInfo> namedSegments, String directory) {
     Map<Integer, String> partitionNames = new HashMap<>();
-    for (Topic topic : context.listTopics()) {
+    for (Topic topic : clusterInfo.listTopics()) {
       for (int index = 0; index < topic.partitionIds().length; index++) {
         partitionNames.put(topic.partitionIds()[index], topic.name() + "-" + index);
       }
@@ -242,7 +253,16 @@ public final class DivergedReplicas {
           }
           exportSegments(export, index + 1, sharedIds);
         };
-    new SegmentExport(context, files, executor, logFile, export.keepsReplica(), callback).start();
+    new SegmentExport(
+            scheduler,
+            store,
+            diskMonitor,
+            files,
+            executor,
+            logFile,
+            export.keepsReplica(),
+            callback)
+        .start();
   }
 
   private void completeExport(Manifest manifest) {
@@ -263,7 +283,7 @@ public final class DivergedReplicas {
         () -> files.isExportComplete(replica.directory()),
         present -> {
           if (present) {
-            context.getScheduler().schedule(REMOVAL_POLL_NANOS, () -> pollRemoval(replica));
+            scheduler.schedule(REMOVAL_POLL_NANOS, () -> pollRemoval(replica));
           } else {
             replicasByDirectory.remove(replica.directory());
           }

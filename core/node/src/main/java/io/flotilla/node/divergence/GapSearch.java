@@ -2,15 +2,18 @@ package io.flotilla.node.divergence;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,24 +43,33 @@ final class GapSearch {
       Endpoint.create("list-gaps", Lane.CONTROL, Query.class, Gaps.class);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final Messenger messenger;
+  private final ClusterInfo clusterInfo;
+  private final RouteTable routeTable;
+  private final SegmentStore store;
   private final ReplicaTable replicas;
 
-  GapSearch(NodeContext context, ReplicaTable replicas) {
-    this.context = context;
+  GapSearch(
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      RouteTable routeTable,
+      SegmentStore store,
+      ReplicaTable replicas) {
+    this.messenger = messenger;
+    this.clusterInfo = clusterInfo;
+    this.routeTable = routeTable;
+    this.store = store;
     this.replicas = replicas;
   }
 
   void serveQueries() {
-    context
-        .getMessenger()
-        .serve(LIST_GAPS, (_, query, responder) -> responder.accept(listGaps(query)));
+    messenger.serve(LIST_GAPS, (_, query, responder) -> responder.accept(listGaps(query)));
   }
 
   void compareWithGaps(Replica replica, Consumer<Result> callback) {
     List<SegmentInfo> segments =
         SegmentReferences.listNamedSegments(replica).stream()
-            .filter(segment -> context.getStore().getLength(segment.id()) > 0)
+            .filter(segment -> store.getLength(segment.id()) > 0)
             .toList();
     if (segments.isEmpty()) {
       callback.accept(Result.NO_OVERLAP);
@@ -65,30 +77,28 @@ final class GapSearch {
     }
     List<Integer> partitionIds =
         segments.stream().map(segment -> segment.id().partitionId()).distinct().toList();
-    Set<Integer> nodeIds = new TreeSet<>(context.listSourceNodes(replica.getGroupId()));
+    Set<Integer> nodeIds = new TreeSet<>(clusterInfo.listSourceNodes(replica.getGroupId()));
     for (int partitionId : partitionIds) {
-      Route route = context.getRoutes().findRoute(partitionId);
+      Route route = routeTable.findRoute(partitionId);
       if (route != null) {
         nodeIds.add(route.leaderNodeId());
       }
     }
-    context
-        .getMessenger()
-        .callAll(
-            List.copyOf(nodeIds),
-            LIST_GAPS,
-            new Query(partitionIds),
-            TIMEOUT_NANOS,
-            responses -> {
-              if (responses.values().stream()
-                  .anyMatch(gaps -> segments.stream().anyMatch(gaps::overlapsSegment))) {
-                callback.accept(Result.OVERLAP);
-              } else if (responses.keySet().stream().allMatch(id -> id == context.getNodeId())) {
-                callback.accept(Result.NO_RESPONSE);
-              } else {
-                callback.accept(Result.NO_OVERLAP);
-              }
-            });
+    messenger.callAll(
+        List.copyOf(nodeIds),
+        LIST_GAPS,
+        new Query(partitionIds),
+        TIMEOUT_NANOS,
+        responses -> {
+          if (responses.values().stream()
+              .anyMatch(gaps -> segments.stream().anyMatch(gaps::overlapsSegment))) {
+            callback.accept(Result.OVERLAP);
+          } else if (responses.keySet().stream().allMatch(id -> id == messenger.getLocalNodeId())) {
+            callback.accept(Result.NO_RESPONSE);
+          } else {
+            callback.accept(Result.NO_OVERLAP);
+          }
+        });
   }
 
   private Gaps listGaps(Query query) {

@@ -2,15 +2,18 @@ package io.flotilla.node.divergence;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.persistence.TermHistory;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.EntryId;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +32,8 @@ public final class RemovalCheck {
       Endpoint.create("get-term-history", Lane.CONTROL, Query.class, TermHistory.class);
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-  private final NodeContext context;
+  private final Messenger messenger;
+  private final ClusterInfo clusterInfo;
   private final ReplicaRemover host;
   private final DivergedReplicas divergedReplicas;
   private final GapSearch gapSearch;
@@ -37,23 +41,26 @@ public final class RemovalCheck {
 
   private BiPredicate<Integer, TermHistory> discardedLogTest = (_, _) -> false;
 
-  public RemovalCheck(NodeContext context, ReplicaRemover host, DivergedReplicas divergedReplicas) {
-    this.context = context;
+  public RemovalCheck(
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      RouteTable routeTable,
+      SegmentStore store,
+      ReplicaRemover host,
+      DivergedReplicas divergedReplicas) {
+    this.messenger = messenger;
+    this.clusterInfo = clusterInfo;
     this.host = host;
     this.divergedReplicas = divergedReplicas;
-    gapSearch = new GapSearch(context, host);
+    gapSearch = new GapSearch(messenger, clusterInfo, routeTable, store, host);
   }
 
   public void serveQueries() {
     gapSearch.serveQueries();
-    context
-        .getMessenger()
-        .serve(GET_TERM_HISTORY, (_, query, responder) -> responder.accept(getHistory(query)));
-    context
-        .getMessenger()
-        .serve(
-            ControlEndpoints.DELETE_REPLICA,
-            (_, request, responder) -> handleDeletion(request, responder));
+    messenger.serve(GET_TERM_HISTORY, (_, query, responder) -> responder.accept(getHistory(query)));
+    messenger.serve(
+        ControlEndpoints.DELETE_REPLICA,
+        (_, request, responder) -> handleDeletion(request, responder));
   }
 
   /**
@@ -93,7 +100,7 @@ public final class RemovalCheck {
         && replica.getGroupId() != Topology.CATALOG_GROUP_ID
         && replica.getMember().replicaId() <= request.replicaId()
         && replica.getAppliedIndex() > 0
-        && !context.isGroupDeleted(replica.getGroupId())
+        && !clusterInfo.isGroupDeleted(replica.getGroupId())
         && replica.isVoter();
   }
 
@@ -165,14 +172,12 @@ public final class RemovalCheck {
   }
 
   public void queryHistories(int groupId, Consumer<Collection<TermHistory>> callback) {
-    context
-        .getMessenger()
-        .callAll(
-            context.listSourceNodes(groupId),
-            GET_TERM_HISTORY,
-            new Query(groupId),
-            TIMEOUT_NANOS,
-            histories -> callback.accept(histories.values()));
+    messenger.callAll(
+        clusterInfo.listSourceNodes(groupId),
+        GET_TERM_HISTORY,
+        new Query(groupId),
+        TIMEOUT_NANOS,
+        histories -> callback.accept(histories.values()));
   }
 
   private void checkReplica(Replica replica, Runnable deletion) {

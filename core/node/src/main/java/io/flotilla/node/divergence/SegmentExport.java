@@ -3,9 +3,11 @@ package io.flotilla.node.divergence;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.divergence.ExportFiles.LogFile;
 import io.flotilla.storage.segment.SegmentRange;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.List;
 
 /**
@@ -13,7 +15,9 @@ import java.util.List;
  * {@code keepsSegment} no space is freed afterwards, so the copy does not use the reserve.
  */
 record SegmentExport(
-    NodeContext context,
+    Scheduler scheduler,
+    SegmentStore store,
+    DiskSpaceMonitor diskMonitor,
     ExportFiles files,
     IoExecutor executor,
     LogFile logFile,
@@ -33,14 +37,12 @@ record SegmentExport(
     int lengthBytes = (int) Math.min(CHUNK_BYTES, logFile.sizeBytes() - position);
     if (lengthBytes == 0) {
       callback.run();
-    } else if (keepsSegment ? context.isDiskFull() : context.isReserveExhausted()) {
-      context.getScheduler().schedule(FULL_DISK_RETRY_NANOS, () -> copyChunk(position));
+    } else if (keepsSegment ? diskMonitor.isDiskFull() : diskMonitor.isReserveExhausted()) {
+      scheduler.schedule(FULL_DISK_RETRY_NANOS, () -> copyChunk(position));
     } else {
-      context
-          .getStore()
-          .readRanges(
-              List.of(new SegmentRange(logFile.segmentId(), position, lengthBytes)),
-              chunks -> writeChunk(position, chunks.getFirst()));
+      store.readRanges(
+          List.of(new SegmentRange(logFile.segmentId(), position, lengthBytes)),
+          chunks -> writeChunk(position, chunks.getFirst()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.flotilla.node.group;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
@@ -11,7 +12,9 @@ import io.flotilla.node.append.AppendQueue;
 import io.flotilla.node.append.AppendService;
 import io.flotilla.node.append.ProducerLimiter;
 import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.node.move.ActivationSender;
 import io.flotilla.node.move.AdoptionDriver;
@@ -47,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** A local replica of a data group: its replicated state and the parts that act on it. */
 public final class DataGroup implements HostedGroup, ServingGroup, GroupListener {
   private final NodeContext context;
+  private final GroupCommandClient commandClient;
   private final Replica replica;
   private final PartitionRouter router;
   private final AppendService appendService;
@@ -71,11 +75,14 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
 
   public DataGroup(
       NodeContext context,
+      SegmentReads segmentReads,
+      GroupCommandClient commandClient,
       Replica replica,
       PartitionRouter router,
       AppendService appendService,
       TopicService catalog) {
     this.context = context;
+    this.commandClient = commandClient;
     this.replica = replica;
     this.router = router;
     transferDeadlineNanos = context.getNanoTime();
@@ -83,17 +90,51 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     this.appendService = appendService;
     appends = appendService.openQueue(this);
     producerLimiter = appends.getProducerLimiter();
-    copier = new HistoryCopier(context, replica);
+    copier =
+        new HistoryCopier(
+            context.getScheduler(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getTransfer(),
+            context.getDiskMonitor(),
+            replica);
     loadMeter = new LoadMeter(context.getScheduler());
-    producerRestorer = new ProducerRestorer(context, replica, this::getState);
-    ages = new AgeDriver(context, replica, this::getState);
-    retention = new RetentionDriver(context, replica, this::getState, ages, catalog);
+    producerRestorer =
+        new ProducerRestorer(context.getScheduler(), segmentReads, replica, this::getState);
+    ages =
+        new AgeDriver(
+            context.getScheduler(),
+            context.getAgeClock(),
+            context.getClusterInfo(),
+            replica,
+            this::getState);
+    retention =
+        new RetentionDriver(
+            context.getScheduler(),
+            context.getTuning(),
+            context.getClusterInfo(),
+            replica,
+            this::getState,
+            ages,
+            catalog);
     activationSender =
-        new ActivationSender(context, replica, this::getState, this::answerMoveRequests);
+        new ActivationSender(
+            context.getScheduler(),
+            context.getTuning(),
+            context.getMetrics(),
+            context.getRoutes(),
+            commandClient,
+            replica,
+            this::getState,
+            this::answerMoveRequests);
   }
 
-  NodeContext getContext() {
-    return context;
+  int getFormatVersion() {
+    return context.getMessenger().getFormatVersion();
+  }
+
+  RouteTable getRouteTable() {
+    return context.getRoutes();
   }
 
   @Override
@@ -144,7 +185,7 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
       return List.of();
     }
     return partition.getRemoteHistory().stream()
-        .flatMap(range -> context.listSourceNodes(range.holderGroupId()).stream())
+        .flatMap(range -> context.getClusterInfo().listSourceNodes(range.holderGroupId()).stream())
         .toList();
   }
 
@@ -235,8 +276,15 @@ public final class DataGroup implements HostedGroup, ServingGroup, GroupListener
     context.getMetrics().recordElection();
     drivers =
         new LeaderDrivers(
-            new HandoffDriver(context, replica, state, activationSender),
-            new AdoptionDriver(context, replica, state));
+            new HandoffDriver(
+                context.getScheduler(),
+                context.getTuning(),
+                commandClient,
+                replica,
+                state,
+                activationSender),
+            new AdoptionDriver(
+                context.getScheduler(), context.getMessenger(), commandClient, replica, state));
     state.getPartitions().forEach(partition -> changedPartitionIds.add(partition.getPartitionId()));
     announceOwnershipChanges();
     changedPartitionIds.clear();

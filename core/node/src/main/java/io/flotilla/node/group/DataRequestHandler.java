@@ -2,13 +2,13 @@ package io.flotilla.node.group;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.cluster.RouteTable;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.node.append.ProducerLimiter;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.data.DataEndpoints.CommandResult;
 import io.flotilla.node.data.PartitionRouter;
@@ -39,9 +39,8 @@ public final class DataRequestHandler {
   }
 
   /** Serves the endpoints between data groups. */
-  public static void serveEndpoints(NodeContext context, PartitionRouter.ReplicaLookup replicas) {
+  public static void serveEndpoints(Messenger messenger, PartitionRouter.ReplicaLookup replicas) {
     DataRequestHandler handler = new DataRequestHandler(replicas);
-    Messenger messenger = context.getMessenger();
     messenger.serve(
         DataEndpoints.COMMIT,
         (_, request, responder) -> handler.commitPeerCommand(request, responder));
@@ -74,7 +73,7 @@ public final class DataRequestHandler {
               group,
               new GroupCommand.CreatePartitions(
                   create.partitionIds(),
-                  chooseFirstLeaderEpoch(group.getContext(), create),
+                  chooseFirstLeaderEpoch(group.getRouteTable(), create),
                   /* timestampsValidated= */ true,
                   create.importingIds()),
               GroupResponse.Accepted::new,
@@ -187,7 +186,7 @@ public final class DataRequestHandler {
       AdoptionDriver adoption,
       GroupRequest.Reconcile request,
       Consumer<GroupResponse> responder) {
-    int formatVersion = group.getContext().getMessenger().getFormatVersion();
+    int formatVersion = group.getFormatVersion();
     if (formatVersion < Recovery.MIN_FORMAT_VERSION) {
       responder.accept(
           new GroupResponse.Refused(
@@ -212,7 +211,7 @@ public final class DataRequestHandler {
     commitCommand(
         group,
         RecoveryTranslation.createCommand(
-            request, group.getState().getMoveTable(), group.getContext().getRoutes()),
+            request, group.getState().getMoveTable(), group.getRouteTable()),
         inventory,
         responder);
     if (request.step() instanceof Recovery.Step.ReplaceHistories) {
@@ -264,7 +263,7 @@ public final class DataRequestHandler {
             .toArray(),
         state.isDrained(),
         adoption.listBlockingNodes(),
-        group.getContext().getMessenger().getFormatVersion() >= Recovery.MIN_FORMAT_VERSION
+        group.getFormatVersion() >= Recovery.MIN_FORMAT_VERSION
             && adoption.isCopyingSalvagedHistory());
   }
 
@@ -378,7 +377,7 @@ public final class DataRequestHandler {
 
   /** Only the routes know the epochs of partitions that were deleted at format version 1. */
   private static int chooseFirstLeaderEpoch(
-      NodeContext context, GroupRequest.CreatePartitions request) {
-    return Math.max(request.firstLeaderEpoch(), context.getRoutes().getHighestLeaderEpoch() + 1);
+      RouteTable routeTable, GroupRequest.CreatePartitions request) {
+    return Math.max(request.firstLeaderEpoch(), routeTable.getHighestLeaderEpoch() + 1);
   }
 }

@@ -2,7 +2,7 @@ package io.flotilla.node.group;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
@@ -23,7 +23,8 @@ final class ProducerRestorer {
   private static final int READ_BYTES = 1 << 20;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentReads segmentReads;
   private final Replica replica;
   private final Supplier<GroupState> state;
   private final Set<Integer> runningIds = new HashSet<>();
@@ -31,8 +32,10 @@ final class ProducerRestorer {
   /** The partitions whose last read has failed. They do not occupy one of the concurrent scans. */
   private final Set<Integer> delayedIds = new HashSet<>();
 
-  ProducerRestorer(NodeContext context, Replica replica, Supplier<GroupState> state) {
-    this.context = context;
+  ProducerRestorer(
+      Scheduler scheduler, SegmentReads segmentReads, Replica replica, Supplier<GroupState> state) {
+    this.scheduler = scheduler;
+    this.segmentReads = segmentReads;
     this.replica = replica;
     this.state = state;
   }
@@ -51,12 +54,9 @@ final class ProducerRestorer {
 
   private void scheduleRead(
       OwnedPartition partition, ProducerScan scan, long offset, long delayNanos) {
-    context
-        .getScheduler()
-        .schedule(
-            delayNanos,
-            () ->
-                readBatches(partition, scan, Math.max(offset, partition.getOriginalStartOffset())));
+    scheduler.schedule(
+        delayNanos,
+        () -> readBatches(partition, scan, Math.max(offset, partition.getOriginalStartOffset())));
   }
 
   private void readBatches(OwnedPartition partition, ProducerScan scan, long offset) {
@@ -73,8 +73,7 @@ final class ProducerRestorer {
             }
           });
     } else {
-      SegmentReads.readBatches(
-          context,
+      segmentReads.readBatches(
           replica,
           partition,
           offset,

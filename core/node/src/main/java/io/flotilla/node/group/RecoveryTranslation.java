@@ -92,7 +92,7 @@ final class RecoveryTranslation {
                               range.segments()))
                   .toList(),
               recovery.findLostBelowOffset(partitionId),
-              group.getContext().getMessenger().getFormatVersion() >= 3
+              group.getFormatVersion() >= 3
                   ? partition.getLeaderEpoch(group.getReplica().getAppliedTerm())
                   : 0));
     }
@@ -159,7 +159,7 @@ final class RecoveryTranslation {
 
   /** Owned partitions count too, because a recovered catalog can have lost their topic. */
   private static int computeFirstLeaderEpoch(DataGroup group) {
-    if (group.getContext().getMessenger().getFormatVersion() < 2) {
+    if (group.getFormatVersion() < 2) {
       return 0;
     }
     return group.getState().getPartitions().stream()

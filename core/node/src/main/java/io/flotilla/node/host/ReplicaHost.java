@@ -89,14 +89,53 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
     this.diskVerifier = diskVerifier;
     log = SharedLog.create(storage.getWal());
     log.setDurableListener(diskVerifier::handleDurableWrite);
-    network = new RaftNetwork(context, diskVerifier.getRegistration(), this::deliverEnvelope);
+    network =
+        new RaftNetwork(
+            context.getMessenger(),
+            context.getDiskMonitor(),
+            diskVerifier.getRegistration(),
+            this::deliverEnvelope);
     checkpointer =
-        new Checkpointer(context, log, storage.getManifestFiles(), storage.getRegistry());
+        new Checkpointer(
+            context.getRuntime(),
+            context.getScheduler(),
+            context.getRuntime().getRandom(),
+            context.getTuning(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getDiskMonitor(),
+            log,
+            storage.getManifestFiles(),
+            storage.getRegistry());
     snapshotExecutor = context.getRuntime().createIoExecutor("snapshot");
-    verifier = new ReuseVerifier(context, this::streamReferencedSegments);
-    copyVerifier = new CopyVerifier(context, verifier);
-    divergedReplicas = new DivergedReplicas(context, this, checkpointer, log, verifier);
-    removalCheck = new RemovalCheck(context, this, divergedReplicas);
+    verifier =
+        new ReuseVerifier(
+            context.getScheduler(),
+            context.getStore(),
+            context.getTransfer(),
+            this::streamReferencedSegments);
+    copyVerifier =
+        new CopyVerifier(
+            context.getScheduler(), context.getStore(), context.getTransfer(), verifier);
+    divergedReplicas =
+        new DivergedReplicas(
+            context.getRuntime(),
+            context.getScheduler(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getDiskMonitor(),
+            this,
+            checkpointer,
+            log,
+            verifier);
+    removalCheck =
+        new RemovalCheck(
+            context.getMessenger(),
+            context.getClusterInfo(),
+            context.getRoutes(),
+            context.getStore(),
+            this,
+            divergedReplicas);
     logTailBudget = new LogTailBudget(context.getTuning().logTailBytes());
     catchUpServices =
         new CatchUp.Services(
@@ -133,9 +172,32 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
     divergedReplicas.recoverExports();
     removalCheck.serveQueries();
     context.getMessenger().addDeadPeerListener(this::handleDeadPeer);
-    CatchUp.serveCaptures(context, this, snapshotExecutor, logTailBudget);
-    new Scrubber(context, this::streamReferencedSegments).start();
-    new SpaceReclaimer(context, this, checkpointer, this::isCatchingUp).start();
+    CatchUp.serveCaptures(
+        context.getScheduler(),
+        context.getTuning(),
+        context.getMessenger(),
+        context.getTransfer(),
+        context.getProducerBudget(),
+        this,
+        snapshotExecutor,
+        logTailBudget);
+    new Scrubber(
+            context.getScheduler(),
+            context.getRuntime().getRandom(),
+            context.getTuning(),
+            context.getMessenger(),
+            context.getStore(),
+            this::streamReferencedSegments)
+        .start();
+    new SpaceReclaimer(
+            context.getScheduler(),
+            context.getMessenger(),
+            context.getRoutes(),
+            context.getDiskMonitor(),
+            this,
+            checkpointer,
+            this::isCatchingUp)
+        .start();
     Scheduler scheduler = context.getScheduler();
     scheduler.schedule(context.getTuning().tickIntervalNanos(), this::tickReplicas);
     scheduler.scheduleRepeatedly(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -168,7 +230,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
       ControlEndpoints.CreateReplica request, Consumer<GroupResponse> responder) {
     Member member = request.member();
     Replica existing = replicas.get(request.groupId());
-    if (member.directoryId() != context.getNodeInfo().directoryId()
+    if (member.directoryId() != context.getClusterInfo().getNodeInfo().directoryId()
         || checkpointer.getRegistry().isDeleted(request.groupId(), member.replicaId())) {
       responder.accept(
           new GroupResponse.Refused(
@@ -188,7 +250,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
           request.initialVoters().isEmpty()
               ? RaftState.createEmpty()
               : RaftState.createInitial(request.initialVoters());
-      log.getWal().setClusterId(context.getClusterId());
+      log.getWal().setClusterId(context.getClusterInfo().getClusterId());
       long walSequence = log.getWal().getNextSequence();
       Replica replica =
           addReplica(
@@ -297,7 +359,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
   @Override
   public boolean refusesEntries(Replica replica) {
     return replica.getGroupId() != Topology.CATALOG_GROUP_ID
-        && (isOverloaded(replica) || context.isReserveExhausted());
+        && (isOverloaded(replica) || context.getDiskMonitor().isReserveExhausted());
   }
 
   @Override
@@ -312,9 +374,19 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
   @Override
   public void startCatchUp(Replica replica, int leaderNodeId) {
     int groupId = replica.getGroupId();
-    if (!isCatchingUp(groupId) && CatchUp.hasDiskSpace(context, replica)) {
+    if (!isCatchingUp(groupId) && CatchUp.hasDiskSpace(context.getDiskMonitor(), replica)) {
       CatchUp catchUp =
-          new CatchUp(context, catchUpServices, replica, () -> catchUps.remove(groupId));
+          new CatchUp(
+              context.getScheduler(),
+              context.getTuning(),
+              context.getMessenger(),
+              context.getStore(),
+              context.getTransfer(),
+              context.getDiskMonitor(),
+              context.getProducerBudget(),
+              catchUpServices,
+              replica,
+              () -> catchUps.remove(groupId));
       catchUps.put(groupId, catchUp);
       catchUp.startRound(leaderNodeId);
     }
@@ -341,7 +413,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
   /** Starts a frozen replica that takes over the state of {@code old}, which is closed. */
   public Replica beginSubstitution(@Nullable Replica old, Manifest manifest) {
     cancelCatchUp(manifest.groupId());
-    log.getWal().setClusterId(context.getClusterId());
+    log.getWal().setClusterId(context.getClusterInfo().getClusterId());
     diskVerifier.trustRecoveredReplica(manifest.groupId(), manifest.member());
     Replica replica = addReplica(manifest);
     replica.setFrozen(true);
@@ -430,7 +502,7 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
     if (envelope.message() instanceof RaftMessage.AppendRequest request
         && refusesEntries(replica)
         && (isOverloaded(replica, request)
-            || (context.isReserveExhausted() && !replica.admitRequest(request)))) {
+            || (context.getDiskMonitor().isReserveExhausted() && !replica.admitRequest(request)))) {
       return;
     }
     replica.getRaft().handleMessage(envelope.sender(), envelope.message(), context.getNanoTime());

@@ -1,9 +1,10 @@
 package io.flotilla.node.integrity;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -15,14 +16,22 @@ import java.util.SequencedMap;
 public final class CopyVerifier {
   private record Scan(SegmentExtent segment, long sequence, long coveredBytes) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
   private final ReuseVerifier reuseVerifier;
 
   /** The running scan is first. */
   private final SequencedMap<SegmentId, Scan> scans = new LinkedHashMap<>();
 
-  public CopyVerifier(NodeContext context, ReuseVerifier reuseVerifier) {
-    this.context = context;
+  public CopyVerifier(
+      Scheduler scheduler,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      ReuseVerifier reuseVerifier) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.transfer = transfer;
     this.reuseVerifier = reuseVerifier;
   }
 
@@ -31,11 +40,9 @@ public final class CopyVerifier {
    * nor verified since the store's {@code startSequence}. Starts the scan that they need.
    */
   public long requestVerification(SegmentExtent segment, long startSequence) {
-    SegmentStore store = context.getStore();
     long length = store.getLength(segment.id());
     long storedBytes = Math.min(length, segment.sizeBytes());
-    if (context.getTransfer().isRepairing(segment.id())
-        || reuseVerifier.getUnverifiedBytes(segment) > 0) {
+    if (transfer.isRepairing(segment.id()) || reuseVerifier.getUnverifiedBytes(segment) > 0) {
       return storedBytes;
     }
     if (storedBytes == 0 || store.isVerifiedSince(segment, startSequence)) {
@@ -55,14 +62,13 @@ public final class CopyVerifier {
   private void startFirstScan() {
     Scan scan = scans.firstEntry().getValue();
     SegmentScan.scanSegment(
-        context,
+        scheduler,
+        store,
         scan.segment,
         SegmentScan.HALF_DUTY_CYCLE,
         intact -> {
           if (intact) {
-            context
-                .getStore()
-                .recordVerification(scan.segment.id(), scan.sequence, scan.coveredBytes);
+            store.recordVerification(scan.segment.id(), scan.sequence, scan.coveredBytes);
           }
           scans.pollFirstEntry();
           if (!scans.isEmpty()) {

@@ -1,8 +1,10 @@
 package io.flotilla.node.integrity;
 
 import io.flotilla.cluster.protocol.ControlEndpoints;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +17,8 @@ import org.slf4j.LoggerFactory;
 final class RequestedScrub {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestedScrub.class);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
   private final Supplier<List<SegmentExtent>> segments;
 
   /** The segment that is being read is first. */
@@ -28,18 +31,22 @@ final class RequestedScrub {
   private long bytesChecked;
   private int damagedCount;
 
-  private RequestedScrub(NodeContext context, Supplier<List<SegmentExtent>> segments) {
-    this.context = context;
+  private RequestedScrub(
+      Scheduler scheduler, SegmentStore store, Supplier<List<SegmentExtent>> segments) {
+    this.scheduler = scheduler;
+    this.store = store;
     this.segments = segments;
   }
 
-  static void serveRequests(NodeContext context, Supplier<List<SegmentExtent>> segments) {
-    RequestedScrub scrub = new RequestedScrub(context, segments);
-    context
-        .getMessenger()
-        .serve(
-            ControlEndpoints.SCRUB,
-            (_, request, responder) -> responder.accept(scrub.handleRequest(request.requestId())));
+  static void serveRequests(
+      Scheduler scheduler,
+      Messenger messenger,
+      SegmentStore store,
+      Supplier<List<SegmentExtent>> segments) {
+    RequestedScrub scrub = new RequestedScrub(scheduler, store, segments);
+    messenger.serve(
+        ControlEndpoints.SCRUB,
+        (_, request, responder) -> responder.accept(scrub.handleRequest(request.requestId())));
   }
 
   private ControlEndpoints.ScrubProgress handleRequest(String requestId) {
@@ -64,12 +71,13 @@ final class RequestedScrub {
       return;
     }
     SegmentScan.scanSegment(
-        context,
+        scheduler,
+        store,
         segment,
         SegmentScan.HALF_DUTY_CYCLE,
         intact -> {
           // A shorter segment was deleted during the pass, or is still being copied.
-          if (!intact && context.getStore().getLength(segment.id()) >= segment.sizeBytes()) {
+          if (!intact && store.getLength(segment.id()) >= segment.sizeBytes()) {
             damagedCount++;
           }
           bytesChecked += remainingSegments.remove().sizeBytes();

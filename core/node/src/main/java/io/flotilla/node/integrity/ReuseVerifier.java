@@ -2,10 +2,12 @@ package io.flotilla.node.integrity;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +28,9 @@ import java.util.stream.Stream;
 public final class ReuseVerifier {
   private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
 
   /** The segments that the local replicas refer to. */
   private final Supplier<Stream<SegmentExtent>> referencedSegments;
@@ -40,17 +44,23 @@ public final class ReuseVerifier {
   private boolean running;
   private int pendingEvictionCount;
 
-  public ReuseVerifier(NodeContext context, Supplier<Stream<SegmentExtent>> referencedSegments) {
-    this.context = context;
+  public ReuseVerifier(
+      Scheduler scheduler,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      Supplier<Stream<SegmentExtent>> referencedSegments) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.transfer = transfer;
     this.referencedSegments = referencedSegments;
   }
 
   public void addSegments(Collection<SegmentId> segmentIds) {
     verifiedPrefixes.clear();
-    segmentIds.forEach(id -> unverifiedLengths.put(id, context.getStore().getLength(id)));
+    segmentIds.forEach(id -> unverifiedLengths.put(id, store.getLength(id)));
     // After a recovery, buffers can hold lost appends at offsets that are assigned again.
     pendingEvictionCount++;
-    context.getStore().evictFromMemory(segmentIds, () -> pendingEvictionCount--);
+    store.evictFromMemory(segmentIds, () -> pendingEvictionCount--);
     if (!running) {
       scheduleRound();
     }
@@ -58,8 +68,8 @@ public final class ReuseVerifier {
 
   /** Keeps {@code id} unverified, also across restarts, until it has passed a scan. */
   public void addDamagedSegment(SegmentId id) {
-    context.getStore().addPendingRepair(id);
-    unverifiedLengths.put(id, context.getStore().getLength(id));
+    store.addPendingRepair(id);
+    unverifiedLengths.put(id, store.getLength(id));
     verifiedPrefixes.removeIf(prefix -> prefix.id().equals(id));
     if (!running) {
       scheduleRound();
@@ -79,17 +89,17 @@ public final class ReuseVerifier {
   public void forgetSegment(SegmentId id) {
     unverifiedLengths.remove(id);
     verifiedPrefixes.removeIf(prefix -> prefix.id().equals(id));
-    context.getStore().removePendingRepair(id);
+    store.removePendingRepair(id);
   }
 
   private void scheduleRound() {
     unverifiedLengths.keySet().stream()
-        .filter(id -> context.getStore().getLength(id) == 0)
+        .filter(id -> store.getLength(id) == 0)
         .toList()
         .forEach(this::forgetSegment);
     running = !unverifiedLengths.isEmpty();
     if (running) {
-      context.getScheduler().schedule(ROUND_INTERVAL_NANOS, this::startRound);
+      scheduler.schedule(ROUND_INTERVAL_NANOS, this::startRound);
     }
   }
 
@@ -104,14 +114,14 @@ public final class ReuseVerifier {
         .collect(
             Collectors.toMap(
                 SegmentExtent::id, SegmentExtent::sizeBytes, Math::max, LinkedHashMap::new))
-        .forEach(context.getTransfer()::cancelLongerRepair);
+        .forEach(transfer::cancelLongerRepair);
     verifyNextSegment(
         segments.stream()
             .filter(
                 segment ->
                     getUnverifiedBytes(segment) > 0
                         && (segment instanceof SegmentInfo || coversUnverifiedBytes(segment)))
-            .filter(segment -> !context.getTransfer().isRepairing(segment.id()))
+            .filter(segment -> !transfer.isRepairing(segment.id()))
             .collect(Collectors.toCollection(ArrayDeque::new)));
   }
 
@@ -126,16 +136,17 @@ public final class ReuseVerifier {
       scheduleRound();
       return;
     }
-    long sequence = context.getStore().advanceVerificationSequence();
+    long sequence = store.advanceVerificationSequence();
     SegmentScan.scanSegment(
-        context,
+        scheduler,
+        store,
         segment,
         SegmentScan.HALF_DUTY_CYCLE,
         passed -> {
           // Another read can have found damage behind the scan.
-          boolean intact = passed && !context.getTransfer().isRepairing(segment.id());
+          boolean intact = passed && !transfer.isRepairing(segment.id());
           if (intact) {
-            context.getStore().recordVerification(segment.id(), sequence, segment.sizeBytes());
+            store.recordVerification(segment.id(), sequence, segment.sizeBytes());
           }
           if (intact && coversUnverifiedBytes(segment)) {
             forgetSegment(segment.id());

@@ -2,13 +2,17 @@ package io.flotilla.node.integrity;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -17,15 +21,29 @@ import java.util.stream.Stream;
  */
 public final class Scrubber {
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final NodeTuning tuning;
+  private final Messenger messenger;
+  private final SegmentStore store;
 
   /** The segments that the local replicas refer to. */
   private final Supplier<Stream<SegmentExtent>> referencedSegments;
 
   private final ArrayDeque<SegmentExtent> remainingSegments = new ArrayDeque<>();
 
-  public Scrubber(NodeContext context, Supplier<Stream<SegmentExtent>> referencedSegments) {
-    this.context = context;
+  public Scrubber(
+      Scheduler scheduler,
+      RandomGenerator random,
+      NodeTuning tuning,
+      Messenger messenger,
+      SegmentStore store,
+      Supplier<Stream<SegmentExtent>> referencedSegments) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.tuning = tuning;
+    this.messenger = messenger;
+    this.store = store;
     this.referencedSegments = referencedSegments;
   }
 
@@ -33,11 +51,9 @@ public final class Scrubber {
    * The first pass starts at a random time, so that restarts neither align nor starve the passes.
    */
   public void start() {
-    RequestedScrub.serveRequests(context, this::listSegments);
-    long intervalNanos = context.getTuning().scrubIntervalNanos();
-    context
-        .getScheduler()
-        .schedule(context.getRuntime().getRandom().nextLong(intervalNanos), this::startPass);
+    RequestedScrub.serveRequests(scheduler, messenger, store, this::listSegments);
+    long intervalNanos = tuning.scrubIntervalNanos();
+    scheduler.schedule(random.nextLong(intervalNanos), this::startPass);
   }
 
   private List<SegmentExtent> listSegments() {
@@ -48,7 +64,7 @@ public final class Scrubber {
     List<SegmentExtent> shuffled = new ArrayList<>(listSegments());
     // A pass over a large disk can outlast the process, so its order differs each time.
 
-    Collections.shuffle(shuffled, context.getRuntime().getRandom());
+    Collections.shuffle(shuffled, random);
 
     remainingSegments.addAll(shuffled);
     scrubNextSegment();
@@ -57,12 +73,13 @@ public final class Scrubber {
   private void scrubNextSegment() {
     SegmentExtent segment = remainingSegments.poll();
     if (segment == null) {
-      context.getScheduler().schedule(context.getTuning().scrubIntervalNanos(), this::startPass);
+      scheduler.schedule(tuning.scrubIntervalNanos(), this::startPass);
     } else {
       SegmentScan.scanSegment(
-          context,
+          scheduler,
+          store,
           segment,
-          (readBytes, _) -> SECONDS.toNanos(readBytes) / context.getTuning().scrubBytesPerSecond(),
+          (readBytes, _) -> SECONDS.toNanos(readBytes) / tuning.scrubBytesPerSecond(),
           _ -> scrubNextSegment());
     }
   }

@@ -2,10 +2,11 @@ package io.flotilla.node.integrity;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,14 +25,20 @@ final class SegmentScan {
     long getPauseNanos(int readBytes, long readNanos);
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
   private final SegmentExtent segment;
   private final Pacing pacing;
   private final Consumer<Boolean> callback;
 
   private SegmentScan(
-      NodeContext context, SegmentExtent segment, Pacing pacing, Consumer<Boolean> callback) {
-    this.context = context;
+      Scheduler scheduler,
+      SegmentStore store,
+      SegmentExtent segment,
+      Pacing pacing,
+      Consumer<Boolean> callback) {
+    this.scheduler = scheduler;
+    this.store = store;
     this.segment = segment;
     this.pacing = pacing;
     this.callback = callback;
@@ -41,41 +48,40 @@ final class SegmentScan {
    * {@code callback} gets, after this method has returned, whether all of the segment is intact.
    */
   static void scanSegment(
-      NodeContext context, SegmentExtent segment, Pacing pacing, Consumer<Boolean> callback) {
-    var scan = new SegmentScan(context, segment, pacing, callback);
+      Scheduler scheduler,
+      SegmentStore store,
+      SegmentExtent segment,
+      Pacing pacing,
+      Consumer<Boolean> callback) {
+    var scan = new SegmentScan(scheduler, store, segment, pacing, callback);
     // Buffered bytes would hide the damage to their file, on an idle node permanently.
-    context.getStore().evictFromMemory(List.of(segment.id()), scan::readFromStart);
+    store.evictFromMemory(List.of(segment.id()), scan::readFromStart);
   }
 
   private void readFromStart() {
     if (segment instanceof SegmentInfo closed) {
-      context.getStore().evictIndex(closed);
+      store.evictIndex(closed);
     }
     readFrom(segment.id().baseOffset());
   }
 
   private void readFrom(long offset) {
-    long startNanos = context.getNanoTime();
-    context
-        .getStore()
-        .readBatches(
-            segment,
-            offset,
-            READ_BYTES,
-            result -> {
-              if (result.status() == ReadResult.Status.OVERLOADED) {
-                context.getScheduler().schedule(MAX_PAUSE_NANOS, () -> readFrom(offset));
-                return;
-              }
-              boolean intact = result.status() == ReadResult.Status.DATA;
-              context
-                  .getScheduler()
-                  .schedule(
-                      pacing.getPauseNanos(
-                          result.batches().length, context.getNanoTime() - startNanos),
-                      intact && result.nextOffset() < segment.endOffset()
-                          ? () -> readFrom(result.nextOffset())
-                          : () -> callback.accept(intact));
-            });
+    long startNanos = scheduler.getNanoTime();
+    store.readBatches(
+        segment,
+        offset,
+        READ_BYTES,
+        result -> {
+          if (result.status() == ReadResult.Status.OVERLOADED) {
+            scheduler.schedule(MAX_PAUSE_NANOS, () -> readFrom(offset));
+            return;
+          }
+          boolean intact = result.status() == ReadResult.Status.DATA;
+          scheduler.schedule(
+              pacing.getPauseNanos(result.batches().length, scheduler.getNanoTime() - startNanos),
+              intact && result.nextOffset() < segment.endOffset()
+                  ? () -> readFrom(result.nextOffset())
+                  : () -> callback.accept(intact));
+        });
   }
 }

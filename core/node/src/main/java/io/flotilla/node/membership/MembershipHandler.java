@@ -6,13 +6,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.MembershipResult;
 import io.flotilla.raft.RaftReplica;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +40,23 @@ public final class MembershipHandler {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final SegmentStore store;
 
-  public MembershipHandler(NodeContext context, ReplicaHost host) {
-    this.context = context;
-    context
-        .getMessenger()
-        .serve(
-            READINESS,
-            (_, query, responder) -> {
-              Replica replica = host.findReplica(query.groupId);
-              if (replica != null && replica.getMember().replicaId() == query.replicaId) {
-                reportReadiness(host, replica, responder);
-              }
-            });
+  public MembershipHandler(
+      Scheduler scheduler, Messenger messenger, SegmentStore store, ReplicaHost host) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.store = store;
+    messenger.serve(
+        READINESS,
+        (_, query, responder) -> {
+          Replica replica = host.findReplica(query.groupId);
+          if (replica != null && replica.getMember().replicaId() == query.replicaId) {
+            reportReadiness(host, replica, responder);
+          }
+        });
   }
 
   /** Moves the leadership of {@code replica} to the most current other voter, if there is one. */
@@ -107,7 +112,7 @@ public final class MembershipHandler {
   private void reportReadiness(ReplicaHost host, Replica replica, Consumer<Readiness> responder) {
     long appliedIndex = replica.getAppliedIndex();
     long copyBytesPerSecond = host.getCopyBytesPerSecond(replica.getGroupId());
-    new ReadinessCheck(context, replica, host.getRemainingCopyBytes(replica.getGroupId()))
+    new ReadinessCheck(scheduler, store, replica, host.getRemainingCopyBytes(replica.getGroupId()))
         .start(
             missingBytes ->
                 responder.accept(new Readiness(appliedIndex, missingBytes, copyBytesPerSecond)));
@@ -120,14 +125,12 @@ public final class MembershipHandler {
       responder.accept(convertResult(replica, MembershipResult.NOT_A_LEARNER));
       return;
     }
-    context
-        .getMessenger()
-        .call(
-            learner.nodeId(),
-            READINESS,
-            new ReadinessQuery(request.groupId(), learner.replicaId()),
-            READINESS_TIMEOUT_NANOS,
-            readiness -> responder.accept(promoteLearner(replica, request, learner, readiness)));
+    messenger.call(
+        learner.nodeId(),
+        READINESS,
+        new ReadinessQuery(request.groupId(), learner.replicaId()),
+        READINESS_TIMEOUT_NANOS,
+        readiness -> responder.accept(promoteLearner(replica, request, learner, readiness)));
   }
 
   private static GroupResponse promoteLearner(

@@ -1,26 +1,29 @@
 package io.flotilla.node.membership;
 
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.StateCapture;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Determines, in short tasks, what a learner lacks of the segments of its applied state. */
 final class ReadinessCheck {
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
   private final Replica replica;
   private final List<SegmentId> unsyncedIds = new ArrayList<>();
   private long missingBytes;
 
   /** {@code copyBytes} is what a running catch-up has yet to copy. */
-  ReadinessCheck(NodeContext context, Replica replica, long copyBytes) {
-    this.context = context;
+  ReadinessCheck(Scheduler scheduler, SegmentStore store, Replica replica, long copyBytes) {
+    this.scheduler = scheduler;
+    this.store = store;
     this.replica = replica;
     missingBytes = copyBytes;
   }
@@ -29,9 +32,9 @@ final class ReadinessCheck {
   void start(LongConsumer callback) {
     StateCapture state = replica.getGroup().beginCapture(/* withSnapshot= */ false);
     state.completeInSlices(
-        context.getScheduler(),
+        scheduler,
         () -> {
-          var work = new SlicedWork(context.getScheduler());
+          var work = new SlicedWork(scheduler);
           work.addLoop(state.listStoredSegments(), this::checkSegment);
           work.addStep(() -> finishCheck(callback));
           work.runInSlices();
@@ -42,7 +45,7 @@ final class ReadinessCheck {
     missingBytes += replica.requestLearnerVerification(segment);
     // The bytes of an open segment are synced or can be replayed from the WAL.
     if (segment instanceof SegmentInfo
-        && context.getStore().getDurableLength(segment.id()) < segment.sizeBytes()) {
+        && store.getDurableLength(segment.id()) < segment.sizeBytes()) {
       unsyncedIds.add(segment.id());
     }
   }
@@ -51,9 +54,7 @@ final class ReadinessCheck {
     if (missingBytes > 0 || replica.getAppliedIndex() == 0) {
       callback.accept(missingBytes);
     } else {
-      context
-          .getStore()
-          .syncUrgently(unsyncedIds, () -> replica.awaitDurableLog(() -> callback.accept(0)));
+      store.syncUrgently(unsyncedIds, () -> replica.awaitDurableLog(() -> callback.accept(0)));
     }
   }
 }

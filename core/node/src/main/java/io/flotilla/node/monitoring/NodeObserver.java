@@ -54,7 +54,7 @@ public final class NodeObserver {
         wal.getPendingBytes(),
         wal.getRetainedBytes(),
         context.getTransfer().getStatus(),
-        context.getDiskSpace(),
+        context.getDiskMonitor().getDiskSpace(),
         context.getTuning().reservedDiskBytes(),
         context.getProducerBudget().getRowCount(),
         context.getProducerBudget().getSharedRowCount(),
@@ -114,7 +114,7 @@ public final class NodeObserver {
             ? null
             : new NodeActivity.Disk(
                 context.getNodeId(),
-                context.getDiskSpace().totalBytes(),
-                context.getDiskSpace().freeBytes()));
+                context.getDiskMonitor().getDiskSpace().totalBytes(),
+                context.getDiskMonitor().getDiskSpace().freeBytes()));
   }
 }

@@ -1,7 +1,7 @@
 package io.flotilla.node.monitoring;
 
 import io.flotilla.common.metrics.DurationHistogram;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.context.NodeMetrics;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.raft.RaftStatus;
@@ -16,7 +16,7 @@ public record NodeSample(
     long walPendingBytes,
     long walRetainedBytes,
     TransferStatus transfer,
-    NodeContext.DiskSpace diskSpace,
+    DiskSpaceMonitor.DiskSpace diskSpace,
     long reservedDiskBytes,
     long producerRowCount,
     long maxProducerRowCount,

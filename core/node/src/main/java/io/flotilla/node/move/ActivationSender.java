@@ -3,8 +3,11 @@ package io.flotilla.node.move;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataEndpoints;
+import io.flotilla.cluster.RouteTable;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeMetrics;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -35,7 +38,11 @@ public final class ActivationSender {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final NodeMetrics metrics;
+  private final RouteTable routeTable;
+  private final GroupCommandClient commandClient;
   private final Replica replica;
   private final Supplier<GroupState> state;
   private final Runnable activationListener;
@@ -43,11 +50,19 @@ public final class ActivationSender {
   private boolean confirming;
 
   public ActivationSender(
-      NodeContext context,
+      Scheduler scheduler,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      RouteTable routeTable,
+      GroupCommandClient commandClient,
       Replica replica,
       Supplier<GroupState> state,
       Runnable activationListener) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.metrics = metrics;
+    this.routeTable = routeTable;
+    this.commandClient = commandClient;
     this.replica = replica;
     this.state = state;
     this.activationListener = activationListener;
@@ -63,7 +78,7 @@ public final class ActivationSender {
   public void deliverSeals() {
     Map<PartitionEpoch, Handoff> handoffs = state.get().getMoveTable().getUndeliveredHandoffs();
     deliveries.keySet().retainAll(handoffs.keySet());
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     Map<Integer, List<Handoff>> batches = new TreeMap<>();
     for (Handoff handoff : handoffs.values()) {
       Delivery delivery = deliveries.computeIfAbsent(handoff.move(), _ -> new Delivery(nowNanos));
@@ -84,26 +99,25 @@ public final class ActivationSender {
 
   /** The producer changes since an old Prepare can amount to megabytes per partition. */
   private boolean hasRoom(List<Handoff> batch) {
-    return batch.size() < context.getTuning().maxMoveBatchPartitions()
+    return batch.size() < tuning.maxMoveBatchPartitions()
         && batch.stream().mapToLong(handoff -> handoff.producerChanges().packedRows().length).sum()
-            < context.getTuning().maxEntryBytes();
+            < tuning.maxEntryBytes();
   }
 
   private void sendBatch(int destinationGroupId, List<Handoff> batch) {
     List<Delivery> sent =
         batch.stream().map(handoff -> requireNonNull(deliveries.get(handoff.move()))).toList();
-    DataEndpoints.deliverCommand(
-        context,
+    commandClient.deliverCommand(
         destinationGroupId,
         new GroupCommand.Activate(batch),
         result -> {
           for (Delivery delivery : sent) {
             delivery.inProgress = false;
             delivery.activated = result != null;
-            delivery.durationNanos = context.getNanoTime() - delivery.firstSeenNanos;
+            delivery.durationNanos = scheduler.getNanoTime() - delivery.firstSeenNanos;
           }
           if (result != null) {
-            context.getRoutes().mergeRoutes(result.routes());
+            routeTable.mergeRoutes(result.routes());
             activationListener.run();
             deliverSeals();
           }
@@ -118,7 +132,7 @@ public final class ActivationSender {
     if (!moves.isEmpty()) {
       confirming = true;
       for (PartitionEpoch move : moves) {
-        context.getMetrics().recordSeal(requireNonNull(deliveries.get(move)).durationNanos);
+        metrics.recordSeal(requireNonNull(deliveries.get(move)).durationNanos);
       }
       replica.propose(new GroupCommand.ConfirmActivation(moves).encode(), _ -> confirming = false);
     }

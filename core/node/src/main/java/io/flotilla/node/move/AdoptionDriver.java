@@ -3,9 +3,11 @@ package io.flotilla.node.move;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.cluster.protocol.Recovery;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.data.DataEndpoints;
 import io.flotilla.node.data.DataEndpoints.HistoryProgress;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -30,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdoptionDriver {
   private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final GroupCommandClient commandClient;
   private final Replica replica;
   private final GroupState state;
 
@@ -51,8 +55,15 @@ public final class AdoptionDriver {
 
   private boolean stopped;
 
-  public AdoptionDriver(NodeContext context, Replica replica, GroupState state) {
-    this.context = context;
+  public AdoptionDriver(
+      Scheduler scheduler,
+      Messenger messenger,
+      GroupCommandClient commandClient,
+      Replica replica,
+      GroupState state) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.commandClient = commandClient;
     this.replica = replica;
     this.state = state;
     reportConfiguration = replica.getAppliedConfiguration();
@@ -98,7 +109,7 @@ public final class AdoptionDriver {
   }
 
   public void handleLearnerReport(Member learner, long missingBytes) {
-    limiter.recordMissingBytes(learner, missingBytes, context.getNanoTime());
+    limiter.recordMissingBytes(learner, missingBytes, scheduler.getNanoTime());
   }
 
   public void stop() {
@@ -106,7 +117,7 @@ public final class AdoptionDriver {
   }
 
   public void advanceAdoption() {
-    limiter.setLearners(replica.getAppliedConfiguration().learners(), context.getNanoTime());
+    limiter.setLearners(replica.getAppliedConfiguration().learners(), scheduler.getNanoTime());
 
     deliverReleases();
 
@@ -185,25 +196,23 @@ public final class AdoptionDriver {
       return;
     }
     long configurationIndex = reportConfiguration.index();
-    context
-        .getMessenger()
-        .call(
-            voter.nodeId(),
-            DataEndpoints.HISTORY_PROGRESS,
-            new DataEndpoints.HistoryQuery(replica.getGroupId(), voter.replicaId()),
-            QUERY_TIMEOUT_NANOS,
-            report -> {
-              queriedReplicaIds.remove(voter.replicaId());
-              if (report == null) {
-                silentReplicaIds.add(voter.replicaId());
-              } else {
-                silentReplicaIds.remove(voter.replicaId());
-              }
-              if (report != null && !stopped && configurationIndex == reportConfiguration.index()) {
-                reports.put(voter.replicaId(), report);
-                proposeAdoption();
-              }
-            });
+    messenger.call(
+        voter.nodeId(),
+        DataEndpoints.HISTORY_PROGRESS,
+        new DataEndpoints.HistoryQuery(replica.getGroupId(), voter.replicaId()),
+        QUERY_TIMEOUT_NANOS,
+        report -> {
+          queriedReplicaIds.remove(voter.replicaId());
+          if (report == null) {
+            silentReplicaIds.add(voter.replicaId());
+          } else {
+            silentReplicaIds.remove(voter.replicaId());
+          }
+          if (report != null && !stopped && configurationIndex == reportConfiguration.index()) {
+            reports.put(voter.replicaId(), report);
+            proposeAdoption();
+          }
+        });
   }
 
   private void proposeAdoption() {
@@ -229,7 +238,7 @@ public final class AdoptionDriver {
   /** No other group holds salvaged history, so a learner must not be promoted without it. */
   private boolean tryAdmitHistory(OwnedPartition partition) {
     return hasSalvagedHistory(partition)
-        || limiter.tryAdmitHistory(partition.getRemoteBytes(), context.getNanoTime());
+        || limiter.tryAdmitHistory(partition.getRemoteBytes(), scheduler.getNanoTime());
   }
 
   private boolean hasSalvagedHistory(OwnedPartition partition) {
@@ -251,8 +260,7 @@ public final class AdoptionDriver {
   }
 
   private void sendReleases(int holderGroupId, List<Release> releases) {
-    DataEndpoints.deliverCommand(
-        context,
+    commandClient.deliverCommand(
         holderGroupId,
         createReleaseCommand(releases.stream().map(Release::copy).toList()),
         result -> {

@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.GroupResponse.MoveState;
-import io.flotilla.node.context.NodeContext;
-import io.flotilla.node.data.DataEndpoints;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.NodeTuning;
+import io.flotilla.node.data.GroupCommandClient;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -31,7 +32,9 @@ public final class HandoffDriver {
 
   private record WaitingRequest(List<PartitionEpoch> moves, Consumer<GroupResponse> responder) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final GroupCommandClient commandClient;
   private final Replica replica;
   private final GroupState state;
   private final ActivationSender activationSender;
@@ -44,8 +47,15 @@ public final class HandoffDriver {
   private boolean stopped;
 
   public HandoffDriver(
-      NodeContext context, Replica replica, GroupState state, ActivationSender activationSender) {
-    this.context = context;
+      Scheduler scheduler,
+      NodeTuning tuning,
+      GroupCommandClient commandClient,
+      Replica replica,
+      GroupState state,
+      ActivationSender activationSender) {
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.commandClient = commandClient;
     this.replica = replica;
     this.state = state;
     this.activationSender = activationSender;
@@ -59,7 +69,7 @@ public final class HandoffDriver {
     generationsByDestination.merge(destinationGroupId, destinationGeneration, Math::max);
     WaitingRequest request = new WaitingRequest(moves, responder);
     requests.add(request);
-    context.getScheduler().schedule(RESPONSE_TIMEOUT_NANOS, () -> answerRequest(request));
+    scheduler.schedule(RESPONSE_TIMEOUT_NANOS, () -> answerRequest(request));
     boolean idle = !queuedMoves.containsKey(destinationGroupId);
     queuedMoves.computeIfAbsent(destinationGroupId, _ -> new LinkedHashSet<>()).addAll(moves);
     if (idle) {
@@ -111,8 +121,7 @@ public final class HandoffDriver {
       queuedMoves.remove(destinationGroupId);
       return;
     }
-    DataEndpoints.commitCommand(
-        context,
+    commandClient.commitCommand(
         destinationGroupId,
         requireNonNull(generationsByDestination.get(destinationGroupId)),
         new GroupCommand.Prepare(bases),
@@ -134,8 +143,8 @@ public final class HandoffDriver {
     List<ProducerBase> bases = new ArrayList<>();
     long batchBytes = 0;
     while (!queue.isEmpty()
-        && bases.size() < context.getTuning().maxMoveBatchPartitions()
-        && batchBytes < context.getTuning().maxEntryBytes()) {
+        && bases.size() < tuning.maxMoveBatchPartitions()
+        && batchBytes < tuning.maxEntryBytes()) {
       PartitionEpoch move = queue.removeFirst();
       OwnedPartition partition = state.findPartition(move.partitionId());
       if (partition != null && state.getMoveTable().isOpen(move)) {

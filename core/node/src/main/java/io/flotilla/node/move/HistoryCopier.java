@@ -1,7 +1,9 @@
 package io.flotilla.node.move;
 
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.replica.HostedGroup;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupState;
@@ -12,6 +14,7 @@ import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import io.flotilla.transfer.Download;
 import io.flotilla.transfer.Priority;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,7 +44,10 @@ public final class HistoryCopier {
    */
   private record Copy(List<Need> needs, Download download) {}
 
-  private final NodeContext context;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private final DiskSpaceMonitor diskMonitor;
   private final Replica replica;
   private final Map<Long, Copy> copiesById = new LinkedHashMap<>();
 
@@ -60,10 +66,19 @@ public final class HistoryCopier {
   /** Whether the running reconciliation follows a snapshot, or a known lack of stored segments. */
   private boolean expectsStoredNeeds;
 
-  public HistoryCopier(NodeContext context, Replica replica) {
-    this.context = context;
+  public HistoryCopier(
+      Scheduler scheduler,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      DiskSpaceMonitor diskMonitor,
+      Replica replica) {
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.transfer = transfer;
+    this.diskMonitor = diskMonitor;
     this.replica = replica;
-    reconciliation = new SlicedWork(context.getScheduler());
+    reconciliation = new SlicedWork(scheduler);
   }
 
   /**
@@ -72,7 +87,6 @@ public final class HistoryCopier {
    * durable length to show progress.
    */
   public long getUncopiedBytes(OwnedPartition partition) {
-    SegmentStore store = context.getStore();
     long startSequence = getStartSequence(partition);
     long uncopiedBytes = 0;
     boolean durable = true;
@@ -97,7 +111,7 @@ public final class HistoryCopier {
   private void planReconciliation(GroupState state) {
     stateChanged = false;
     reconciliation.cancel();
-    suspended = context.isDiskFull();
+    suspended = diskMonitor.isDiskFull();
     if (suspended) {
       cancelDownloads();
     }
@@ -153,7 +167,7 @@ public final class HistoryCopier {
   /** Follows changes of the state and the sources, and suspends downloads on a full disk. */
   public void runMaintenance(GroupState state) {
     sourcesByHolder.clear();
-    if (reconciliation.isFinished() && (stateChanged || suspended != context.isDiskFull())) {
+    if (reconciliation.isFinished() && (stateChanged || suspended != diskMonitor.isDiskFull())) {
       expectsStoredNeeds = mayLackStoredSegments();
       planReconciliation(state);
       reconciliation.runInSlices();
@@ -180,7 +194,7 @@ public final class HistoryCopier {
 
   private long getStartSequence(OwnedPartition partition) {
     return startSequences.computeIfAbsent(
-        partition.getOwnership(), _ -> context.getStore().advanceVerificationSequence());
+        partition.getOwnership(), _ -> store.advanceVerificationSequence());
   }
 
   /** The closed segments that the state refers to, and those of them that the node lacks. */
@@ -198,8 +212,7 @@ public final class HistoryCopier {
       }
       for (HistoryRange range : partition.getRemoteHistory()) {
         for (SegmentInfo segment : range.segments()) {
-          visitSegment(
-              segment, context.getStore().getDurableLength(segment.id()), range.holderGroupId());
+          visitSegment(segment, store.getDurableLength(segment.id()), range.holderGroupId());
           segmentCount++;
         }
       }
@@ -208,7 +221,7 @@ public final class HistoryCopier {
 
     int visitLocalSegments(List<SegmentInfo> segments) {
       for (SegmentInfo segment : segments) {
-        visitSegment(segment, context.getStore().getLength(segment.id()), NO_HOLDER);
+        visitSegment(segment, store.getLength(segment.id()), NO_HOLDER);
       }
       return segments.size();
     }
@@ -225,7 +238,7 @@ public final class HistoryCopier {
 
   private List<Integer> listSources(int holderGroupId) {
     List<Integer> holderNodeIds =
-        holderGroupId == NO_HOLDER ? List.of() : context.listSourceNodes(holderGroupId);
+        holderGroupId == NO_HOLDER ? List.of() : clusterInfo.listSourceNodes(holderGroupId);
     return Stream.concat(holderNodeIds.stream(), replica.listPeerNodes().stream())
         .distinct()
         .toList();
@@ -242,13 +255,11 @@ public final class HistoryCopier {
   private void startCopy(int holderGroupId, List<Need> needs) {
     long copyId = nextCopyId++;
     Download download =
-        context
-            .getTransfer()
-            .fetch(
-                needs.stream().map(Need::segment).toList(),
-                () -> sourcesByHolder.computeIfAbsent(holderGroupId, this::listSources),
-                getPriority(holderGroupId),
-                () -> copiesById.remove(copyId));
+        transfer.fetch(
+            needs.stream().map(Need::segment).toList(),
+            () -> sourcesByHolder.computeIfAbsent(holderGroupId, this::listSources),
+            getPriority(holderGroupId),
+            () -> copiesById.remove(copyId));
     copiesById.put(copyId, new Copy(needs, download));
   }
 }

@@ -1,6 +1,6 @@
 package io.flotilla.node.persistence;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.raft.EntryId;
 import java.util.List;
 
@@ -9,15 +9,15 @@ import java.util.List;
  * after a restart too, and so that its peers can detect it in a snapshot.
  */
 public final class CommitRecorder {
-  private final NodeContext context;
+  private final DiskSpaceMonitor diskMonitor;
   private final SharedLog log;
   private final long replicaId;
   private List<EntryId> termEnds;
   private long recordedIndex;
   private boolean recordedSinceMaintenance;
 
-  public CommitRecorder(NodeContext context, SharedLog log, Manifest manifest) {
-    this.context = context;
+  public CommitRecorder(DiskSpaceMonitor diskMonitor, SharedLog log, Manifest manifest) {
+    this.diskMonitor = diskMonitor;
     this.log = log;
     replicaId = manifest.member().replicaId();
     termEnds = manifest.termEnds();
@@ -53,7 +53,7 @@ public final class CommitRecorder {
 
   /** Costs an fsync only when the replica has become idle, so that no write carries the record. */
   public void runMaintenance(long commitIndex) {
-    if (!recordedSinceMaintenance && !context.isReserveExhausted()) {
+    if (!recordedSinceMaintenance && !diskMonitor.isReserveExhausted()) {
       recordCommit(commitIndex);
     }
     recordedSinceMaintenance = false;

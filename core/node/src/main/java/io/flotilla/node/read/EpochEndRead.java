@@ -4,7 +4,6 @@ import io.flotilla.common.log.EpochEndSearch;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
@@ -12,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Runs an {@link EpochEndSearch} on the segments of a partition that {@code group} serves. */
-record EpochEndRead(NodeContext context, ServingGroup group, OwnedPartition partition) {
+record EpochEndRead(SegmentReads segmentReads, ServingGroup group, OwnedPartition partition) {
   /** See {@link LogService#findEpochEnd}. */
   void findEpochEnd(int leaderEpoch, Consumer<LogService.Offsets> callback) {
     Route route = group.getRoute(partition.getPartitionId());
@@ -41,8 +40,7 @@ record EpochEndRead(NodeContext context, ServingGroup group, OwnedPartition part
       callback.acceptBatch(new byte[0], -1);
       return;
     }
-    SegmentReads.readBatches(
-        context,
+    segmentReads.readBatches(
         group.getReplica(),
         partition,
         offset,

@@ -4,7 +4,6 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader.PartitionData;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.OwnedPartition;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class PollResponse {
   private static final byte[] NO_BATCHES = {};
 
-  private final NodeContext context;
+  private final SegmentReads segmentReads;
   private final int maxBytes;
   private final List<Cursor> cursors = new ArrayList<>();
   private final List<PartitionData> partitions = new ArrayList<>();
@@ -42,8 +41,8 @@ final class PollResponse {
 
   private @Nullable Runnable completionCallback;
 
-  PollResponse(NodeContext context, int maxBytes) {
-    this.context = context;
+  PollResponse(SegmentReads segmentReads, int maxBytes) {
+    this.segmentReads = segmentReads;
     this.maxBytes = maxBytes;
   }
 
@@ -108,8 +107,7 @@ final class PollResponse {
     long estimatedBytes = Math.min(limitBytes, SegmentReads.estimateBytes(partition, offset));
     reservedBytes += estimatedBytes;
     pendingReadCount++;
-    SegmentReads.readBatches(
-        context,
+    segmentReads.readBatches(
         replica,
         partition,
         offset,

@@ -7,8 +7,10 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.Scheduler;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.NodeMetrics;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -65,7 +67,10 @@ final class PollingReader implements LogReader {
     }
   }
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final NodeMetrics metrics;
+  private final SegmentReads segmentReads;
   private final PartitionRouter router;
   private final ReadService service;
   private final Int2ObjectMap<Cursor> cursors = new Int2ObjectOpenHashMap<>();
@@ -76,8 +81,17 @@ final class PollingReader implements LogReader {
 
   private @Nullable Poll currentPoll;
 
-  PollingReader(NodeContext context, PartitionRouter router, ReadService service) {
-    this.context = context;
+  PollingReader(
+      Scheduler scheduler,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      SegmentReads segmentReads,
+      PartitionRouter router,
+      ReadService service) {
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.metrics = metrics;
+    this.segmentReads = segmentReads;
     this.router = router;
     this.service = service;
   }
@@ -108,7 +122,7 @@ final class PollingReader implements LogReader {
   @Override
   public void poll(
       int minBytes, int maxBytes, long maxWaitNanos, Consumer<List<PartitionData>> callback) {
-    currentPoll = new Poll(minBytes, maxBytes, context.getNanoTime(), maxWaitNanos, callback);
+    currentPoll = new Poll(minBytes, maxBytes, scheduler.getNanoTime(), maxWaitNanos, callback);
     advancePoll(currentPoll);
   }
 
@@ -129,7 +143,7 @@ final class PollingReader implements LogReader {
       poll.idle = false;
       requireNonNull(poll.timer).cancel();
       // Deferred, so that one response carries the whole burst.
-      context.getScheduler().execute(() -> advancePoll(poll));
+      scheduler.execute(() -> advancePoll(poll));
     }
   }
 
@@ -149,7 +163,7 @@ final class PollingReader implements LogReader {
     if (!isCurrent(poll) || startConfirmations(poll)) {
       return;
     }
-    PollResponse response = new PollResponse(context, poll.maxBytes);
+    PollResponse response = new PollResponse(segmentReads, poll.maxBytes);
     List<Cursor> served = new ArrayList<>();
     for (int count = queue.size(); count > 0; count--) {
       Cursor cursor = queue.removeFirst();
@@ -187,7 +201,7 @@ final class PollingReader implements LogReader {
                 poll.confirmations.put(group, confirmed);
                 if (--poll.pendingConfirmationCount == 0) {
                   // Deferred, so that it delays no response to the appends of the same commit.
-                  context.getScheduler().execute(() -> advancePoll(poll));
+                  scheduler.execute(() -> advancePoll(poll));
                 }
               });
     }
@@ -229,14 +243,14 @@ final class PollingReader implements LogReader {
   }
 
   private CursorState examineUnservedCursor(Cursor cursor, PollResponse response) {
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     if (!cursor.held) {
       cursor.held = true;
       cursor.holdStartNanos = nowNanos;
     }
     if (cursor.reported
         && router.shouldHold(cursor.partitionId)
-        && nowNanos - cursor.holdStartNanos < context.getTuning().holdTimeoutNanos()) {
+        && nowNanos - cursor.holdStartNanos < tuning.holdTimeoutNanos()) {
       response.markHeld();
       return CursorState.WAITING;
     }
@@ -248,11 +262,11 @@ final class PollingReader implements LogReader {
     if (!isCurrent(poll)) {
       return;
     }
-    long nowNanos = context.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
     if (!poll.latencyRecorded) {
       // Later passes follow a wait for new records, which is not latency.
       poll.latencyRecorded = true;
-      context.getMetrics().recordReadLatency(nowNanos - poll.startNanos);
+      metrics.recordReadLatency(nowNanos - poll.startNanos);
     }
     long remainingNanos = poll.deadlineNanos - nowNanos;
     // An empty response would tell the client that a held partition has no new records.
@@ -267,7 +281,7 @@ final class PollingReader implements LogReader {
         deferred.reversed().forEach(queue::addFirst);
       }
       for (PartitionData partition : partitions) {
-        context.getMetrics().recordReadResult(partition.error(), partition.batches().length);
+        metrics.recordReadResult(partition.error(), partition.batches().length);
       }
       poll.callback.accept(partitions);
       return;
@@ -275,15 +289,13 @@ final class PollingReader implements LogReader {
     poll.idle = !response.hasRecords();
     boolean recheck = response.hasRecords() || response.hasHeldCursor();
     poll.timer =
-        context
-            .getScheduler()
-            .schedule(
-                recheck && (mustWait || remainingNanos > RECHECK_NANOS)
-                    ? RECHECK_NANOS
-                    : remainingNanos,
-                () -> {
-                  poll.idle = false;
-                  advancePoll(poll);
-                });
+        scheduler.schedule(
+            recheck && (mustWait || remainingNanos > RECHECK_NANOS)
+                ? RECHECK_NANOS
+                : remainingNanos,
+            () -> {
+              poll.idle = false;
+              advancePoll(poll);
+            });
   }
 }

@@ -5,10 +5,17 @@ import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.NodeMetrics;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.data.PartitionRouter;
+import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.data.ServingGroup;
 import io.flotilla.partition.OwnedPartition;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -19,27 +26,65 @@ import org.jspecify.annotations.Nullable;
 
 /** Linearizable offset lookups, and the cursors of all open readers. */
 public final class ReadService {
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final NodeMetrics metrics;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private final SegmentReads segmentReads;
   private final PartitionRouter router;
   private final TimestampSummaries timestampSummaries;
   private final IoExecutor scanExecutor;
   private final Int2ObjectMap<Set<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
 
-  private ReadService(NodeContext context, PartitionRouter router) {
-    this.context = context;
+  private ReadService(
+      NodeRuntime runtime,
+      Scheduler scheduler,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      SegmentReads segmentReads,
+      PartitionRouter router) {
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.metrics = metrics;
+    this.store = store;
+    this.transfer = transfer;
+    this.segmentReads = segmentReads;
     this.router = router;
-    timestampSummaries = new TimestampSummaries(context);
-    scanExecutor = context.getRuntime().createIoExecutor("timestamp-scan");
+    timestampSummaries = new TimestampSummaries(runtime, scheduler, clusterInfo, store);
+    scanExecutor = runtime.createIoExecutor("timestamp-scan");
   }
 
-  public static ReadService create(NodeContext context, PartitionRouter router) {
-    ReadService service = new ReadService(context, router);
+  public static ReadService create(
+      NodeRuntime runtime,
+      Scheduler scheduler,
+      NodeTuning tuning,
+      NodeMetrics metrics,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      SegmentReads segmentReads,
+      PartitionRouter router) {
+    ReadService service =
+        new ReadService(
+            runtime,
+            scheduler,
+            tuning,
+            metrics,
+            clusterInfo,
+            store,
+            transfer,
+            segmentReads,
+            router);
     router.addChangeListener(service::wakeCursors);
     return service;
   }
 
   public LogReader openReader() {
-    return new PollingReader(context, router, this);
+    return new PollingReader(scheduler, tuning, metrics, segmentReads, router, this);
   }
 
   /** See {@link LogService#getOffsets}. */
@@ -78,7 +123,7 @@ public final class ReadService {
         getHoldDeadlineNanos(),
         (error, route) -> callback.accept(new LogService.Offsets(error, -1, -1, route)),
         (group, partition) ->
-            new EpochEndRead(context, group, partition).findEpochEnd(leaderEpoch, callback));
+            new EpochEndRead(segmentReads, group, partition).findEpochEnd(leaderEpoch, callback));
   }
 
   /** See {@link LogService#findBatch}. */
@@ -100,7 +145,10 @@ public final class ReadService {
         (error, _) -> callback.accept(new LogService.FoundBatch(error, new byte[0])),
         (group, partition) ->
             new TimestampReads(
-                    context,
+                    scheduler,
+                    store,
+                    transfer,
+                    segmentReads,
                     group.getReplica(),
                     partition,
                     timestampSummaries,
@@ -142,7 +190,7 @@ public final class ReadService {
   }
 
   private long getHoldDeadlineNanos() {
-    return context.getNanoTime() + context.getTuning().holdTimeoutNanos();
+    return scheduler.getNanoTime() + tuning.holdTimeoutNanos();
   }
 
   /** Passes the partition to {@code reader} after a ReadIndex check, or else reports the error. */
@@ -156,18 +204,12 @@ public final class ReadService {
         () -> {
           boolean routePending =
               router.findServingGroup(partitionId) != null || router.shouldHold(partitionId);
-          if (routePending && holdDeadlineNanos - context.getNanoTime() > 0) {
-            context
-                .getScheduler()
-                .schedule(
-                    context.getTuning().holdTimeoutNanos() / 25,
-                    () ->
-                        confirmOwnership(
-                            partitionId,
-                            expectedLeaderEpoch,
-                            holdDeadlineNanos,
-                            errorHandler,
-                            reader));
+          if (routePending && holdDeadlineNanos - scheduler.getNanoTime() > 0) {
+            scheduler.schedule(
+                tuning.holdTimeoutNanos() / 25,
+                () ->
+                    confirmOwnership(
+                        partitionId, expectedLeaderEpoch, holdDeadlineNanos, errorHandler, reader));
           } else {
             errorHandler.accept(LogError.NOT_LEADER, router.findRemoteRoute(partitionId));
           }

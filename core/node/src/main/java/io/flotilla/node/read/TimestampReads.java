@@ -3,7 +3,7 @@ package io.flotilla.node.read;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogService;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.data.SegmentReads;
 import io.flotilla.node.read.TimestampSummaries.Summary;
 import io.flotilla.node.replica.Replica;
@@ -12,6 +12,8 @@ import io.flotilla.partition.OwnedPartition;
 import io.flotilla.storage.segment.ActiveSegment;
 import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -39,7 +41,10 @@ final class TimestampReads {
   /** The result is the first batch at {@code location} that reaches {@code timestamp}. */
   private record Match(Location location, long timestamp, boolean headersCorrect) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
+  private final SegmentReads segmentReads;
   private final Replica replica;
   private final List<Location> locations;
   private final long startOffset;
@@ -57,14 +62,20 @@ final class TimestampReads {
 
   /** {@code callback} gets the batch or an empty array, unless the scanner's onFailure runs. */
   TimestampReads(
-      NodeContext context,
+      Scheduler scheduler,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      SegmentReads segmentReads,
       Replica replica,
       OwnedPartition partition,
       TimestampSummaries summaries,
       TimestampScanner scanner,
       long timestamp,
       Consumer<byte[]> callback) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.store = store;
+    this.transfer = transfer;
+    this.segmentReads = segmentReads;
     this.replica = replica;
     locations = listLocations(partition);
     startOffset = partition.getStartOffset();
@@ -73,7 +84,7 @@ final class TimestampReads {
     this.scanner = scanner;
     this.timestamp = timestamp;
     this.callback = callback;
-    deadlineNanos = context.getNanoTime() + SCAN_TIMEOUT_NANOS;
+    deadlineNanos = scheduler.getNanoTime() + SCAN_TIMEOUT_NANOS;
   }
 
   /** Starts the lookup, or continues it after the scan of a segment. */
@@ -129,7 +140,7 @@ final class TimestampReads {
         || (matched && hasDeletedRecords(location.extent))) {
       updateMatch(location, summary);
       searchSegments();
-    } else if (context.getNanoTime() - deadlineNanos >= 0) {
+    } else if (scheduler.getNanoTime() - deadlineNanos >= 0) {
       scanner.onFailure().run();
     } else {
       Consumer<Summary> continueScan =
@@ -175,11 +186,9 @@ final class TimestampReads {
     SegmentExtent extent = location.extent;
     readSegment(
         location,
-        finish -> context.getStore().readBatches(extent, offset, SCAN_READ_BYTES, finish),
+        finish -> store.readBatches(extent, offset, SCAN_READ_BYTES, finish),
         (sources, finish) ->
-            context
-                .getTransfer()
-                .readRemoteBatches(extent, offset, SCAN_READ_BYTES, sources, finish),
+            transfer.readRemoteBatches(extent, offset, SCAN_READ_BYTES, sources, finish),
         consumer);
   }
 
@@ -187,9 +196,8 @@ final class TimestampReads {
     SegmentExtent extent = location.extent;
     readSegment(
         location,
-        finish -> context.getStore().readBatchAtTimestamp(extent, target, finish),
-        (sources, finish) ->
-            context.getTransfer().readRemoteBatchAtTimestamp(extent, target, sources, finish),
+        finish -> store.readBatchAtTimestamp(extent, target, finish),
+        (sources, finish) -> transfer.readRemoteBatchAtTimestamp(extent, target, sources, finish),
         read -> callback.accept(read.batches()));
   }
 
@@ -213,8 +221,7 @@ final class TimestampReads {
               || result.status() == ReadResult.Status.OVERLOADED) {
             finish.accept(result);
           } else {
-            remoteRead.accept(
-                SegmentReads.listSources(context, replica, location.holderGroupId), finish);
+            remoteRead.accept(segmentReads.listSources(replica, location.holderGroupId), finish);
           }
         });
   }

@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.IoExecutor;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.NodeRuntime;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,17 +35,22 @@ final class TimestampSummaries {
   private static final FileFormat FORMAT = FileFormat.create("FLTS", 1);
   private static final long SAVE_DELAY_NANOS = SECONDS.toNanos(10);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
   private final IoExecutor executor;
   private final AtomicFile file;
   private final Map<SegmentId, Summary> summaries = new LinkedHashMap<>();
   private long changeCount;
   private boolean saving;
 
-  TimestampSummaries(NodeContext context) {
-    this.context = context;
-    executor = context.getRuntime().createIoExecutor("timestamp-file");
-    file = new AtomicFile(context.getRuntime().getDataDisk(), "timestamps", FORMAT);
+  TimestampSummaries(
+      NodeRuntime runtime, Scheduler scheduler, ClusterInfo clusterInfo, SegmentStore store) {
+    this.scheduler = scheduler;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    executor = runtime.createIoExecutor("timestamp-file");
+    file = new AtomicFile(runtime.getDataDisk(), "timestamps", FORMAT);
     executor.submit(this::readFile, contents -> contents.summaries.forEach(this::loadSummary));
   }
 
@@ -74,7 +82,7 @@ final class TimestampSummaries {
   }
 
   private void loadSummary(SegmentId id, Summary summary) {
-    if (context.getStore().getLength(id) > 0) {
+    if (store.getLength(id) > 0) {
       summaries.putIfAbsent(id, summary);
     }
   }
@@ -83,14 +91,14 @@ final class TimestampSummaries {
     changeCount++;
     if (!saving) {
       saving = true;
-      context.getScheduler().schedule(SAVE_DELAY_NANOS, this::saveFile);
+      scheduler.schedule(SAVE_DELAY_NANOS, this::saveFile);
     }
   }
 
   private void saveFile() {
     Contents contents = new Contents(new LinkedHashMap<>(summaries));
     long savedChangeCount = changeCount;
-    long clusterId = context.getClusterId();
+    long clusterId = clusterInfo.getClusterId();
     executor.submit(
         () -> {
           file.write(clusterId, CODEC.encode(contents));

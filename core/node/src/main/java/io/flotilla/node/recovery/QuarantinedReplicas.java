@@ -2,8 +2,10 @@ package io.flotilla.node.recovery;
 
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.runtime.IoExecutor;
+import io.flotilla.common.runtime.NodeRuntime;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.ManifestFiles;
@@ -39,7 +41,10 @@ public final class QuarantinedReplicas {
 
   private record Candidate(Manifest manifest, Recovery.ReplicaPosition position) {}
 
-  private final NodeContext context;
+  private final NodeRuntime runtime;
+  private final NodeTuning tuning;
+  private final int localNodeId;
+  private final ClusterInfo clusterInfo;
   private final ReplicaHost host;
   private final ManifestFiles files;
   private final IoExecutor executor;
@@ -48,11 +53,20 @@ public final class QuarantinedReplicas {
   /** Includes the groups whose manifest is missing or damaged, so that they have no candidate. */
   private final Set<Integer> groupIds = new TreeSet<>();
 
-  private QuarantinedReplicas(NodeContext context, ReplicaHost host, ManifestFiles files) {
-    this.context = context;
+  private QuarantinedReplicas(
+      NodeRuntime runtime,
+      NodeTuning tuning,
+      int localNodeId,
+      ClusterInfo clusterInfo,
+      ReplicaHost host,
+      ManifestFiles files) {
+    this.runtime = runtime;
+    this.tuning = tuning;
+    this.localNodeId = localNodeId;
+    this.clusterInfo = clusterInfo;
     this.host = host;
     this.files = files;
-    executor = context.getRuntime().createIoExecutor("set-aside");
+    executor = runtime.createIoExecutor("set-aside");
   }
 
   /**
@@ -60,10 +74,18 @@ public final class QuarantinedReplicas {
    * started.
    */
   public static QuarantinedReplicas readReplicas(
-      NodeContext context, ReplicaHost host, RecoveredStorage storage) throws IOException {
-    var replicas = new QuarantinedReplicas(context, host, storage.getManifestFiles());
+      NodeRuntime runtime,
+      NodeTuning tuning,
+      int localNodeId,
+      ClusterInfo clusterInfo,
+      ReplicaHost host,
+      RecoveredStorage storage)
+      throws IOException {
+    var replicas =
+        new QuarantinedReplicas(
+            runtime, tuning, localNodeId, clusterInfo, host, storage.getManifestFiles());
     for (Manifest manifest :
-        storage.getManifestFiles().readSetAsideManifests(context.getClusterId())) {
+        storage.getManifestFiles().readSetAsideManifests(clusterInfo.getClusterId())) {
       if (manifest.raftState().snapshotIndex() > 0) {
         replicas.addCandidate(manifest);
       }
@@ -143,9 +165,7 @@ public final class QuarantinedReplicas {
     // The recovered member takes its directory ID from this one.
     var member =
         new Member(
-            manifest.member().replicaId(),
-            context.getNodeId(),
-            context.getNodeInfo().directoryId());
+            manifest.member().replicaId(), localNodeId, clusterInfo.getNodeInfo().directoryId());
     candidatesByGroup.put(
         manifest.groupId(),
         new Candidate(
@@ -159,10 +179,10 @@ public final class QuarantinedReplicas {
   }
 
   private Manifest replayLog(Manifest manifest) throws IOException {
-    var replay = new ManifestReplay(List.of(manifest), context.getTuning());
+    var replay = new ManifestReplay(List.of(manifest), tuning);
     ReplacedLog.replayRecords(
-        context.getRuntime().getDataDisk(),
-        context.getTuning().wal(),
+        runtime.getDataDisk(),
+        tuning.wal(),
         manifest.member().directoryId(),
         manifest.walSequence(),
         replay);

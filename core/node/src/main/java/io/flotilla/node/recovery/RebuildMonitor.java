@@ -9,9 +9,11 @@ import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.checkpoint.SegmentReferences;
 import io.flotilla.node.checkpoint.SpaceReclaimer;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.divergence.RemovalCheck;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.persistence.Registry;
@@ -22,6 +24,7 @@ import io.flotilla.raft.EntryId;
 import io.flotilla.raft.Lifecycle;
 import io.flotilla.raft.Member;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SegmentStore;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
@@ -43,7 +46,11 @@ public final class RebuildMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RebuildMonitor.class);
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final DiskSpaceMonitor diskMonitor;
   private final ReplicaHost host;
   private final Cluster cluster;
   private final TopicService catalog;
@@ -53,12 +60,20 @@ public final class RebuildMonitor {
   private boolean keepsFiles;
 
   public RebuildMonitor(
-      NodeContext context,
+      Scheduler scheduler,
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      DiskSpaceMonitor diskMonitor,
       ReplicaHost host,
       Cluster cluster,
       TopicService catalog,
       QuarantinedReplicas quarantinedReplicas) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.diskMonitor = diskMonitor;
     this.host = host;
     this.cluster = cluster;
     this.catalog = catalog;
@@ -66,14 +81,12 @@ public final class RebuildMonitor {
   }
 
   public void start() {
-    context
-        .getScheduler()
-        .scheduleRepeatedly(
-            INTERVAL_NANOS,
-            () -> {
-              checkRetainedSegments();
-              checkSegmentsOfFormerPartitions();
-            });
+    scheduler.scheduleRepeatedly(
+        INTERVAL_NANOS,
+        () -> {
+          checkRetainedSegments();
+          checkSegmentsOfFormerPartitions();
+        });
   }
 
   /**
@@ -81,7 +94,7 @@ public final class RebuildMonitor {
    * promotion would release them, and depends only on segments that the leaders name.
    */
   private void checkSegmentsOfFormerPartitions() {
-    if (context.isDiskFull() && !listAwaitedLearners().isEmpty()) {
+    if (diskMonitor.isDiskFull() && !listAwaitedLearners().isEmpty()) {
       catalog.refreshTopics(
           current -> {
             if (current) {
@@ -98,7 +111,9 @@ public final class RebuildMonitor {
       return List.of();
     }
     if (retainedIds.remove(Registry.ANY_GROUP)) {
-      context.listDataGroupIds().stream().filter(id -> !isRebuilt(id)).forEach(retainedIds::add);
+      clusterInfo.listDataGroupIds().stream()
+          .filter(id -> !isRebuilt(id))
+          .forEach(retainedIds::add);
     }
     retainedIds.remove(Topology.CATALOG_GROUP_ID);
     List<Replica> learners =
@@ -116,7 +131,7 @@ public final class RebuildMonitor {
     Set<Replica> pendingLearners = new HashSet<>(learners);
     for (Replica learner : learners) {
       SpaceReclaimer.queryLeader(
-          context,
+          messenger,
           learner,
           segments -> {
             if (segments == null || !continuesSetAsideLog(learner, segments.getHistory())) {
@@ -132,7 +147,7 @@ public final class RebuildMonitor {
                 && learners.equals(listAwaitedLearners())) {
               LOGGER.info(
                   "Releasing retained segments of deleted and moved partitions: nodeId={} segmentCount={}",
-                  context.getNodeId(),
+                  messenger.getLocalNodeId(),
                   releasedIds.size());
               host.getCheckpointer().releaseExpiredSegments(releasedIds);
             }
@@ -153,7 +168,7 @@ public final class RebuildMonitor {
   private void checkRetainedSegments() {
     // The stored topology can be as old as the disk, so only a confirmed one decides.
     List<Integer> candidateIds = listRebuiltGroups();
-    if (!candidateIds.isEmpty() && context.getMessenger().getClusterId() != Messenger.NO_CLUSTER) {
+    if (!candidateIds.isEmpty() && messenger.getClusterId() != Messenger.NO_CLUSTER) {
       catalog.refreshTopics(
           current -> {
             if (current) {
@@ -169,23 +184,21 @@ public final class RebuildMonitor {
   private void confirmAndRelease(int groupId) {
     if (groupId == Registry.ANY_GROUP
         || host.findReplica(groupId) != null
-        || context.listSourceNodes(groupId).isEmpty()) {
+        || clusterInfo.listSourceNodes(groupId).isEmpty()) {
       releaseGroup(groupId);
       return;
     }
-    context
-        .getMessenger()
-        .callAll(
-            context.listSourceNodes(groupId),
-            Recovery.INSPECT,
-            new Recovery.InspectReplica(groupId),
-            INTERVAL_NANOS,
-            inspections -> {
-              if (confirmsDeparture(groupId, inspections.values())
-                  && listRebuiltGroups().contains(groupId)) {
-                releaseGroup(groupId);
-              }
-            });
+    messenger.callAll(
+        clusterInfo.listSourceNodes(groupId),
+        Recovery.INSPECT,
+        new Recovery.InspectReplica(groupId),
+        INTERVAL_NANOS,
+        inspections -> {
+          if (confirmsDeparture(groupId, inspections.values())
+              && listRebuiltGroups().contains(groupId)) {
+            releaseGroup(groupId);
+          }
+        });
   }
 
   /** Former members can have a quorum too, but in a configuration that precedes the local one. */
@@ -215,7 +228,7 @@ public final class RebuildMonitor {
   private void releaseGroup(int groupId) {
     if (groupId == Topology.CATALOG_GROUP_ID
         || !quarantinedReplicas.listGroupIds().contains(groupId)
-        || context.isGroupDeleted(groupId)) {
+        || clusterInfo.isGroupDeleted(groupId)) {
       finishRelease(groupId);
       return;
     }
@@ -237,9 +250,10 @@ public final class RebuildMonitor {
 
   private void finishRelease(int groupId) {
     if (keepsFiles && groupId != Topology.CATALOG_GROUP_ID) {
-      context.getStore().setAside(host.getCheckpointer().listReleasedSegments(groupId));
+      store.setAside(host.getCheckpointer().listReleasedSegments(groupId));
     }
-    LOGGER.info("Releasing retained segments: nodeId={} groupId={}", context.getNodeId(), groupId);
+    LOGGER.info(
+        "Releasing retained segments: nodeId={} groupId={}", messenger.getLocalNodeId(), groupId);
     // After a restart, the manifest leads to the same finding.
     quarantinedReplicas.discardReplica(groupId, /* keepsManifest= */ keepsFiles);
     host.getCheckpointer().releaseRetainedSegments(List.of(groupId));
@@ -262,7 +276,7 @@ public final class RebuildMonitor {
   private boolean areDataGroupsRebuilt() {
     return quarantinedReplicas.listGroupIds().stream()
             .allMatch(id -> id == Topology.CATALOG_GROUP_ID)
-        && context.listDataGroupIds().stream().allMatch(this::isRebuilt);
+        && clusterInfo.listDataGroupIds().stream().allMatch(this::isRebuilt);
   }
 
   private boolean isRebuilt(int groupId) {
@@ -295,7 +309,7 @@ public final class RebuildMonitor {
     BootstrapRecord bootstrapRecord = cluster.findBootstrapRecord();
     return bootstrapRecord != null
         && voterCount >= getTargetVoterCount(groupId, bootstrapRecord)
-        && !memberNodeIds.contains(context.getNodeId());
+        && !memberNodeIds.contains(messenger.getLocalNodeId());
   }
 
   private int getTargetVoterCount(int groupId, BootstrapRecord bootstrapRecord) {

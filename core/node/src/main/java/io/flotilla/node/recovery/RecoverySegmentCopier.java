@@ -6,9 +6,11 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.SearchTimeout;
 import io.flotilla.cluster.protocol.Topology;
+import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.checkpoint.Checkpointer;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.persistence.StateSegments;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.SurvivorReplay;
@@ -65,13 +67,27 @@ final class RecoverySegmentCopier {
       List<Recovery.Copy> releasedCopies,
       Consumer<@Nullable Result> callback) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
   private final Checkpointer checkpointer;
   private final Set<Integer> busyGroupIds = new HashSet<>();
   private final Map<Integer, SearchTimeout> timeoutsByGroup = new HashMap<>();
 
-  RecoverySegmentCopier(NodeContext context, Checkpointer checkpointer) {
-    this.context = context;
+  RecoverySegmentCopier(
+      Scheduler scheduler,
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
+      Checkpointer checkpointer) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.transfer = transfer;
     this.checkpointer = checkpointer;
   }
 
@@ -87,7 +103,8 @@ final class RecoverySegmentCopier {
       startRound(survivor, fenceEpoch, setAside, List.of(), callback);
     } else {
       ReleasedCopySearch.findCopies(
-          context,
+          messenger,
+          clusterInfo,
           survivor,
           copies -> startRound(survivor, fenceEpoch, setAside, copies, callback));
     }
@@ -103,7 +120,7 @@ final class RecoverySegmentCopier {
     List<SegmentInfo> releasedSegments =
         releasedCopies.stream().flatMap(copy -> copy.segments().stream()).toList();
     checkpointer.pinSegments(groupId, releasedSegments.stream().map(SegmentInfo::id).toList());
-    Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(context);
+    Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(store, transfer);
     List<SegmentInfo> segments =
         StateSegments.selectLongest(
             Stream.concat(
@@ -129,7 +146,8 @@ final class RecoverySegmentCopier {
     if (queries.isEmpty()) {
       finishRound(round, List.of());
     } else {
-      SegmentSearch.findStoredSegments(context, queries, local -> findReachablePeers(round, local));
+      SegmentSearch.findStoredSegments(
+          store, transfer, queries, local -> findReachablePeers(round, local));
     }
   }
 
@@ -143,7 +161,6 @@ final class RecoverySegmentCopier {
             .getGroup()
             .findOwnedPartitions(
                 SegmentReferences.listControlCommands(survivor.getRaft().listUnappliedEntries()));
-    SegmentStore store = context.getStore();
     return store.listSegments().stream()
         .filter(id -> partitionIds.contains(id.partitionId()) && !id.isOnBranch(replayBranchId))
         .filter(id -> store.getLength(id) > namedLengths.getOrDefault(id, 0L))
@@ -162,14 +179,14 @@ final class RecoverySegmentCopier {
       return;
     }
     new IntactBlockCopier(
-            context.getStore(),
+            store,
             round.request.queries().get(index).segment(),
             local.prefixes().get(index),
             round.branchId,
             id -> checkpointer.pinSegments(round.groupId, List.of(id)),
             salvaged -> {
               parts.addAll(salvaged);
-              context.getScheduler().execute(() -> salvageSegment(round, local, index + 1, parts));
+              scheduler.execute(() -> salvageSegment(round, local, index + 1, parts));
             })
         .start();
   }
@@ -188,7 +205,10 @@ final class RecoverySegmentCopier {
       finish.accept(List.of());
     } else {
       SegmentSearch.findStoredSegments(
-          context, round.continuationQueries, found -> finish.accept(found.prefixes().values()));
+          store,
+          transfer,
+          round.continuationQueries,
+          found -> finish.accept(found.prefixes().values()));
     }
   }
 
@@ -197,52 +217,47 @@ final class RecoverySegmentCopier {
    * replica.
    */
   private void findReachablePeers(Round round, Recovery.StoredPrefixes local) {
-    context
-        .getMessenger()
-        .callAll(
-            context.getTopology().nodes().stream()
-                .map(NodeInfo::nodeId)
-                .filter(nodeId -> nodeId != context.getNodeId())
-                .toList(),
-            Recovery.INSPECT,
-            new Recovery.InspectReplica(round.groupId),
-            QUERY_TIMEOUT_NANOS,
-            inspections ->
-                queryPeers(
-                    round,
-                    local,
-                    inspections.entrySet().stream()
-                        .filter(entry -> entry.getValue().replica() != null)
-                        .map(Map.Entry::getKey)
-                        .toList()));
+    messenger.callAll(
+        clusterInfo.getTopology().nodes().stream()
+            .map(NodeInfo::nodeId)
+            .filter(nodeId -> nodeId != messenger.getLocalNodeId())
+            .toList(),
+        Recovery.INSPECT,
+        new Recovery.InspectReplica(round.groupId),
+        QUERY_TIMEOUT_NANOS,
+        inspections ->
+            queryPeers(
+                round,
+                local,
+                inspections.entrySet().stream()
+                    .filter(entry -> entry.getValue().replica() != null)
+                    .map(Map.Entry::getKey)
+                    .toList()));
   }
 
   private void queryPeers(Round round, Recovery.StoredPrefixes local, List<Integer> nodeIds) {
     SearchTimeout timeout =
         timeoutsByGroup.computeIfAbsent(round.groupId, _ -> new SearchTimeout());
-    context
-        .getMessenger()
-        .callAll(
-            nodeIds,
-            Recovery.FIND_SEGMENTS,
-            round.request,
-            timeout.getTimeoutNanos(QUERY_TIMEOUT_NANOS, round.request),
-            responses -> {
-              for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
-                if (tryStartDownloads(
-                    round.groupId, response.getKey(), response.getValue(), local)) {
-                  round.callback.accept(null);
-                  return;
-                }
-              }
-              if (responses.size() == nodeIds.size()) {
-                salvageSegment(round, local, 0, new ArrayList<>());
-              } else {
-                timeout.recordTimeout();
-                busyGroupIds.remove(round.groupId);
-                round.callback.accept(null);
-              }
-            });
+    messenger.callAll(
+        nodeIds,
+        Recovery.FIND_SEGMENTS,
+        round.request,
+        timeout.getTimeoutNanos(QUERY_TIMEOUT_NANOS, round.request),
+        responses -> {
+          for (Map.Entry<Integer, Recovery.StoredPrefixes> response : responses.entrySet()) {
+            if (tryStartDownloads(round.groupId, response.getKey(), response.getValue(), local)) {
+              round.callback.accept(null);
+              return;
+            }
+          }
+          if (responses.size() == nodeIds.size()) {
+            salvageSegment(round, local, 0, new ArrayList<>());
+          } else {
+            timeout.recordTimeout();
+            busyGroupIds.remove(round.groupId);
+            round.callback.accept(null);
+          }
+        });
   }
 
   /** Returns whether {@code source} has any bytes that {@code local} lacks. */
@@ -251,7 +266,6 @@ final class RecoverySegmentCopier {
       int sourceNodeId,
       Recovery.StoredPrefixes source,
       Recovery.StoredPrefixes local) {
-    SegmentTransfer transfer = context.getTransfer();
     Supplier<List<Integer>> sourceNodeIds = () -> List.of(sourceNodeId);
     List<Download> downloads = new ArrayList<>();
     List<SegmentInfo> incomplete = new ArrayList<>();
@@ -279,18 +293,16 @@ final class RecoverySegmentCopier {
         "A recovery waits for segments of another replica: groupId={} sourceNodeId={}",
         groupId,
         sourceNodeId);
-    context
-        .getScheduler()
-        .schedule(
-            DOWNLOAD_DURATION_NANOS,
-            () -> {
-              downloads.forEach(Download::cancel);
-              busyGroupIds.remove(groupId);
-            });
+    scheduler.schedule(
+        DOWNLOAD_DURATION_NANOS,
+        () -> {
+          downloads.forEach(Download::cancel);
+          busyGroupIds.remove(groupId);
+        });
     return true;
   }
 
   private boolean isIncomplete(SegmentInfo segment) {
-    return context.getStore().getLength(segment.id()) < segment.sizeBytes();
+    return store.getLength(segment.id()) < segment.sizeBytes();
   }
 }

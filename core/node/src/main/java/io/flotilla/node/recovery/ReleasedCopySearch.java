@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.TermHistory;
@@ -41,15 +42,13 @@ final class ReleasedCopySearch {
   private ReleasedCopySearch() {}
 
   static void serveQueries(
-      NodeContext context, ReplicaHost host, QuarantinedReplicas quarantinedReplicas) {
-    context
-        .getMessenger()
-        .serve(
-            LIST_COPIES,
-            (_, query, responder) ->
-                quarantinedReplicas.loadManifest(
-                    query.groupId,
-                    setAside -> responder.accept(describeNode(host, query.groupId, setAside))));
+      Messenger messenger, ReplicaHost host, QuarantinedReplicas quarantinedReplicas) {
+    messenger.serve(
+        LIST_COPIES,
+        (_, query, responder) ->
+            quarantinedReplicas.loadManifest(
+                query.groupId,
+                setAside -> responder.accept(describeNode(host, query.groupId, setAside))));
   }
 
   private static NodeCopies describeNode(
@@ -69,15 +68,16 @@ final class ReleasedCopySearch {
 
   /** Omits the partitions that another group serves, so that their size delays no recovery. */
   static void findCopies(
-      NodeContext context, Replica survivor, Consumer<List<Recovery.Copy>> callback) {
-    context
-        .getMessenger()
-        .callAll(
-            context.getTopology().nodes().stream().map(NodeInfo::nodeId).toList(),
-            LIST_COPIES,
-            new Query(survivor.getGroupId()),
-            TIMEOUT_NANOS,
-            responses -> callback.accept(selectCopies(survivor, responses.values())));
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      Replica survivor,
+      Consumer<List<Recovery.Copy>> callback) {
+    messenger.callAll(
+        clusterInfo.getTopology().nodes().stream().map(NodeInfo::nodeId).toList(),
+        LIST_COPIES,
+        new Query(survivor.getGroupId()),
+        TIMEOUT_NANOS,
+        responses -> callback.accept(selectCopies(survivor, responses.values())));
   }
 
   private static List<Recovery.Copy> selectCopies(Replica survivor, Collection<NodeCopies> nodes) {

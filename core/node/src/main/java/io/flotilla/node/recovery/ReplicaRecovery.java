@@ -9,8 +9,9 @@ import io.flotilla.cluster.protocol.ControlEndpoints;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.persistence.Manifest;
 import io.flotilla.node.persistence.TermHistory;
@@ -26,6 +27,8 @@ import io.flotilla.raft.Payload;
 import io.flotilla.raft.RaftState;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.storage.segment.SegmentInfo;
+import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -44,32 +47,51 @@ public final class ReplicaRecovery {
   /** Producer IDs follow the leader's clock. This skips those that lost entries have reserved. */
   private static final long PRODUCER_ID_MARGIN_MILLIS = TimeUnit.DAYS.toMillis(100);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final ClusterInfo clusterInfo;
+  private final SegmentStore store;
+  private final SegmentTransfer transfer;
   private final ReplicaHost host;
   private final Cluster cluster;
   private final QuarantinedReplicas quarantinedReplicas;
   private final RecoverySegmentCopier copier;
 
   private ReplicaRecovery(
-      NodeContext context,
+      Scheduler scheduler,
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
       ReplicaHost host,
       Cluster cluster,
       QuarantinedReplicas quarantinedReplicas) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.clusterInfo = clusterInfo;
+    this.store = store;
+    this.transfer = transfer;
     this.host = host;
     this.cluster = cluster;
     this.quarantinedReplicas = quarantinedReplicas;
-    copier = new RecoverySegmentCopier(context, host.getCheckpointer());
+    copier =
+        new RecoverySegmentCopier(
+            scheduler, messenger, clusterInfo, store, transfer, host.getCheckpointer());
   }
 
   /** {@code host} has started. */
   public static void serveEndpoints(
-      NodeContext context,
+      Scheduler scheduler,
+      Messenger messenger,
+      ClusterInfo clusterInfo,
+      SegmentStore store,
+      SegmentTransfer transfer,
       ReplicaHost host,
       Cluster cluster,
       QuarantinedReplicas quarantinedReplicas) {
-    ReplicaRecovery recovery = new ReplicaRecovery(context, host, cluster, quarantinedReplicas);
-    Messenger messenger = context.getMessenger();
+    ReplicaRecovery recovery =
+        new ReplicaRecovery(
+            scheduler, messenger, clusterInfo, store, transfer, host, cluster, quarantinedReplicas);
     messenger.serve(
         Recovery.INSPECT,
         (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
@@ -83,13 +105,12 @@ public final class ReplicaRecovery {
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
             SegmentSearch.findSegments(
-                context, host, quarantinedReplicas, request.queries(), responder));
-    ReleasedCopySearch.serveQueries(context, host, quarantinedReplicas);
+                store, transfer, host, quarantinedReplicas, request.queries(), responder));
+    ReleasedCopySearch.serveQueries(messenger, host, quarantinedReplicas);
     messenger.serve(
         Recovery.LIST_OFFSETS,
         (_, _, responder) ->
-            new OffsetListing(context.getStore(), host, quarantinedReplicas)
-                .listOffsets(responder));
+            new OffsetListing(store, host, quarantinedReplicas).listOffsets(responder));
     messenger.serve(
         Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
     messenger.serve(
@@ -98,8 +119,8 @@ public final class ReplicaRecovery {
             quarantinedReplicas.loadManifest(
                 CATALOG_GROUP_ID,
                 setAside -> responder.accept(recovery.previewCatalog(request, setAside))));
-    cluster.addTopologyListener(_ -> context.getScheduler().execute(recovery::fenceCatalogReplica));
-    context.getScheduler().execute(recovery::fenceCatalogReplica);
+    cluster.addTopologyListener(_ -> scheduler.execute(recovery::fenceCatalogReplica));
+    scheduler.execute(recovery::fenceCatalogReplica);
   }
 
   private Recovery.Inspection inspectReplica(int groupId) {
@@ -117,7 +138,7 @@ public final class ReplicaRecovery {
                   && !isDamagedOnlyVoter(replica));
     }
     return new Recovery.Inspection(
-        cluster.getTopology().version(), position, context.getMessenger().getFormatVersion());
+        cluster.getTopology().version(), position, messenger.getFormatVersion());
   }
 
   private GroupResponse previewCatalog(
@@ -172,7 +193,7 @@ public final class ReplicaRecovery {
   private boolean isDamagedOnlyVoter(Replica replica) {
     return isOnlyVoter(replica)
         && replica.getGroup().listStoredSegments().stream()
-            .anyMatch(segment -> context.getTransfer().isRepairing(segment.id()));
+            .anyMatch(segment -> transfer.isRepairing(segment.id()));
   }
 
   private static boolean isOnlyVoter(Replica replica) {
@@ -198,7 +219,7 @@ public final class ReplicaRecovery {
     Replica old = host.findReplica(request.groupId());
     if (old != null && old.getMember().equals(member) && !old.isFrozen()) {
       responder.accept(new GroupResponse.Accepted());
-    } else if (member.directoryId() != context.getNodeInfo().directoryId()
+    } else if (member.directoryId() != clusterInfo.getNodeInfo().directoryId()
         || host.getCheckpointer().getRegistry().isDeleted(request.groupId(), member.replicaId())
         || isOutdated(request)
         || host.getDivergedReplicas().isExporting(request.groupId())
@@ -226,7 +247,7 @@ public final class ReplicaRecovery {
   private boolean isOutdated(Recovery.RecoverReplica request) {
     if (request.groupId() != CATALOG_GROUP_ID) {
       return request.fenceEpoch() == 0
-          || context.getMessenger().getFormatVersion() < Recovery.MIN_FORMAT_VERSION;
+          || messenger.getFormatVersion() < Recovery.MIN_FORMAT_VERSION;
     }
     Recovery.ReplicaPosition position = inspectReplica(CATALOG_GROUP_ID).replica();
     return position == null || !position.lastEntry().equals(request.lastEntry());
@@ -283,7 +304,7 @@ public final class ReplicaRecovery {
           .addSegments(
               salvage.intactPrefixes().stream()
                   .map(SegmentInfo::id)
-                  .filter(context.getTransfer()::isRepairing)
+                  .filter(transfer::isRepairing)
                   .toList());
       survivor
           .getGroup()
@@ -297,9 +318,9 @@ public final class ReplicaRecovery {
       // The commands can have started downloads.
       survivor.getGroup().close();
     } else if (request.groupId() != CATALOG_GROUP_ID) {
-      var emptyState = new GroupState(request.groupId(), context.getStore(), snapshot);
+      var emptyState = new GroupState(request.groupId(), store, snapshot);
       emptyState.skipUnknownProducerIds(
-          Recovery.getGeneration(index), context.getScheduler().getWallClockMillis());
+          Recovery.getGeneration(index), scheduler.getWallClockMillis());
       snapshot = emptyState.captureSnapshot().get();
     }
     var state =
@@ -376,8 +397,7 @@ public final class ReplicaRecovery {
         Recovery.getGeneration(request.configuration().index()) * PRODUCER_ID_MARGIN_MILLIS;
     return List.of(
         new GroupCommand.Suspend().encode(),
-        new GroupCommand.AllocateProducerIds(
-                context.getScheduler().getWallClockMillis() + marginMillis)
+        new GroupCommand.AllocateProducerIds(scheduler.getWallClockMillis() + marginMillis)
             .encode());
   }
 
@@ -392,7 +412,9 @@ public final class ReplicaRecovery {
         && replica.getAppliedIndex() > 0
         && Recovery.getGeneration(replica.getAppliedIndex())
             < Recovery.getGeneration(cluster.getTopology().version())
-        && !context.listSourceNodes(CATALOG_GROUP_ID).equals(List.of(context.getNodeId()))) {
+        && !clusterInfo
+            .listSourceNodes(CATALOG_GROUP_ID)
+            .equals(List.of(messenger.getLocalNodeId()))) {
       host.deleteReplica(CATALOG_GROUP_ID, replica.getMember().replicaId(), () -> {});
     }
   }

@@ -2,12 +2,12 @@ package io.flotilla.node.recovery;
 
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.node.checkpoint.SegmentReferences;
-import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.storage.segment.PrefixScan;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 
 /** Finds the durable and intact prefixes of a list of segments in the local store. */
 final class SegmentSearch {
-  private final NodeContext context;
   private final SegmentStore store;
+  private final SegmentTransfer transfer;
   private final List<Recovery.SegmentQuery> queries;
   private final Consumer<Recovery.StoredPrefixes> responder;
   private final Map<Integer, SegmentInfo> prefixes = new TreeMap<>();
@@ -32,11 +32,12 @@ final class SegmentSearch {
   private final ArrayDeque<Integer> partialIndexes = new ArrayDeque<>();
 
   private SegmentSearch(
-      NodeContext context,
+      SegmentStore store,
+      SegmentTransfer transfer,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
-    this.context = context;
-    this.store = context.getStore();
+    this.store = store;
+    this.transfer = transfer;
     this.queries = queries;
     this.responder = responder;
   }
@@ -46,13 +47,14 @@ final class SegmentSearch {
    * replica does not name, which can be deleted at any time, unless a set-aside one retains it.
    */
   static void findSegments(
-      NodeContext context,
+      SegmentStore store,
+      SegmentTransfer transfer,
       ReplicaHost host,
       QuarantinedReplicas quarantinedReplicas,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
     Map<Integer, Set<SegmentId>> namedIdsByGroup = new HashMap<>();
-    new SegmentSearch(context, queries, responder)
+    new SegmentSearch(store, transfer, queries, responder)
         .startSearch(
             query ->
                 namedIdsByGroup
@@ -64,16 +66,17 @@ final class SegmentSearch {
 
   /** Like {@link #findSegments}, but includes the segments that no replica names. */
   static void findStoredSegments(
-      NodeContext context,
+      SegmentStore store,
+      SegmentTransfer transfer,
       List<Recovery.SegmentQuery> queries,
       Consumer<Recovery.StoredPrefixes> responder) {
-    new SegmentSearch(context, queries, responder).startSearch(_ -> true);
+    new SegmentSearch(store, transfer, queries, responder).startSearch(_ -> true);
   }
 
   /** Returns a test of whether a stored segment is known to have missing or corrupt bytes. */
-  static Predicate<SegmentId> createDamageTest(NodeContext context) {
-    Set<SegmentId> pendingIds = new HashSet<>(context.getStore().listPendingRepairs());
-    return id -> pendingIds.contains(id) || context.getTransfer().isRepairing(id);
+  static Predicate<SegmentId> createDamageTest(SegmentStore store, SegmentTransfer transfer) {
+    Set<SegmentId> pendingIds = new HashSet<>(store.listPendingRepairs());
+    return id -> pendingIds.contains(id) || transfer.isRepairing(id);
   }
 
   private static Set<SegmentId> collectNamedIds(
@@ -91,7 +94,7 @@ final class SegmentSearch {
   }
 
   private void answerQueries(Predicate<Recovery.SegmentQuery> isEligible) {
-    Predicate<SegmentId> isDamaged = createDamageTest(context);
+    Predicate<SegmentId> isDamaged = createDamageTest(store, transfer);
     for (int index = 0; index < queries.size(); index++) {
       Recovery.SegmentQuery query = queries.get(index);
       SegmentInfo segment = query.segment();

@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
+import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.MemberStatus;
 import io.flotilla.raft.RaftStatus;
 import io.flotilla.schema.Since;
+import io.flotilla.transfer.SegmentTransfer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -29,36 +31,39 @@ public final class QuorumWaitMonitor {
 
   record QuorumStatus(boolean waitingForCatchUp, @Since(3) long lastIndex) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final Messenger messenger;
+  private final SegmentTransfer transfer;
   private final Replica replica;
   private long lastQueryNanos;
 
   /** The first query is due after one interval, so a short catch-up sends none. */
-  public QuorumWaitMonitor(NodeContext context, Replica replica) {
-    this.context = context;
+  public QuorumWaitMonitor(
+      Scheduler scheduler, Messenger messenger, SegmentTransfer transfer, Replica replica) {
+    this.scheduler = scheduler;
+    this.messenger = messenger;
+    this.transfer = transfer;
     this.replica = replica;
-    lastQueryNanos = context.getNanoTime();
+    lastQueryNanos = scheduler.getNanoTime();
   }
 
-  public static void serveQueries(NodeContext context, ReplicaTable replicas) {
-    context
-        .getMessenger()
-        .serve(
-            QUORUM_STATUS,
-            (senderNodeId, query, responder) -> {
-              Replica replica = replicas.findReplica(query.groupId);
-              responder.accept(
-                  new QuorumStatus(
-                      replica != null && isWaitingFor(senderNodeId, replica.getStatus()),
-                      replica != null ? replica.getRaft().getLastIndex() : 0));
-            });
+  public static void serveQueries(Messenger messenger, ReplicaTable replicas) {
+    messenger.serve(
+        QUORUM_STATUS,
+        (senderNodeId, query, responder) -> {
+          Replica replica = replicas.findReplica(query.groupId);
+          responder.accept(
+              new QuorumStatus(
+                  replica != null && isWaitingFor(senderNodeId, replica.getStatus()),
+                  replica != null ? replica.getRaft().getLastIndex() : 0));
+        });
   }
 
   public void queryLeader() {
     queryLeader(
         status -> {
           if (status.waitingForCatchUp) {
-            context.getTransfer().expediteDownloads(EXPEDITED_NANOS);
+            transfer.expediteDownloads(EXPEDITED_NANOS);
           }
         });
   }
@@ -67,22 +72,20 @@ public final class QuorumWaitMonitor {
   public void queryLeader(Consumer<QuorumStatus> statusHandler) {
     int leaderNodeId = replica.getLeaderNodeId();
     if (leaderNodeId == GroupResponse.NO_LEADER
-        || context.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
+        || scheduler.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
       return;
     }
-    lastQueryNanos = context.getNanoTime();
-    context
-        .getMessenger()
-        .call(
-            leaderNodeId,
-            QUORUM_STATUS,
-            new QuorumQuery(replica.getGroupId()),
-            EXPEDITED_NANOS,
-            status -> {
-              if (status != null) {
-                statusHandler.accept(status);
-              }
-            });
+    lastQueryNanos = scheduler.getNanoTime();
+    messenger.call(
+        leaderNodeId,
+        QUORUM_STATUS,
+        new QuorumQuery(replica.getGroupId()),
+        EXPEDITED_NANOS,
+        status -> {
+          if (status != null) {
+            statusHandler.accept(status);
+          }
+        });
   }
 
   private static boolean isWaitingFor(int nodeId, RaftStatus status) {

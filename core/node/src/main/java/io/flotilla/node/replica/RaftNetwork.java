@@ -3,7 +3,7 @@ package io.flotilla.node.replica;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.rollback.StartRegistration;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
@@ -32,8 +32,8 @@ public final class RaftNetwork {
 
   private record Frame(boolean senderDiskFull, List<Envelope> envelopes) {}
 
-  private final NodeContext context;
   private final Messenger messenger;
+  private final DiskSpaceMonitor diskMonitor;
   private final StartRegistration registration;
   private final Consumer<Envelope> receiver;
   private final IntSet fullNodeIds = new IntOpenHashSet();
@@ -42,18 +42,23 @@ public final class RaftNetwork {
       new Int2ObjectLinkedOpenHashMap<>();
 
   public RaftNetwork(
-      NodeContext context, StartRegistration registration, Consumer<Envelope> receiver) {
+      Messenger messenger,
+      DiskSpaceMonitor diskMonitor,
+      StartRegistration registration,
+      Consumer<Envelope> receiver) {
     this.registration = registration;
-    this.context = context;
+    this.messenger = messenger;
+    this.diskMonitor = diskMonitor;
     this.receiver = receiver;
-    messenger = context.getMessenger();
     messenger.serve(CONTROL, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
     messenger.serve(REPLICATION, (nodeId, frame, _) -> receiveFrame(nodeId, frame));
   }
 
   /** Returns whether the disk of {@code nodeId} was full when its last frame was sent. */
   boolean isDiskFull(int nodeId) {
-    return nodeId == context.getNodeId() ? context.isDiskFull() : fullNodeIds.contains(nodeId);
+    return nodeId == messenger.getLocalNodeId()
+        ? diskMonitor.isDiskFull()
+        : fullNodeIds.contains(nodeId);
   }
 
   boolean hasFullPeer() {
@@ -68,7 +73,9 @@ public final class RaftNetwork {
     envelopes.add(envelope);
     if (!control && envelopes.size() == MAX_REPLICATION_ENVELOPES) {
       messenger.send(
-          nodeId, REPLICATION, new Frame(context.isDiskFull(), replicationByNode.remove(nodeId)));
+          nodeId,
+          REPLICATION,
+          new Frame(diskMonitor.isDiskFull(), replicationByNode.remove(nodeId)));
     }
   }
 
@@ -90,7 +97,7 @@ public final class RaftNetwork {
       Int2ObjectMap<List<Envelope>> envelopesByNode, Endpoint<Frame, ?> endpoint) {
     for (Int2ObjectMap.Entry<List<Envelope>> entry : envelopesByNode.int2ObjectEntrySet()) {
       messenger.send(
-          entry.getIntKey(), endpoint, new Frame(context.isDiskFull(), entry.getValue()));
+          entry.getIntKey(), endpoint, new Frame(diskMonitor.isDiskFull(), entry.getValue()));
     }
     envelopesByNode.clear();
   }

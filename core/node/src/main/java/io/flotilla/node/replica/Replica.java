@@ -114,8 +114,13 @@ public final class Replica implements ReplicatedLog, LocalReplica {
             new Output(),
             context.getNanoTime());
     raft.restoreCommitIndex(manifest.commitIndex());
-    commits = new CommitRecorder(context, log, manifest);
-    admission = new ReserveAdmission(context, new QuorumWaitMonitor(context, this));
+    commits = new CommitRecorder(context.getDiskMonitor(), log, manifest);
+    admission =
+        new ReserveAdmission(
+            context.getScheduler(),
+            context.getDiskMonitor(),
+            new QuorumWaitMonitor(
+                context.getScheduler(), context.getMessenger(), context.getTransfer(), this));
     startSequence = context.getStore().advanceVerificationSequence();
   }
 
@@ -184,8 +189,8 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return Stream.concat(
             appliedConfiguration.listVoters().stream().map(Member::nodeId),
             appliedConfiguration.voters().equals(List.of(member))
-                ? context.getTopology().nodes().stream().map(NodeInfo::nodeId)
-                : context.listSourceNodes(groupId).stream())
+                ? context.getClusterInfo().getTopology().nodes().stream().map(NodeInfo::nodeId)
+                : context.getClusterInfo().listSourceNodes(groupId).stream())
         .distinct()
         .filter(nodeId -> nodeId != member.nodeId())
         .sorted(Comparator.comparing(nodeId -> nodeId == getLeaderNodeId()))
@@ -210,7 +215,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
    * full, a silent one does not count, since the full one would have to store the entries.
    */
   public boolean hasDiskSpace() {
-    if (context.isDiskFull()) {
+    if (context.getDiskMonitor().isDiskFull()) {
       return false;
     }
     if (!network.hasFullPeer()
@@ -346,7 +351,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
   /** A leader with a full disk hands over to a voter that has space. */
   public void resignIfDiskFull() {
-    if (leading && context.isDiskFull()) {
+    if (leading && context.getDiskMonitor().isDiskFull()) {
       appliedConfiguration.voters().stream()
           .filter(voter -> !network.isDiskFull(voter.nodeId()))
           .forEach(raft::transferLeadership);

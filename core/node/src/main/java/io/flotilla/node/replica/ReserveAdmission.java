@@ -2,7 +2,8 @@ package io.flotilla.node.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.raft.Entry;
 import io.flotilla.raft.Payload;
@@ -17,7 +18,8 @@ import io.flotilla.raft.RaftMessage.AppendRequest;
 final class ReserveAdmission {
   private static final long COMMIT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final DiskSpaceMonitor diskMonitor;
   private final QuorumWaitMonitor quorumWait;
 
   /** The leader's commit index when it last had later entries and a request was refused. */
@@ -25,16 +27,18 @@ final class ReserveAdmission {
 
   private long firstRefusalNanos;
 
-  ReserveAdmission(NodeContext context, QuorumWaitMonitor quorumWait) {
+  ReserveAdmission(
+      Scheduler scheduler, DiskSpaceMonitor diskMonitor, QuorumWaitMonitor quorumWait) {
     this.quorumWait = quorumWait;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.diskMonitor = diskMonitor;
   }
 
   /** {@code lastIndex} is the end of the follower's log. */
   boolean admitRequest(AppendRequest request, long lastIndex) {
     // The rejection of a request beyond lastIndex would make the leader send the appends again.
     long previousIndex = request.previousEntry().index();
-    if (context.hasSpaceForControlEntries()
+    if (diskMonitor.hasSpaceForControlEntries()
         && previousIndex <= lastIndex
         && request.entries().stream().noneMatch(ReserveAdmission::isAppend)) {
       return true;
@@ -53,12 +57,12 @@ final class ReserveAdmission {
       }
       startCommitTimeout(commitIndex);
     }
-    return context.getNanoTime() - firstRefusalNanos >= COMMIT_TIMEOUT_NANOS;
+    return scheduler.getNanoTime() - firstRefusalNanos >= COMMIT_TIMEOUT_NANOS;
   }
 
   private void startCommitTimeout(long commitIndex) {
     refusedCommitIndex = commitIndex;
-    firstRefusalNanos = context.getNanoTime();
+    firstRefusalNanos = scheduler.getNanoTime();
   }
 
   private static boolean isAppend(Entry entry) {

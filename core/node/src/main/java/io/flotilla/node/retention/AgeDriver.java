@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.common.time.AgeClock;
+import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.AppendAges;
 import io.flotilla.partition.GroupCommand;
@@ -28,7 +30,8 @@ public final class AgeDriver {
 
   private static final int STEPS_PER_AGE_LIMIT = 50;
 
-  private final NodeContext context;
+  private final AgeClock ageClock;
+  private final ClusterInfo clusterInfo;
   private final Replica replica;
   private final Supplier<GroupState> state;
   private final SlicedWork localStep;
@@ -41,11 +44,17 @@ public final class AgeDriver {
 
   private boolean proposing;
 
-  public AgeDriver(NodeContext context, Replica replica, Supplier<GroupState> state) {
-    this.context = context;
+  public AgeDriver(
+      Scheduler scheduler,
+      AgeClock ageClock,
+      ClusterInfo clusterInfo,
+      Replica replica,
+      Supplier<GroupState> state) {
+    this.ageClock = ageClock;
+    this.clusterInfo = clusterInfo;
     this.replica = replica;
     this.state = state;
-    localStep = new SlicedWork(context.getScheduler());
+    localStep = new SlicedWork(scheduler);
     restartInterval();
   }
 
@@ -65,7 +74,7 @@ public final class AgeDriver {
 
   /** Called when the replicated ages can include the time until now. */
   public void restartInterval() {
-    intervalStartMillis = context.getAgeClock().getStartMillis();
+    intervalStartMillis = ageClock.getStartMillis();
     checkedElapsedMillis = 0;
   }
 
@@ -78,9 +87,9 @@ public final class AgeDriver {
   private void proposeStep() {
     // A start value includes local time that the clock can fail to confirm, as after a pause. A
     // later start value is then lower, and still yields a lower bound of the interval.
-    intervalStartMillis = Math.min(intervalStartMillis, context.getAgeClock().getStartMillis());
+    intervalStartMillis = Math.min(intervalStartMillis, ageClock.getStartMillis());
 
-    long elapsedMillis = context.getAgeClock().getElapsedMillis(intervalStartMillis);
+    long elapsedMillis = ageClock.getElapsedMillis(intervalStartMillis);
     if (proposing || elapsedMillis == checkedElapsedMillis) {
       return;
     }
@@ -97,7 +106,7 @@ public final class AgeDriver {
 
   /** The steps are contiguous, so that no time is lost between two of them. */
   private void advanceLocalAges() {
-    long confirmedMillis = context.getAgeClock().getElapsedMillis(/* startMillis= */ 0);
+    long confirmedMillis = ageClock.getElapsedMillis(/* startMillis= */ 0);
     long elapsedMillis = confirmedMillis - localStepMillis;
     if (elapsedMillis == 0 || !localStep.isFinished()) {
       return;
@@ -108,7 +117,7 @@ public final class AgeDriver {
         partition -> {
           if (partition.getEndOffset() > partition.getStartOffset()) {
             // A partition can have received records since the first slice.
-            long overlapMillis = context.getAgeClock().getStartMillis() - confirmedMillis;
+            long overlapMillis = ageClock.getStartMillis() - confirmedMillis;
             advanced.put(
                 partition.getOwnership(),
                 getLocalAges(partition).advanceAges(elapsedMillis, partition, overlapMillis));
@@ -123,7 +132,7 @@ public final class AgeDriver {
   }
 
   private boolean isStepDue(long elapsedMillis) {
-    for (Topic topic : context.listTopics()) {
+    for (Topic topic : clusterInfo.listTopics()) {
       if (elapsedMillis >= getStepIntervalMillis(topic) && hasRecords(topic)) {
         return true;
       }

@@ -4,8 +4,10 @@ import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.log.TopicSetting;
+import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.common.runtime.SlicedWork;
-import io.flotilla.node.context.NodeContext;
+import io.flotilla.node.context.ClusterInfo;
+import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.partition.GroupState;
@@ -42,7 +44,9 @@ public final class RetentionDriver {
 
   private record Candidate(UUID topicId, int partitionId) {}
 
-  private final NodeContext context;
+  private final Scheduler scheduler;
+  private final NodeTuning tuning;
+  private final ClusterInfo clusterInfo;
   private final Replica replica;
   private final Supplier<GroupState> state;
   private final AgeDriver ages;
@@ -53,30 +57,33 @@ public final class RetentionDriver {
   private boolean expiring;
 
   public RetentionDriver(
-      NodeContext context,
+      Scheduler scheduler,
+      NodeTuning tuning,
+      ClusterInfo clusterInfo,
       Replica replica,
       Supplier<GroupState> state,
       AgeDriver ages,
       TopicService catalog) {
-    this.context = context;
+    this.scheduler = scheduler;
+    this.tuning = tuning;
+    this.clusterInfo = clusterInfo;
     this.replica = replica;
     this.state = state;
     this.ages = ages;
     this.catalog = catalog;
-    lastCheckNanos = context.getNanoTime();
+    lastCheckNanos = scheduler.getNanoTime();
   }
 
   public void enforceRetention() {
-    if (expiring
-        || context.getNanoTime() - lastCheckNanos < context.getTuning().retentionIntervalNanos()) {
+    if (expiring || scheduler.getNanoTime() - lastCheckNanos < tuning.retentionIntervalNanos()) {
       return;
     }
-    lastCheckNanos = context.getNanoTime();
+    lastCheckNanos = scheduler.getNanoTime();
     checkCount++;
     expiring = true;
     List<Candidate> candidates = new ArrayList<>();
-    var search = new SlicedWork(context.getScheduler());
-    for (Topic topic : context.listTopics()) {
+    var search = new SlicedWork(scheduler);
+    for (Topic topic : clusterInfo.listTopics()) {
       if (isPurgeDue()
           || !topic.retention().equals(Retention.FOREVER)
           || !topic.settings().isEmpty()) {
@@ -130,7 +137,7 @@ public final class RetentionDriver {
     Map<UUID, List<Candidate>> candidatesByTopic =
         candidates.stream().collect(Collectors.groupingBy(Candidate::topicId));
     List<GroupCommand.Expiry> expiries = new ArrayList<>();
-    for (Topic topic : context.listTopics()) {
+    for (Topic topic : clusterInfo.listTopics()) {
       for (Candidate candidate : candidatesByTopic.getOrDefault(topic.topicId(), List.of())) {
         GroupCommand.Expiry expiry = findExpiry(topic, candidate.partitionId);
         if (expiry != null) {

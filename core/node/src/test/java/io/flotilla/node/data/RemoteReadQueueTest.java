@@ -1,4 +1,4 @@
-package io.flotilla.node.context;
+package io.flotilla.node.data;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.flotilla.node.context;
+package io.flotilla.node.data;
 
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.storage.segment.ReadResult;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Bounds the bytes that the remote reads of one node have requested. The reads of one list of
  * sources get half the capacity, so that unreachable sources do not stop the reads from others.
  */
-public final class RemoteReadQueue {
+final class RemoteReadQueue {
   private static final long CAPACITY_BYTES = 32 << 20;
   private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -43,7 +43,7 @@ public final class RemoteReadQueue {
    * @param sizeBytes the largest possible result; positive
    * @param read reports one result in bounded time, and not before it has returned
    */
-  public void submitRead(
+  void submitRead(
       long sizeBytes,
       List<Integer> sourceNodeIds,
       Consumer<Consumer<ReadResult>> read,
