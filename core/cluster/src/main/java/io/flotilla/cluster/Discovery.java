@@ -437,6 +437,12 @@ final class Discovery {
       onFree.run();
       return;
     }
+    exchangeStatus(
+        address, answered -> checkNodeIdFree(topology, answered ? 0 : probeCount - 1, onFree));
+  }
+
+  /** {@code callback} gets whether the node at {@code address} has answered. */
+  private void exchangeStatus(String address, Consumer<Boolean> callback) {
     messenger.callAddress(
         address,
         HELLO,
@@ -446,7 +452,7 @@ final class Discovery {
           if (peer != null) {
             handleStatus(peer);
           }
-          checkNodeIdFree(topology, peer == null ? probeCount - 1 : 0, onFree);
+          callback.accept(peer != null);
         });
   }
 
@@ -507,16 +513,7 @@ final class Discovery {
           if (listed != null
               && !addresses.isExcluded(listed.peerAddress())
               && context.scheduler().getNanoTime() - announcedNanos >= expiryNanos) {
-            messenger.callAddress(
-                listed.peerAddress(),
-                HELLO,
-                createStatus(),
-                tuning.callTimeoutNanos(),
-                peer -> {
-                  if (peer != null) {
-                    handleStatus(peer);
-                  }
-                });
+            exchangeStatus(listed.peerAddress(), _ -> {});
           }
         });
   }

@@ -112,7 +112,7 @@ public final class Node {
     host = new ReplicaHost(context, storage, diskVerifier);
     router = new PartitionRouter(context.getNodeId(), context.getRoutes(), host::findReplica);
     appends =
-        AppendService.create(
+        new AppendService(
             context.getScheduler(),
             context.getSteadyClock(),
             context.getTuning(),
@@ -127,7 +127,7 @@ public final class Node {
             context.getScheduler(), context.getMessenger(), context.getStore(), host);
     observer = new NodeObserver(context, cluster, host, storage.getWal());
     ReadService reads =
-        ReadService.create(
+        new ReadService(
             context.getRuntime(),
             context.getScheduler(),
             context.getTuning(),
@@ -336,15 +336,16 @@ public final class Node {
             SET_ASIDE_INTERVAL_COUNT * context.getTuning().retentionIntervalNanos(),
             host::hasRetainedSegments)
         .scheduleCheck();
-    ReplicaRecovery.serveEndpoints(
-        context.getScheduler(),
-        context.getMessenger(),
-        context.getClusterInfo(),
-        context.getStore(),
-        context.getTransfer(),
-        host,
-        cluster,
-        quarantinedReplicas);
+    new ReplicaRecovery(
+            context.getScheduler(),
+            context.getMessenger(),
+            context.getClusterInfo(),
+            context.getStore(),
+            context.getTransfer(),
+            host,
+            cluster,
+            quarantinedReplicas)
+        .serveEndpoints();
     cluster.start(
         new Cluster.Listener() {
           @Override

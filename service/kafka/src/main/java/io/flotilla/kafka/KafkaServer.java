@@ -37,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,22 +136,8 @@ public final class KafkaServer implements AutoCloseable {
     var acceptor = new ConnectionAcceptor(options.connectionLimits(), tls);
     var sharedBudgets = SharedBudgets.createBudgets(options.connectionLimits());
     var quotaTable = new QuotaTable(backend::listQuotas);
-    List<ConnectionGroup> groups = new ArrayList<>();
-    for (EventExecutor eventLoop : eventLoops) {
-      groups.add(
-          new ConnectionGroup(
-              eventLoop,
-              nodeThread,
-              pacer,
-              options.connectionLimits(),
-              sharedBudgets,
-              quotaTable,
-              options.eventLoopCount()));
-      acceptor.addServingGroup(groups.getLast(), handlers.createProcessorFactory());
-    }
-    if (tls != null) {
-      for (EventExecutor eventLoop : handshakeLoops) {
-        acceptor.addGroup(
+    BiFunction<EventExecutor, Integer, ConnectionGroup> groupFactory =
+        (eventLoop, groupCount) ->
             new ConnectionGroup(
                 eventLoop,
                 nodeThread,
@@ -158,7 +145,17 @@ public final class KafkaServer implements AutoCloseable {
                 options.connectionLimits(),
                 sharedBudgets,
                 quotaTable,
-                HANDSHAKE_BUDGET_DIVISOR * options.handshakeThreadCount()),
+                groupCount);
+    List<ConnectionGroup> groups = new ArrayList<>();
+    for (EventExecutor eventLoop : eventLoops) {
+      groups.add(groupFactory.apply(eventLoop, options.eventLoopCount()));
+      acceptor.addServingGroup(groups.getLast(), handlers.createProcessorFactory());
+    }
+    if (tls != null) {
+      for (EventExecutor eventLoop : handshakeLoops) {
+        acceptor.addGroup(
+            groupFactory.apply(
+                eventLoop, HANDSHAKE_BUDGET_DIVISOR * options.handshakeThreadCount()),
             handlers.createProcessorFactory());
       }
     }

@@ -44,27 +44,7 @@ public final class AppendService {
 
   private Scheduler.@Nullable Timer holdTimer;
 
-  private AppendService(
-      Scheduler scheduler,
-      SteadyClock steadyClock,
-      NodeTuning tuning,
-      NodeMetrics metrics,
-      Messenger messenger,
-      ProducerBudget producerBudget,
-      SegmentReads segmentReads,
-      PartitionRouter router) {
-    this.scheduler = scheduler;
-    this.steadyClock = steadyClock;
-    this.tuning = tuning;
-    this.metrics = metrics;
-    this.messenger = messenger;
-    this.producerBudget = producerBudget;
-    this.router = router;
-    retryVerifier = new RetryVerifier(scheduler, metrics, segmentReads, router);
-    duplicateFilter = new DuplicateFilter(scheduler, metrics, messenger, segmentReads, this);
-  }
-
-  public static AppendService create(
+  public AppendService(
       Scheduler scheduler,
       SteadyClock steadyClock,
       NodeTuning tuning,
@@ -74,23 +54,21 @@ public final class AppendService {
       SegmentReads segmentReads,
       PartitionRouter router,
       PartitionRouter.ReplicaLookup replicas) {
-    var service =
-        new AppendService(
-            scheduler,
-            steadyClock,
-            tuning,
-            metrics,
-            messenger,
-            producerBudget,
-            segmentReads,
-            router);
-    router.addRouteListener(service::releaseAppends);
+    this.scheduler = scheduler;
+    this.steadyClock = steadyClock;
+    this.tuning = tuning;
+    this.metrics = metrics;
+    this.messenger = messenger;
+    this.producerBudget = producerBudget;
+    this.router = router;
+    retryVerifier = new RetryVerifier(scheduler, metrics, segmentReads, router);
+    duplicateFilter = new DuplicateFilter(scheduler, metrics, messenger, segmentReads, this);
+    router.addRouteListener(this::releaseAppends);
     ProducerLimiter.serveEndpoint(
         scheduler,
         messenger,
         producerBudget,
-        groupId -> service.findProducerLimiter(replicas.findReplica(groupId)));
-    return service;
+        groupId -> findProducerLimiter(replicas.findReplica(groupId)));
   }
 
   /** Creates the queue of a new local replica. */

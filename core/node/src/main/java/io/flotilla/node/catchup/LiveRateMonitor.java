@@ -2,11 +2,11 @@ package io.flotilla.node.catchup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.node.replica.LeaderQuery;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;
 
@@ -20,17 +20,11 @@ final class LiveRateMonitor {
 
   private record AppendRate(long bytesPerSecond) {}
 
-  private final Scheduler scheduler;
-  private final Messenger messenger;
-  private final Replica replica;
+  private final LeaderQuery leaderQuery;
   private long bytesPerSecond;
-  private long lastQueryNanos;
 
   LiveRateMonitor(Scheduler scheduler, Messenger messenger, Replica replica) {
-    this.scheduler = scheduler;
-    this.messenger = messenger;
-    this.replica = replica;
-    lastQueryNanos = scheduler.getNanoTime();
+    leaderQuery = new LeaderQuery(scheduler, messenger, replica, QUERY_INTERVAL_NANOS);
   }
 
   static void serveQueries(Messenger messenger, ReplicaTable replicas) {
@@ -54,21 +48,10 @@ final class LiveRateMonitor {
 
   /** Asks the leader, if a query is due. Without a response the last rate stays. */
   void queryLeader() {
-    int leaderNodeId = replica.getLeaderNodeId();
-    if (leaderNodeId == GroupResponse.NO_LEADER
-        || scheduler.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
-      return;
-    }
-    lastQueryNanos = scheduler.getNanoTime();
-    messenger.call(
-        leaderNodeId,
+    leaderQuery.sendIfDue(
         APPEND_RATE,
-        new RateQuery(replica.getGroupId()),
+        RateQuery::new,
         QUERY_INTERVAL_NANOS,
-        rate -> {
-          if (rate != null) {
-            bytesPerSecond = rate.bytesPerSecond;
-          }
-        });
+        rate -> bytesPerSecond = rate.bytesPerSecond);
   }
 }

@@ -37,7 +37,7 @@ public final class ReadService {
   private final IoExecutor scanExecutor;
   private final Int2ObjectMap<Set<Cursor>> cursorsByPartition = new Int2ObjectOpenHashMap<>();
 
-  private ReadService(
+  public ReadService(
       NodeRuntime runtime,
       Scheduler scheduler,
       NodeTuning tuning,
@@ -56,31 +56,7 @@ public final class ReadService {
     this.router = router;
     timestampSummaries = new TimestampSummaries(runtime, scheduler, clusterInfo, store);
     scanExecutor = runtime.createIoExecutor("timestamp-scan");
-  }
-
-  public static ReadService create(
-      NodeRuntime runtime,
-      Scheduler scheduler,
-      NodeTuning tuning,
-      NodeMetrics metrics,
-      ClusterInfo clusterInfo,
-      SegmentStore store,
-      SegmentTransfer transfer,
-      SegmentReads segmentReads,
-      PartitionRouter router) {
-    ReadService service =
-        new ReadService(
-            runtime,
-            scheduler,
-            tuning,
-            metrics,
-            clusterInfo,
-            store,
-            transfer,
-            segmentReads,
-            router);
-    router.addChangeListener(service::wakeCursors);
-    return service;
+    router.addChangeListener(this::wakeCursors);
   }
 
   public LogReader openReader() {

@@ -57,7 +57,7 @@ public final class ReplicaRecovery {
   private final QuarantinedReplicas quarantinedReplicas;
   private final RecoverySegmentCopier copier;
 
-  private ReplicaRecovery(
+  public ReplicaRecovery(
       Scheduler scheduler,
       Messenger messenger,
       ClusterInfo clusterInfo,
@@ -80,27 +80,15 @@ public final class ReplicaRecovery {
   }
 
   /** {@code host} has started. */
-  public static void serveEndpoints(
-      Scheduler scheduler,
-      Messenger messenger,
-      ClusterInfo clusterInfo,
-      SegmentStore store,
-      SegmentTransfer transfer,
-      ReplicaHost host,
-      Cluster cluster,
-      QuarantinedReplicas quarantinedReplicas) {
-    ReplicaRecovery recovery =
-        new ReplicaRecovery(
-            scheduler, messenger, clusterInfo, store, transfer, host, cluster, quarantinedReplicas);
+  public void serveEndpoints() {
     messenger.serve(
         Recovery.INSPECT,
-        (_, request, responder) -> responder.accept(recovery.inspectReplica(request.groupId())));
+        (_, request, responder) -> responder.accept(inspectReplica(request.groupId())));
     messenger.serve(
         Recovery.RECOVER,
-        (_, request, responder) -> recovery.handleRequest(request, /* salvage= */ null, responder));
+        (_, request, responder) -> handleRequest(request, /* salvage= */ null, responder));
     messenger.serve(
-        Recovery.CLOSE,
-        (_, request, responder) -> responder.accept(recovery.closeReplica(request)));
+        Recovery.CLOSE, (_, request, responder) -> responder.accept(closeReplica(request)));
     messenger.serve(
         Recovery.FIND_SEGMENTS,
         (_, request, responder) ->
@@ -112,15 +100,14 @@ public final class ReplicaRecovery {
         (_, _, responder) ->
             new OffsetListing(store, host, quarantinedReplicas).listOffsets(responder));
     messenger.serve(
-        Recovery.CONFIRM_TERM, (_, request, responder) -> recovery.confirmTerm(request, responder));
+        Recovery.CONFIRM_TERM, (_, request, responder) -> confirmTerm(request, responder));
     messenger.serve(
         ControlEndpoints.PREVIEW_RECOVERY,
         (_, request, responder) ->
             quarantinedReplicas.loadManifest(
-                CATALOG_GROUP_ID,
-                setAside -> responder.accept(recovery.previewCatalog(request, setAside))));
-    cluster.addTopologyListener(_ -> scheduler.execute(recovery::fenceCatalogReplica));
-    scheduler.execute(recovery::fenceCatalogReplica);
+                CATALOG_GROUP_ID, setAside -> responder.accept(previewCatalog(request, setAside))));
+    cluster.addTopologyListener(_ -> scheduler.execute(this::fenceCatalogReplica));
+    scheduler.execute(this::fenceCatalogReplica);
   }
 
   private Recovery.Inspection inspectReplica(int groupId) {

@@ -2,7 +2,6 @@ package io.flotilla.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
@@ -31,20 +30,13 @@ public final class QuorumWaitMonitor {
 
   record QuorumStatus(boolean waitingForCatchUp, @Since(3) long lastIndex) {}
 
-  private final Scheduler scheduler;
-  private final Messenger messenger;
   private final SegmentTransfer transfer;
-  private final Replica replica;
-  private long lastQueryNanos;
+  private final LeaderQuery leaderQuery;
 
-  /** The first query is due after one interval, so a short catch-up sends none. */
   public QuorumWaitMonitor(
       Scheduler scheduler, Messenger messenger, SegmentTransfer transfer, Replica replica) {
-    this.scheduler = scheduler;
-    this.messenger = messenger;
     this.transfer = transfer;
-    this.replica = replica;
-    lastQueryNanos = scheduler.getNanoTime();
+    leaderQuery = new LeaderQuery(scheduler, messenger, replica, QUERY_INTERVAL_NANOS);
   }
 
   public static void serveQueries(Messenger messenger, ReplicaTable replicas) {
@@ -70,22 +62,7 @@ public final class QuorumWaitMonitor {
 
   /** Asks the leader, if a query is due. */
   public void queryLeader(Consumer<QuorumStatus> statusHandler) {
-    int leaderNodeId = replica.getLeaderNodeId();
-    if (leaderNodeId == GroupResponse.NO_LEADER
-        || scheduler.getNanoTime() - lastQueryNanos < QUERY_INTERVAL_NANOS) {
-      return;
-    }
-    lastQueryNanos = scheduler.getNanoTime();
-    messenger.call(
-        leaderNodeId,
-        QUORUM_STATUS,
-        new QuorumQuery(replica.getGroupId()),
-        EXPEDITED_NANOS,
-        status -> {
-          if (status != null) {
-            statusHandler.accept(status);
-          }
-        });
+    leaderQuery.sendIfDue(QUORUM_STATUS, QuorumQuery::new, EXPEDITED_NANOS, statusHandler);
   }
 
   private static boolean isWaitingFor(int nodeId, RaftStatus status) {

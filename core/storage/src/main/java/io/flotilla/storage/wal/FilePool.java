@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Decides on the node thread which files to allocate, recycle and delete, and has a background
@@ -45,12 +44,12 @@ final class FilePool {
       WalOptions options,
       Scheduler scheduler,
       IoExecutor executor,
-      Consumer<SpareFile> spareConsumer) {
+      SparePreparer preparer) {
     this.directory = directory;
     this.options = options;
     this.executor = executor;
     this.scheduler = scheduler;
-    preparer = new SparePreparer(directory, options, scheduler, executor, spareConsumer);
+    this.preparer = preparer;
     lastRollNanos = scheduler.getNanoTime();
   }
 

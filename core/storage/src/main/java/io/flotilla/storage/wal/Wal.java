@@ -90,8 +90,10 @@ public final class Wal {
     this.writeTimer = new WriteTimer(scheduler::getNanoTime);
     this.writer =
         new BatchWriter(log.buffer(), log.spareFiles().getFirst(), nextSequence, writeTimer);
-    this.filePool =
-        new FilePool(log.directory(), options, scheduler, backgroundExecutor, this::addSpareFile);
+    var preparer =
+        new SparePreparer(
+            log.directory(), options, scheduler, backgroundExecutor, this::addSpareFile);
+    this.filePool = new FilePool(log.directory(), options, scheduler, backgroundExecutor, preparer);
     log.spareFiles().stream().skip(1).forEach(writer::addSpareFile);
     filePool.start(log.usedFiles(), log.spareFiles());
     scheduleMarkerSync();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
@@ -107,10 +108,7 @@ public record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
       OffsetCommitResponseData response, GroupResult<Map<PartitionName, GroupError>> result) {
     for (var topic : response.topics()) {
       for (var partition : topic.partitions()) {
-        GroupError error = getPartitionError(result, topic.name(), partition.partitionIndex());
-        if (error != GroupError.NONE) {
-          partition.setErrorCode(getErrorCode(error));
-        }
+        copyError(result, topic.name(), partition.partitionIndex(), partition::setErrorCode);
       }
     }
     return response;
@@ -123,19 +121,24 @@ public record OffsetUpdateHandlers(GroupDispatcher dispatcher) {
     }
     for (var topic : response.topics()) {
       for (var partition : topic.partitions()) {
-        GroupError error = getPartitionError(result, topic.name(), partition.partitionIndex());
-        if (error != GroupError.NONE) {
-          partition.setErrorCode(getErrorCode(error));
-        }
+        copyError(result, topic.name(), partition.partitionIndex(), partition::setErrorCode);
       }
     }
     return response;
   }
 
-  private static GroupError getPartitionError(
-      GroupResult<Map<PartitionName, GroupError>> result, String topicName, int partitionIndex) {
+  /** Passes the error code of one partition to {@code errorCodeSetter}, if it has an error. */
+  private static void copyError(
+      GroupResult<Map<PartitionName, GroupError>> result,
+      String topicName,
+      int partitionIndex,
+      Consumer<Short> errorCodeSetter) {
     Map<PartitionName, GroupError> errors = requireNonNullElse(result.value(), Map.of());
-    return errors.getOrDefault(new PartitionName(topicName, partitionIndex), result.error());
+    GroupError error =
+        errors.getOrDefault(new PartitionName(topicName, partitionIndex), result.error());
+    if (error != GroupError.NONE) {
+      errorCodeSetter.accept(getErrorCode(error));
+    }
   }
 
   private static Errors authorizeTopic(Request request, String topicName) {
