@@ -100,10 +100,11 @@ def test_voter_dies_during_replacement(cluster):
 @mark_slow
 def test_replacement_behind_paused_operation(cluster):
     """A retirement is paused while its learner copies, or in a control run cancelled."""
-    create_slow_history(cluster, [4, 5])
+    create_slow_history(cluster, [4])
     operation_id = cluster.submit_operation(type="retire_nodes", nodes=[1])
     wait_for_learner(cluster)
     cluster.run_command(f"operation {'cancel' if cluster.is_control else 'pause'} {operation_id}")
+    cluster.add_nodes([5])
     cluster.run_command("config set max_transfer_rate default")
     check_success(cluster, cluster.submit_operation(type="replace_node", node=2, with_node=5), 75)
 

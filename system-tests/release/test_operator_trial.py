@@ -74,8 +74,9 @@ def check_mistakes(installation, servers):
     expect_remedy(installation, "resize --groups 1 --retire-nodes 2 3", "add a node first")
     # A repeated init succeeds, so that it can be retried, but it must change nothing.
     expect_remedy(
-        installation, "init --groups 2 --expected-nodes 3", "'flotilla resize'", exit_status=0
+        installation, "init --groups 1 --expected-nodes 3", "Nothing changed", exit_status=0
     )
+    expect_remedy(installation, "init --groups 2 --expected-nodes 3", "'flotilla resize'")
     servers.write_configuration(DUPLICATE_NODE, ORIGINAL_NODES)
     duplicate = f"server --config node-{DUPLICATE_NODE}.properties"
     expect_remedy(installation, f"{duplicate} --data-directory data-1", "use another directory")
