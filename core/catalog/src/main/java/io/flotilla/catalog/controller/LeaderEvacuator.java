@@ -51,10 +51,17 @@ final class LeaderEvacuator {
 
   /**
    * Such a voter would resign at once, and the promotion of its successor needs a stable leader.
+   * That can be so for a successor that has not reported yet, as after each election of the
+   * catalog.
    */
   private boolean awaitsDemotion(CatalogGroup group, Member voter) {
     Replacement replacement = group.findReplacement(voter.replicaId());
-    return replacement != null && nodes.isIntact(group.groupId(), replacement.incoming());
+    if (replacement == null) {
+      return false;
+    }
+    int nodeId = replacement.incoming().nodeId();
+    return nodes.isIntact(group.groupId(), replacement.incoming())
+        || !(nodes.hasReported(nodeId) || nodes.isDown(nodeId));
   }
 
   /** Any node is a better leader than one that is about to be switched off. */

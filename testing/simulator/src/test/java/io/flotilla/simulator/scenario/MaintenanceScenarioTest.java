@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
+import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.simulated.Latency;
@@ -15,7 +16,9 @@ import io.flotilla.simulated.SimulatedIoExecutor;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,40 @@ class MaintenanceScenarioTest extends ScenarioBase {
     cluster.waitForSuccess(cluster.submitReplacement(outgoing, spare));
 
     assertThat(cluster.getEventCount("Leading") - electionCount).isBetween(1L, 8L);
+    slowNodes.forEach(node -> setDiskLatency(node, FAST_DISK));
+  }
+
+  /** A new controller has no report, and here gets none from the successor for 600 ms. */
+  @Test
+  void outgoingVoterDoesNotGetLeadershipBackBeforeItsSuccessorReports() {
+    SimulatedNode outgoing = cluster.waitForLeader(Topology.CATALOG_GROUP_ID);
+    SimulatedNode spare = cluster.addNodes(1).getFirst();
+    List<SimulatedNode> slowNodes =
+        cluster.listVoters(Topology.CATALOG_GROUP_ID).stream()
+            .filter(node -> !node.equals(outgoing))
+            .toList();
+    ScenarioClient load = selectClients(cluster.createTopic("other", 3), 1).getFirst();
+    load.startLoad();
+    slowNodes.forEach(node -> setDiskLatency(node, new Latency(30_000_000, 40_000_000)));
+    cluster.runFor(ofSeconds(7));
+    assertThat(slowNodes).allMatch(node -> getNodeState(node) == AdminResponse.NodeState.DEGRADED);
+    Map<Long, Long> startNanosByElection = new HashMap<>();
+    frames.dropFrames(
+        frame -> {
+          long nowNanos = cluster.getSimulation().getNanoTime();
+          long startNanos =
+              startNanosByElection.computeIfAbsent(cluster.getEventCount("Leading"), _ -> nowNanos);
+          return frame.hasEndpoint("report")
+              && frame.senderAddress().equals(spare.getMachine().getAddress())
+              && nowNanos - startNanos < ofMillis(600).toNanos();
+        });
+    long electionCount = cluster.getEventCount("Leading");
+
+    cluster.waitForSuccess(cluster.submitReplacement(outgoing, spare));
+
+    assertThat(cluster.getEventCount("Leading") - electionCount).isBetween(1L, 8L);
+    frames.stopDropping();
+    load.stopLoad();
     slowNodes.forEach(node -> setDiskLatency(node, FAST_DISK));
   }
 
