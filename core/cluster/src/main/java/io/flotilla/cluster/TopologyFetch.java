@@ -128,7 +128,7 @@ final class TopologyFetch {
       encodedTopics = response.encoded.topics();
     }
     if (response.delta == null) {
-      return TopologySnapshot.create(
+      return base.createSuccessor(
           TopologyDelta.reuseElements(baseTopology, response.encoded.decodeLayout(topics)),
           response.encoded.withTopics(encodedTopics));
     }
@@ -137,6 +137,6 @@ final class TopologyFetch {
         response.policyOmitted
             ? Topologies.replaceContents(merged, baseTopology.accessPolicy(), topics)
             : TopologyDelta.reuseElements(baseTopology, merged);
-    return TopologySnapshot.create(fetched, EncodedTopology.encodeLayout(fetched, encodedTopics));
+    return base.createSuccessor(fetched, EncodedTopology.encodeLayout(fetched, encodedTopics));
   }
 }

@@ -17,13 +17,23 @@ record TopologySnapshot(
 
   /** Takes time in proportion to the size of {@code topology}. */
   static TopologySnapshot create(Topology topology, EncodedTopology encoded) {
+    return create(topology, encoded, computeDigest(POLICY_CODEC.encode(topology.accessPolicy())));
+  }
+
+  /** As {@link #create}, but an unchanged access policy, which can have 2 MB, keeps its digest. */
+  TopologySnapshot createSuccessor(Topology newTopology, EncodedTopology newEncoded) {
+    return newTopology.accessPolicy().equals(topology.accessPolicy())
+        ? create(newTopology, newEncoded, digests.accessPolicy)
+        : create(newTopology, newEncoded);
+  }
+
+  private static TopologySnapshot create(
+      Topology topology, EncodedTopology encoded, long policyDigest) {
     return new TopologySnapshot(
         topology,
         encoded,
         TopologyDelta.BaseId.create(topology),
-        new Digests(
-            computeDigest(encoded.topics()),
-            computeDigest(POLICY_CODEC.encode(topology.accessPolicy()))));
+        new Digests(computeDigest(encoded.topics()), policyDigest));
   }
 
   private static long computeDigest(byte[] bytes) {

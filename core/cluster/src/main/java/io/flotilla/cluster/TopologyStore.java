@@ -243,14 +243,15 @@ final class TopologyStore {
 
   private void encodeLatest() {
     Topology latest = topology;
-    EncodedTopology base = snapshot.encoded();
+    TopologySnapshot previous = snapshot;
+    EncodedTopology base = previous.encoded();
     if (encoding || latest.version() <= base.version()) {
       return;
     }
     encoding = true;
     codecExecutor.submit(
         () ->
-            TopologySnapshot.create(
+            previous.createSuccessor(
                 latest,
                 latest.topicsVersion() == base.topicsVersion()
                     ? EncodedTopology.encodeLayout(latest, base.topics())
