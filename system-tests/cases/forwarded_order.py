@@ -1,15 +1,19 @@
-"""An operation neither repeats nor reorders the records of kafka-python 2.0.2 and kafkajs."""
+"""An operation neither repeats nor reorders the records of producers without idempotence."""
 
 import collections
+import contextlib
 import itertools
 import json
 import time
 
-from harness import wire
+from confluent_kafka import KafkaException
+
+from harness import network, wire
 from harness.drivers import start_kafkajs, start_python
+from harness.librdkafka import create_producer
 from harness.packet_delay import delay_packets
 from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_slow
-from harness.support import log_event, wait_until
+from harness.support import check_condition, log_event, wait_until
 
 
 def produce_across_moves(cluster, partition_count, move_count, settings, delay_seconds=0):
@@ -82,6 +86,39 @@ def test_second_move_fails_no_record(cluster):
         cluster.run_command(f"move auth:0 --to-group {group_id} --wait")
         time.sleep(2)
     check_equal(set(producer.read_remaining_lines(60)), {"ok"})
+
+
+@mark_expected_failure
+def test_request_that_crosses_refresh(cluster):
+    """A request to the previous leader is delayed until librdkafka has refreshed its metadata, and
+    has sent the next record. In a control run the producer is idempotent."""
+
+    def find_leader_id():
+        # librdkafka asks the node to which it has sent its latest request.
+        producer.produce("auth", "other", partition=1)
+        with contextlib.suppress(KafkaException):
+            return producer.list_topics("auth", 1).topics["auth"].partitions[0].leader
+
+    cluster.initialize(3, 2)
+    cluster.create_topic("auth", 2)
+    cluster.wait_for_distinct_leaders()
+    group_id = cluster.list_partitions("auth")[0]["group"]
+    previous_id = cluster.get_leader(group_id).node_id
+    current_id = cluster.get_leader(3 - group_id).node_id
+    settings = {"enable.idempotence": cluster.is_control, "enable.sparse.connections": False}
+    producer = create_producer(cluster, settings | {"max.in.flight": 1})
+    producer.produce("auth", "0", partition=0)
+    check_condition(not producer.flush(30), "The first append has timed out")
+    cluster.run_command(f"move auth:0 --to-group {3 - group_id} --wait")
+    network.set_rules([network.create_drop_rule([network.CLIENT_ID], [previous_id])])
+    producer.produce("auth", "1", partition=0)
+    producer.flush(0.5)
+    wait_until(f"the producer knows node {current_id}", lambda: find_leader_id() == current_id, 20)
+    producer.produce("auth", "2", partition=0)
+    producer.flush(2)
+    network.set_rules([])
+    check_condition(not producer.flush(60), "The appends have timed out")
+    check_equal(list(wire.read_values(cluster, 0).values()), [b"0", b"1", b"2"])
 
 
 def check_kafkajs_duplicates(cluster, command):
