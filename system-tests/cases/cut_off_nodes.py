@@ -85,7 +85,6 @@ def test_partition_count_in_listing(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_routes_of_spare_node_without_catalog(cluster):
     """Node 7 has no replica, and is on the side of the topic's owner. kafkajs knows only it."""
     partition = cluster.create_separate_partition()

@@ -61,6 +61,7 @@ final class TopicNameResolver {
     private final Map<String, Integer> pendingIndexesByName;
     private final Consumer<ResolvedTopics> callback;
     private final Map<String, Topic> confirmedTopics = new LinkedHashMap<>();
+    private final Set<Integer> confirmedPartitionIds = new HashSet<>();
     private final Map<Integer, Topic> topicsByQueriedId = new HashMap<>();
     private Scheduler.@Nullable Timer timer;
     private boolean completed;
@@ -137,6 +138,7 @@ final class TopicNameResolver {
       for (int partitionId : OwnershipQuery.Result.CODEC.decode(bytes).ownedPartitionIds()) {
         Topic topic = requireNonNull(topicsByQueriedId.get(partitionId));
         confirmedTopics.put(topic.name(), topic);
+        confirmedPartitionIds.add(partitionId);
         // Only the catalog knows whether the topic has been extended to a higher index.
         pendingIndexesByName.computeIfPresent(
             topic.name(), (_, index) -> index < topic.partitionIds().length ? null : index);
@@ -154,7 +156,8 @@ final class TopicNameResolver {
     }
 
     private void completeWithConfirmedTopics() {
-      completeCall(new ResolvedTopics(confirmedTopics, /* complete= */ false));
+      completeCall(
+          new ResolvedTopics(confirmedTopics, /* complete= */ false, confirmedPartitionIds));
     }
 
     private void completeCall(ResolvedTopics result) {

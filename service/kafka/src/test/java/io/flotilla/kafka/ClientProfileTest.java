@@ -21,6 +21,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,19 @@ class ClientProfileTest {
     sendForwardedRequest().recordUnreachableLeader(2);
 
     assertThat(listLeaders(6)).containsExactly(3, 3);
+  }
+
+  /** The choice among equal candidates is random. */
+  @RepeatedTest(20)
+  void isolatedNodeNamesLeaderThatHasAnsweredIt() throws IOException {
+    cluster.addBroker(new ClusterView.Broker(3, "127.0.0.1", servers.getPort(2), ""));
+    cluster.moveLeader(topic.partitionIds()[0], 3);
+    cluster.setConnectivity(new Connectivity(true, Set.of()));
+    cluster.catalogAvailable = false;
+    cluster.ownersAvailable = true;
+    cluster.confirmedPartitionIds = Set.of(topic.partitionIds()[1]);
+
+    assertThat(listLeaders(6)).containsExactly(2, 2);
   }
 
   @Test

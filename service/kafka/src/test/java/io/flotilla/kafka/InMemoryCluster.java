@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -124,6 +125,7 @@ final class InMemoryCluster implements TopicService {
   final AtomicInteger openedReaderCount = new AtomicInteger();
 
   volatile boolean ownersAvailable = true;
+  volatile Set<Integer> confirmedPartitionIds = Set.of();
   volatile boolean autoCreatingTopics;
   volatile LogError appendError = LogError.NONE;
   volatile LogError readError = LogError.NONE;
@@ -417,7 +419,7 @@ final class InMemoryCluster implements TopicService {
             topic ->
                 topics.values().stream()
                     .noneMatch(other -> other.topicId().equals(topic.topicId())));
-    callback.accept(new ResolvedTopics(confirmed, catalogAvailable));
+    callback.accept(new ResolvedTopics(confirmed, catalogAvailable, confirmedPartitionIds));
   }
 
   @Override

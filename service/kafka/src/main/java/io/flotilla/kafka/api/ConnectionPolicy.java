@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -174,9 +175,11 @@ public final class ConnectionPolicy implements RedirectPolicy {
 
   /**
    * Returns the node that the response to a Metadata {@code request} names as the leader of all
-   * partitions, if any.
+   * partitions, if any. An isolated node prefers the leaders of {@code confirmedPartitionIds},
+   * which have just answered it and so are on its side of a network partition.
    */
-  public OptionalInt selectSingleLeader(Request request, ClusterView view, Stream<Topic> topics) {
+  public OptionalInt selectSingleLeader(
+      Request request, ClusterView view, Stream<Topic> topics, Set<Integer> confirmedPartitionIds) {
     if (!request.client().profile.needsSingleLeader(request) || isUpgradePending(view)) {
       return OptionalInt.empty();
     }
@@ -184,12 +187,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
     ForwardingStatus status = backend.forwardingStatus();
     status.recordSingleLeaderClient(clientKey);
     List<Integer> leaderIds =
-        topics
-            .flatMap(topic -> Arrays.stream(topic.partitionIds()).boxed())
-            .flatMap(partitionId -> Stream.ofNullable(view.findRoute(partitionId)))
-            .map(Route::leaderNodeId)
-            .distinct()
-            .toList();
+        listLeaderIds(view, topics.flatMap(topic -> Arrays.stream(topic.partitionIds()).boxed()));
     if (!isLeaving(view)
         && !view.getConnectivity().isolated()
         && leaderIds.stream().noneMatch(status::isUnreachable)) {
@@ -200,14 +198,24 @@ public final class ConnectionPolicy implements RedirectPolicy {
             nodeId != backend.localNodeId()
                 && !status.isUnreachable(nodeId)
                 && !view.getConnectivity().offlineNodeIds().contains(nodeId);
-    List<Integer> nodeIds = leaderIds.stream().filter(usable).toList();
-    if (nodeIds.isEmpty()) {
-      nodeIds = view.getBrokers().stream().map(ClusterView.Broker::nodeId).filter(usable).toList();
-    }
-    if (nodeIds.isEmpty()) {
-      return OptionalInt.of(backend.localNodeId());
-    }
+    List<Integer> nodeIds =
+        Stream.of(
+                listLeaderIds(view, confirmedPartitionIds.stream()),
+                leaderIds,
+                view.getBrokers().stream().map(ClusterView.Broker::nodeId).toList())
+            .map(candidateIds -> candidateIds.stream().filter(usable).toList())
+            .filter(usableIds -> !usableIds.isEmpty())
+            .findFirst()
+            .orElse(List.of(backend.localNodeId()));
     return OptionalInt.of(nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size())));
+  }
+
+  private static List<Integer> listLeaderIds(ClusterView view, Stream<Integer> partitionIds) {
+    return partitionIds
+        .flatMap(partitionId -> Stream.ofNullable(view.findRoute(partitionId)))
+        .map(Route::leaderNodeId)
+        .distinct()
+        .toList();
   }
 
   /** A retired node is no broker. */

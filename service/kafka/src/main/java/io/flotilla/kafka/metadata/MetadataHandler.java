@@ -62,12 +62,16 @@ public final class MetadataHandler implements ApiHandler {
     Map<String, Integer> maxIndexesByName = new HashMap<>();
     findTopicsToConfirm(request, body).forEach(topic -> maxIndexesByName.put(topic.name(), 0));
     if (maxIndexesByName.isEmpty()) {
-      answerRequest(request, body, /* cutOff= */ false);
+      answerRequest(request, body, /* cutOff= */ false, /* confirmedPartitionIds= */ Set.of());
     } else {
       request.<ResolvedTopics>callNode(
           callback -> backend.topicService().resolveNames(maxIndexesByName, callback),
           resolved ->
-              answerRequest(request, body, !resolved.complete() && resolved.topics().isEmpty()));
+              answerRequest(
+                  request,
+                  body,
+                  !resolved.complete() && resolved.topics().isEmpty(),
+                  resolved.confirmedPartitionIds()));
     }
   }
 
@@ -99,7 +103,11 @@ public final class MetadataHandler implements ApiHandler {
   }
 
   /** With {@code cutOff}, the view does not count as recent. */
-  private void answerRequest(Request request, MetadataRequestData body, boolean cutOff) {
+  private void answerRequest(
+      Request request,
+      MetadataRequestData body,
+      boolean cutOff,
+      Set<Integer> confirmedPartitionIds) {
     List<MetadataRequestTopic> topics = body.topics();
     if (isListing(request, body)) {
       // Omitting a topic also claims that it does not exist, so a listing tries a refresh first.
@@ -112,6 +120,7 @@ public final class MetadataHandler implements ApiHandler {
                   lookup,
                   lookup.view().getTopics().values().stream()
                       .filter(topic -> request.isTopicAllowed(Permission.DESCRIBE, topic.name())),
+                  confirmedPartitionIds,
                   (current, encoding) -> sendAllTopics(request, body, current, encoding, cutOff)));
     } else {
       boolean recent = topics.isEmpty() || (!cutOff && backend.getView().isRecent());
@@ -131,6 +140,7 @@ public final class MetadataHandler implements ApiHandler {
                           lookup,
                           topics.stream()
                               .flatMap(topic -> Stream.ofNullable(findTopic(lookup, topic))),
+                          confirmedPartitionIds,
                           (current, encoding) ->
                               sendRequestedTopics(
                                   request, body, current, encoding, recent, pendingNames))));
@@ -156,6 +166,7 @@ public final class MetadataHandler implements ApiHandler {
       Request request,
       TopicLookup lookup,
       Stream<Topic> topics,
+      Set<Integer> confirmedPartitionIds,
       BiConsumer<TopicLookup, MetadataEncoding> step) {
     boolean confirmed = lookup.confirmed();
     List<Topic> includedTopics = topics.toList();
@@ -163,7 +174,8 @@ public final class MetadataHandler implements ApiHandler {
         request
             .client()
             .policy
-            .selectSingleLeader(request, lookup.view(), includedTopics.stream().distinct());
+            .selectSingleLeader(
+                request, lookup.view(), includedTopics.stream().distinct(), confirmedPartitionIds);
     request
         .client()
         .memory
