@@ -274,16 +274,34 @@ def test_rolling_upgrade(cluster):
     check_equal([each for each in clients.find_violations() if "kafkajs" not in each], [])
 
 
-@mark_slow
-@mark_expected_failure
-def test_kafkajs_in_rolling_upgrade(cluster):
-    """Each call has four partitions. A control run restarts no node."""
+def start_kafkajs_on_previous_release(cluster, command):
     releases.select_previous_release(cluster, [1, 2, 3])
     cluster.initialize(3, 3)
     cluster.create_topic("auth", len(PARTITIONS))
     cluster.wait_for_distinct_leaders()
-    clients = StockClients(cluster, {"kafkajs_idempotent": (KAFKAJS_COMMAND, 24)})
+    return StockClients(cluster, {"kafkajs_idempotent": (command, 24)})
+
+
+@mark_slow
+@mark_expected_failure
+def test_kafkajs_in_rolling_upgrade(cluster):
+    """Each call has four partitions. A control run restarts no node."""
+    clients = start_kafkajs_on_previous_release(cluster, KAFKAJS_COMMAND)
     releases.upgrade_nodes(cluster, [] if cluster.is_control else [1, 2, 3])
+    check_equal(clients.find_violations(), [])
+
+
+@mark_slow
+def test_kafkajs_in_documented_upgrade(cluster):
+    """As the changelog says, each node is in maintenance for longer than metadataMaxAge."""
+    command = ["env", "MAX_METADATA_AGE_MS=4000", *KAFKAJS_COMMAND]
+    clients = start_kafkajs_on_previous_release(cluster, command)
+    for node_id in (1, 2, 3):
+        cluster.run_command(f"node maintenance start {node_id} --wait")
+        time.sleep(6)
+        releases.restart_with_current_release(cluster, [node_id])
+        cluster.run_command(f"node maintenance stop {node_id} --wait")
+        cluster.wait_until_healthy()
     check_equal(clients.find_violations(), [])
 
 

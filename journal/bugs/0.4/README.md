@@ -3,6 +3,9 @@
 - [The audit failed in CI, and passed elsewhere](audit-failures-in-ci.md)
 - [A saturated leader counted as a slow disk](degraded-busy-leader.md)
 - [The graceful stop of a leader took 20 s with few clients](graceful-stop-takes-20-seconds.md)
+- [kafkajs loses records in a rolling upgrade from 0.3](kafkajs-in-rolling-upgrade.md)
+- [An isolated spare node sent kafkajs to the other side](kafkajs-sent-across-a-partition.md)
+- [Each new controller returned the leadership to an outgoing voter](leadership-loop-of-the-catalog.md)
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Outages that took only plain use or one fault](outages-of-plain-use.md)
@@ -10,6 +13,7 @@
 - [An overdue follower dropped its new leader's probe](probe-of-overdue-follower.md)
 - [The learner of an overloaded group was never promoted](promotion-across-slow-links.md)
 - [A recovery deleted the last copy of released history](released-history-on-an-outdated-replica.md)
+- [A retry without sequences can follow a later batch](reordered-retry-without-sequences.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
