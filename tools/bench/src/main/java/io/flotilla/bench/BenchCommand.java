@@ -9,6 +9,7 @@ import io.flotilla.bench.report.ReportBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,19 @@ public final class BenchCommand extends MeasurementCommand {
       paramLabel = "FILE",
       description = "Save this process's histograms for --merge.")
   @Nullable Path measurementsFile;
+
+  @Option(
+      names = "--stall-log",
+      paramLabel = "FILE",
+      description = "Write each second's slow appends by node and cause (light client only).")
+  @Nullable Path stallFile;
+
+  @Option(
+      names = "--stall-threshold",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "The lowest latency in --stall-log (default: 100ms).")
+  Duration stallThreshold = Duration.ofMillis(100);
 
   @Option(
       names = "--merge",
@@ -94,6 +108,7 @@ public final class BenchCommand extends MeasurementCommand {
   private void followRun(BenchRun run, @Nullable PhaseFile phases) throws IOException {
     double totalSeconds = options.warmup.plus(options.duration).toMillis() / 1e3;
     double nextPrintSeconds = 1.05;
+    StallLog stallLog = stallFile == null ? null : new StallLog(stallFile, stallThreshold, run);
     while (!run.isFinished()) {
       for (String line : phases == null ? List.<String>of() : phases.readNewLines()) {
         if (line.equalsIgnoreCase(END_LINE)) {
@@ -119,8 +134,14 @@ public final class BenchCommand extends MeasurementCommand {
                 progress.pendingCount(),
                 progress.errorCount(),
                 progress.acknowledgedCount()));
+        if (stallLog != null) {
+          stallLog.writeStalls();
+        }
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+    if (stallLog != null) {
+      stallLog.writeStalls();
     }
   }
 

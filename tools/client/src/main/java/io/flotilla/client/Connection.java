@@ -76,6 +76,7 @@ final class Connection extends ByteToMessageDecoder {
    */
   private int timeoutFactor = 1;
 
+  private long readyNanos;
   private int nextCorrelationId;
   private int expectedCorrelationId;
   private long lastProgressNanos;
@@ -134,6 +135,15 @@ final class Connection extends ByteToMessageDecoder {
 
   void inheritTimeout(Connection predecessor) {
     timeoutFactor = predecessor.timeoutFactor;
+  }
+
+  Broker getBroker() {
+    return broker;
+  }
+
+  /** Returns the time at which the handshakes ended. Valid once a request has a response. */
+  long getReadyNanos() {
+    return readyNanos;
   }
 
   boolean isClosed() {
@@ -239,6 +249,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private void startRequests() {
     clusterQuery = null;
+    readyNanos = System.nanoTime();
     pendingRequests.forEach(request -> writeRequest(Objects.requireNonNull(channel), request));
     connected.complete(true);
   }

@@ -34,6 +34,7 @@ public final class FlotillaClient implements AutoCloseable {
   private final OffsetRequestBatcher endOffsetRequests;
   private final ConnectionPool readConnections;
   private final Semaphore bufferBytes;
+  private final StallMonitor stallMonitor = new StallMonitor();
   private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
   private final Set<Reader> readers = ConcurrentHashMap.newKeySet();
 
@@ -81,6 +82,10 @@ public final class FlotillaClient implements AutoCloseable {
     return operations.listPartitions(List.copyOf(topics));
   }
 
+  public StallMonitor getStallMonitor() {
+    return stallMonitor;
+  }
+
   /** Returns the number of nodes in the latest metadata. */
   public int getNodeCount() {
     return metadata.getBrokerCount();
@@ -119,6 +124,7 @@ public final class FlotillaClient implements AutoCloseable {
             metadata,
             operations,
             bufferBytes,
+            stallMonitor,
             producers::remove);
     producers.add(producer);
     return producer;

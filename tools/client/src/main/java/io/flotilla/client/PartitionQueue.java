@@ -1,5 +1,8 @@
 package io.flotilla.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +24,9 @@ final class PartitionQueue {
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  /** {@code kind} is the same for all failures of one cause. */
+  private record Failure(String kind, String reason, long timeNanos) {}
+
   private final Producer producer;
   private final Partition partition;
   private final ArrayDeque<PendingAppend> waitingAppends = new ArrayDeque<>(1);
@@ -33,6 +39,8 @@ final class PartitionQueue {
   private int nextSequence;
   private int inFlightCount;
   private Partition.@Nullable Route attemptRoute;
+  private @Nullable Connection attemptConnection;
+  private @Nullable Failure latestFailure;
 
   /** Set from a failed attempt until the window is sent again. */
   private @Nullable String failureReason;
@@ -82,6 +90,7 @@ final class PartitionQueue {
     if (error == Errors.NONE) {
       inFlightCount--;
       backoff.recordSuccess();
+      recordStall(batch);
       batch.acknowledge(result.baseOffset());
       while (!window.isEmpty() && window.getFirst().isAcknowledged()) {
         window.removeFirst();
@@ -101,15 +110,17 @@ final class PartitionQueue {
             && batch.equals(window.peekFirst());
     handleFailure(
         batch,
+        error.name(),
         "Append to %s failed: %s".formatted(partition, TransientException.formatError(error)),
         !isDefiniteRefusal(error));
   }
 
-  void handleFailure(ProduceBatch batch, String reason, boolean possiblyStored) {
+  void handleFailure(ProduceBatch batch, String kind, String reason, boolean possiblyStored) {
     inFlightCount--;
     batch.recordFailedAttempt(possiblyStored);
     if (failureReason == null) {
       failureReason = reason;
+      latestFailure = new Failure(kind, reason, System.nanoTime());
     }
     sendBatches();
   }
@@ -120,6 +131,35 @@ final class PartitionQueue {
       waitingAppends.remove().complete(new AppendResult.Refused(reason));
     }
     removeIfIdle();
+  }
+
+  private void recordStall(ProduceBatch batch) {
+    long startNanos =
+        batch.getAppends().getFirst().deadlineNanos() - producer.operationTimeoutNanos;
+    long latencyNanos = System.nanoTime() - startNanos;
+    if (!producer.stallMonitor.isStall(latencyNanos)) {
+      return;
+    }
+    List<String> causes = new ArrayList<>();
+    var description = new StringBuilder("partition=" + partition);
+    if (latestFailure != null && latestFailure.timeNanos - startNanos >= 0) {
+      causes.add(latestFailure.kind);
+      description.append(" failureMs=" + NANOSECONDS.toMillis(latestFailure.timeNanos - startNanos));
+      description.append(" (" + latestFailure.reason + ")");
+    }
+    Connection connection = requireNonNull(attemptConnection);
+    long readyNanos = connection.getReadyNanos() - startNanos;
+    if (readyNanos >= 0) {
+      causes.add("new connection");
+      description.append(" connectedMs=" + NANOSECONDS.toMillis(readyNanos));
+    }
+    producer.stallMonitor.recordStalls(
+        new StallMonitor.Stalls(
+            connection.getBroker().toString(),
+            causes.isEmpty() ? "response" : String.join(", ", causes),
+            batch.getAppends().size(),
+            NANOSECONDS.toMillis(latencyNanos),
+            description.toString()));
   }
 
   /** Codes that are not listed, such as a timeout or a storage error, leave the outcome open. */
@@ -222,9 +262,11 @@ final class PartitionQueue {
         attemptRoute == null ? null : producer.connections.getConnection(attemptRoute.leader());
     if (connection == null) {
       failureReason = "No reachable leader for " + partition;
+      latestFailure = new Failure("no leader", failureReason, System.nanoTime());
       sendBatches();
       return;
     }
+    attemptConnection = connection;
     if (inFlightCount == 0) {
       for (ProduceBatch batch : window) {
         sendBatch(connection, batch);

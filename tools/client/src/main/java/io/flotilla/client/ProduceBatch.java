@@ -128,6 +128,6 @@ final class ProduceBatch implements Request {
 
   @Override
   public void handleFailure(String reason, boolean written) {
-    queue.handleFailure(this, reason, written);
+    queue.handleFailure(this, "disconnection", reason, written);
   }
 }

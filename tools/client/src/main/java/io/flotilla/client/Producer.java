@@ -35,7 +35,8 @@ public final class Producer implements AutoCloseable {
   final ConnectionPool connections;
   final boolean followsLeaderHints;
   final ProducerRoutes routes;
-  private final long operationTimeoutNanos;
+  final StallMonitor stallMonitor;
+  final long operationTimeoutNanos;
   private final ClusterOperations operations;
   private final Semaphore bufferBytes;
   private final int maxBufferedBytes;
@@ -61,6 +62,7 @@ public final class Producer implements AutoCloseable {
       MetadataCache metadata,
       ClusterOperations operations,
       Semaphore bufferBytes,
+      StallMonitor stallMonitor,
       Consumer<Producer> closeListener) {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
@@ -68,6 +70,7 @@ public final class Producer implements AutoCloseable {
     this.routes = new ProducerRoutes(metadata, sharesRoutes);
     this.connections = new ConnectionPool(eventLoop, options.requestTimeout(), metadata);
     this.operationTimeoutNanos = options.operationTimeout().toNanos();
+    this.stallMonitor = stallMonitor;
     this.operations = operations;
     this.bufferBytes = bufferBytes;
     this.maxBufferedBytes = options.maxBufferedBytes();

@@ -9,6 +9,7 @@ import io.flotilla.client.ClientException;
 import io.flotilla.client.ClientOptions;
 import io.flotilla.client.FlotillaClient;
 import io.flotilla.client.Partition;
+import io.flotilla.client.StallMonitor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -118,6 +119,10 @@ public final class BenchRun {
   /** Ends the current phase. The first two phases are "warmup" and "steady". */
   public void beginPhase(String name) {
     context.timeline.beginPhase(name);
+  }
+
+  public StallMonitor getStallMonitor() {
+    return context.client.getStallMonitor();
   }
 
   public BenchProgress getProgress() {
