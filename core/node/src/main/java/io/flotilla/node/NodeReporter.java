@@ -100,7 +100,7 @@ final class NodeReporter {
     // A stalled write has not ended, so only its age shows it.
     long pendingNanos = wal.getPendingBytes() > 0 ? wal.getSyncLatencyNanos() : 0;
     syncLatencyNanos =
-        Math.max(wal.takeMaxSyncLatencyNanos(), pendingNanos >= INTERVAL_NANOS ? pendingNanos : 0);
+        Math.max(wal.takeStepLatencyNanos(), pendingNanos >= INTERVAL_NANOS ? pendingNanos : 0);
     updateStallCause();
     requestReport();
   }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence rises with each report of one process
  * @param stopping the node is transferring its leaderships in order to exit
  * @param reservedDiskBytes with less free space than this, the node is full and copies nothing
- * @param syncLatencyNanos the slowest WAL write of the last report interval, or 0 without writes
+ * @param syncLatencyNanos the time-weighted mean latency of the WAL writes of the last report
+ *     interval, or 0 without writes
  * @param nearlyFullOffsetsPartitions by partition ID, the percentage of their memory limit that the
  *     consumer groups use
  * @param producerLimitReached the groups of the node refuse new producers for lack of its memory

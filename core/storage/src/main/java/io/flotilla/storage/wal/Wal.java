@@ -71,7 +71,7 @@ public final class Wal {
   private long averageLatencyNanos;
   private long currentLatencyNanos;
 
-  private long maxLatencyNanos;
+  private final TimeWeightedLatency stepLatency = new TimeWeightedLatency();
   private @Nullable Long markerSyncStartNanos;
 
   private Wal(NodeRuntime runtime, WalOptions options, WalOpener.OpenLog log) {
@@ -285,13 +285,11 @@ public final class Wal {
   }
 
   /**
-   * Returns the {@linkplain WriteTimer slowest step} of the batches that have ended since the
-   * previous call, or 0 if there is none.
+   * Returns the {@link TimeWeightedLatency} of the {@linkplain WriteTimer slowest steps} of the
+   * batches that have ended since the previous call, or 0 if there is none.
    */
-  public long takeMaxSyncLatencyNanos() {
-    long latencyNanos = maxLatencyNanos;
-    maxLatencyNanos = 0;
-    return latencyNanos;
+  public long takeStepLatencyNanos() {
+    return stepLatency.takeMeanNanos();
   }
 
   private void submitCommit() {
@@ -323,7 +321,7 @@ public final class Wal {
   private void completeCommit(Commit commit) {
     durableSequence = commit.durableSequence();
     pendingBytes -= commit.payloadBytes();
-    maxLatencyNanos = Math.max(maxLatencyNanos, commit.latencyNanos());
+    stepLatency.recordLatency(commit.latencyNanos());
     if (commit.hasBacklog()) {
       submitCommit();
     }

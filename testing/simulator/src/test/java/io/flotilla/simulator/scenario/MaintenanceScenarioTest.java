@@ -58,6 +58,22 @@ class MaintenanceScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void singleSlowWritesOfBusyDiskMoveNoLeadership() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), SOURCE).getFirst();
+    SimulatedNode leader = cluster.waitForLeader(SOURCE);
+    for (int millis = 0; millis < 7000; millis++) {
+      setDiskLatency(
+          leader,
+          millis % 400 == 0 ? new Latency(30_000_000, 30_000_000) : new Latency(500_000, 500_000));
+      var _ = other.sendAppend(leader, other.createFillerBatch());
+      cluster.runFor(ofMillis(1));
+    }
+
+    assertThat(getNodeState(leader)).isEqualTo(AdminResponse.NodeState.UP);
+    assertThat(cluster.waitForLeader(SOURCE)).isEqualTo(leader);
+  }
+
+  @Test
   void movesLeadershipOffSlowDiskAndRecoversOnce() {
     SimulatedNode slow = cluster.waitForLeader(SOURCE);
     client.startLoad();
