@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 final class Broker {
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RESPONSE_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Pattern ADDRESS = Pattern.compile("\\[?([^\\[\\]\\s]+)]?:(\\d{1,5})");
 
   private final HostLookup.Resolver resolver;
@@ -20,6 +21,7 @@ final class Broker {
   private volatile HostLookup lookup;
   private volatile long suspectedUntilNanos = System.nanoTime();
   private volatile long reconnectNanos = System.nanoTime();
+  private volatile long responseNanos = System.nanoTime() - SUSPICION_NANOS;
   private volatile boolean refusedConnection;
 
   Broker(String host, int port) {
@@ -69,6 +71,18 @@ final class Broker {
   boolean isAt(InetSocketAddress socketAddress) {
     return socketAddress.getPort() == address.getPort()
         && lookup.hasAddress(socketAddress.getAddress());
+  }
+
+  void recordResponse(long nowNanos) {
+    // All event loops read this object, so it is not written for every response.
+    if (nowNanos - responseNanos >= RESPONSE_RESOLUTION_NANOS) {
+      responseNanos = nowNanos;
+    }
+  }
+
+  /** Returns the time since the latest response on any connection. */
+  long getSilenceNanos() {
+    return System.nanoTime() - responseNanos;
   }
 
   void recordFailure() {

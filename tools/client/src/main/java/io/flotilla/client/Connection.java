@@ -39,7 +39,7 @@ final class Connection extends ByteToMessageDecoder {
   private static final byte[] CLIENT_ID = "flotilla".getBytes(StandardCharsets.UTF_8);
   private static final int REQUEST_HEADER_BYTES = 15 + CLIENT_ID.length;
 
-  /** Longer than a server holds a request for a partition that moves. */
+  /** Longer than a server usually holds a request for a partition that moves. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -315,11 +315,15 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  /** Lets a stalled request leave a silent node as soon as another leader has been elected. */
+  /**
+   * Lets a stalled request leave a silent node as soon as another leader has been elected. A node
+   * that answers on other connections is forwarding the request. New connections, with their
+   * handshakes, would only delay it further.
+   */
   private boolean checkLeaderReplaced(Request request) {
     Partition partition = request.getRoutingPartition();
     Partition.Route route = partition == null ? null : partition.getRoute();
-    if (route == null) {
+    if (route == null || broker.getSilenceNanos() < STALL_NANOS) {
       return false;
     }
     broker.recordFailure();
@@ -339,6 +343,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     idleBeforeRequest = false;
     lastProgressNanos = nowNanos;
+    broker.recordResponse(nowNanos);
     while (!closed && input.readableBytes() >= Integer.BYTES) {
       int frameBytes = input.getInt(input.readerIndex());
       if (frameBytes <= Integer.BYTES || frameBytes > MAX_RESPONSE_BYTES) {

@@ -26,8 +26,8 @@ final class FetchSession {
   /** Also the longest time that a newly assigned cursor waits for the request in flight. */
   private static final Duration MAX_WAIT = Duration.ofMillis(100);
 
+  /** One partition can fill a response, since its rate is at most this per round trip. */
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
-  private static final int MAX_PARTITION_BYTES = 1 << 20;
 
   private final Reader reader;
   private final EventLoop eventLoop;
@@ -54,12 +54,12 @@ final class FetchSession {
   }
 
   static FetchRequestData.FetchPartition createPosition(
-      Partition partition, Partition.Route route, long offset) {
+      Partition partition, Partition.Route route, long offset, int maxBytes) {
     return new FetchRequestData.FetchPartition()
         .setPartition(partition.getIndex())
         .setCurrentLeaderEpoch(route.leaderEpoch())
         .setFetchOffset(offset)
-        .setPartitionMaxBytes(MAX_PARTITION_BYTES);
+        .setPartitionMaxBytes(maxBytes);
   }
 
   void addCursor(ReadCursor cursor) {
@@ -118,7 +118,10 @@ final class FetchSession {
           .partitions()
           .add(
               createPosition(
-                  cursor.partition, Objects.requireNonNull(cursor.route), cursor.getFetchOffset()));
+                  cursor.partition,
+                  Objects.requireNonNull(cursor.route),
+                  cursor.getFetchOffset(),
+                  MAX_RESPONSE_BYTES));
     }
     if (sessionEpoch != 0) {
       for (ReadCursor cursor : forgottenCursors) {

@@ -18,6 +18,8 @@ record PageRead(MetadataCache metadata, ConnectionPool connections, ReadRange ra
   /** The last version that identifies topics by name, as the lookup of an offset does. */
   private static final int FETCH_VERSION = 12;
 
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
   CompletableFuture<RecordPage> runAttempt() {
     Partition partition = range.partition();
     Partition.Route route = partition.getRoute();
@@ -41,7 +43,9 @@ record PageRead(MetadataCache metadata, ConnectionPool connections, ReadRange ra
         new FetchRequestData.FetchTopic()
             .setTopic(partition.getTopic())
             .setPartitions(
-                List.of(FetchSession.createPosition(partition, route, range.startOffset())));
+                List.of(
+                    FetchSession.createPosition(
+                        partition, route, range.startOffset(), MAX_PAGE_BYTES)));
     var request =
         new MessageRequest<>(
             new FetchRequestData().setReplicaId(-1).setTopics(List.of(topic)),

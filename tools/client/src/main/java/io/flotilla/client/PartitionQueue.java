@@ -144,7 +144,8 @@ final class PartitionQueue {
     var description = new StringBuilder("partition=" + partition);
     if (latestFailure != null && latestFailure.timeNanos - startNanos >= 0) {
       causes.add(latestFailure.kind);
-      description.append(" failureMs=" + NANOSECONDS.toMillis(latestFailure.timeNanos - startNanos));
+      description.append(
+          " failureMs=" + NANOSECONDS.toMillis(latestFailure.timeNanos - startNanos));
       description.append(" (" + latestFailure.reason + ")");
     }
     Connection connection = requireNonNull(attemptConnection);

@@ -74,10 +74,14 @@ final class MockCluster implements AutoCloseable {
   }
 
   synchronized void moveLeaders(int leaderId) {
-    for (MockPartition partition : partitions) {
-      partition.leaderId = leaderId;
-      partition.leaderEpoch++;
+    for (int index = 0; index < partitions.size(); index++) {
+      moveLeader(index, leaderId);
     }
+  }
+
+  synchronized void moveLeader(int partitionIndex, int leaderId) {
+    partitions.get(partitionIndex).leaderId = leaderId;
+    partitions.get(partitionIndex).leaderEpoch++;
   }
 
   /** Replaces the topic with one that has another ID, and equal leaders and end offsets. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -26,6 +27,9 @@ final class MockNode implements AutoCloseable {
 
   /** A frozen node accepts connections and discards requests. */
   volatile boolean frozen;
+
+  /** Runs outside the cluster's lock, after a request's execution and before its response. */
+  volatile Consumer<ApiMessage> responseListener = _ -> {};
 
   MockNode(int nodeId, MockCluster cluster) throws IOException {
     this.nodeId = nodeId;
@@ -86,6 +90,7 @@ final class MockNode implements AutoCloseable {
         request.read(new ByteBufferAccessor(frame), header.apiVersion());
         if (!frozen) {
           ApiMessage response = cluster.handleRequest(nodeId, request, fetchSession);
+          responseListener.accept(request);
           byte[] body =
               MessageUtil.byteBufferToArray(
                   MessageUtil.toByteBufferAccessor(response, header.apiVersion()).buffer());

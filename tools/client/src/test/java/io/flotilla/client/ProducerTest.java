@@ -1,6 +1,8 @@
 package io.flotilla.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +143,52 @@ final class ProducerTest extends ClientFixture {
     assertAppendedAt(0, "at the new leader");
     openClient(UnaryOperator.identity());
     assertAppendedAt(1, "from a new client");
+  }
+
+  @Test
+  void waitsForAFormerLeaderThatAnswersOtherConnections() {
+    openClient(options -> options.withRequestTimeout(Duration.ofHours(1)));
+    client.getStallMonitor().setThreshold(Duration.ofMillis(500));
+    var executed = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    Producer other = client.createProducer();
+    var _ = other.openConnections(partitions).join();
+    cluster.nodes.getFirst().responseListener =
+        request -> {
+          if (request instanceof ProduceRequestData && executed.complete(true)) {
+            released.join();
+          }
+        };
+    long previousNanos = System.nanoTime();
+    CompletableFuture<AppendResult> result = appendValue(0, "forwarded");
+    executed.join();
+    cluster.moveLeader(0, 1);
+    long maxGapNanos = 0;
+    for (int index = 0; index < 70; index++) {
+      var _ = other.append(partitions.get(1), new byte[1]).join();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      maxGapNanos = Math.max(maxGapNanos, System.nanoTime() - previousNanos);
+      previousNanos = System.nanoTime();
+    }
+    released.complete(true);
+
+    assertThat(result.join()).isEqualTo(new AppendResult.Acknowledged(0));
+    // On a starved machine, the node is silent on all connections.
+    assumeThat(Duration.ofNanos(maxGapNanos)).isLessThan(Duration.ofMillis(120));
+    assertThat(client.getStallMonitor().removeStalls())
+        .extracting(StallMonitor.Stalls::node, StallMonitor.Stalls::cause)
+        .containsExactly(tuple("127.0.0.1:" + cluster.nodes.getFirst().getPort(), "response"));
+  }
+
+  @Test
+  void attributesAStallToItsErrorAndItsNewConnection() {
+    client.getStallMonitor().setThreshold(Duration.ZERO);
+    cluster.moveLeaders(1);
+    assertAppendedAt(0, "redirected");
+    assertThat(client.getStallMonitor().removeStalls())
+        .extracting(StallMonitor.Stalls::cause, StallMonitor.Stalls::appendCount)
+        .containsExactly(tuple("NOT_LEADER_OR_FOLLOWER, new connection", 1L));
+    assertThat(client.getStallMonitor().removeStalls()).isEmpty();
   }
 
   @Test
