@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.support import wait_until
 
 FILE_PORT = 9700
+# Links to the log of a server machine's first node.
+SERVER_LOG_LINK = "server.log"
 REQUEST_TIMEOUT_SECONDS = 10
 WAIT_TIMEOUT_SECONDS = 900
 
@@ -23,6 +25,12 @@ def fetch_text(host, path):
             return response.read().decode()
     except (OSError, http.client.HTTPException):
         return ""
+
+
+def fetch_lines(hosts, path):
+    """Returns the complete lines of each machine that answers."""
+    texts = map_hosts(lambda host: fetch_text(host, path), hosts)
+    return [text.split("\n")[:-1] for text in texts]
 
 
 def download_file(host, path, destination):

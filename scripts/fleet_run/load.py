@@ -29,7 +29,7 @@ def run_bench(arguments, common_flags):
     partition_count = files.wait_for_text(arguments.driver, f"{arguments.run}/partitions").strip()
     command = [arguments.launcher, "bench", *common_flags, *arguments.bench_flags]
     command += [f"--topic={arguments.run}", f"--partitions={partition_count}", "--duration=15m"]
-    command += [f"--{name}={directory}/{name}" for name in ("history", "measurements", "phase-file")]
+    command += [f"--{name}={directory}/{name}" for name in ("history", "measurements", "phase-file", "stall-log")]
     with open(directory / "bench.log", "w") as log, open(directory / "phase-file", "w") as phase_file:
         process = subprocess.Popen(command, stdout=log, stderr=log)
         try:

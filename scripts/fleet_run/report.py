@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.support import check_condition
 from scenario.runner import print_table, run_flotilla
 
-from fleet_run import files, plot
+from fleet_run import files, plot, stalls
 
 
 def merge_phases(arguments, measurements, names):
@@ -25,14 +25,8 @@ def merge_phases(arguments, measurements, names):
         return run_flotilla(arguments, "bench", "--merge", *paths)
 
 
-def fetch_lines(hosts, path):
-    """Returns the complete lines of each machine that answers."""
-    texts = files.map_hosts(lambda host: files.fetch_text(host, path), hosts)
-    return [text.split("\n")[:-1] for text in texts]
-
-
 def fetch_samples(hosts, path):
-    return [[json.loads(line) for line in lines] for lines in fetch_lines(hosts, path)]
+    return [[json.loads(line) for line in lines] for lines in files.fetch_lines(hosts, path)]
 
 
 def compute_cores(machines, phase):
@@ -104,7 +98,7 @@ def print_route_changes(arguments, phases):
     """Shows how long the groups of the failed leaders had none, and how long routes took to spread."""
     down_ids = set(phases[-1].get("down_node_ids", []))
     times_by_route, times_by_partition = collections.defaultdict(list), collections.defaultdict(list)
-    for lines in fetch_lines(arguments.servers, "routes.log"):
+    for lines in files.fetch_lines(arguments.servers, "routes.log"):
         for seen_time, node_id, index, epoch, _, old_leader in (map(float, line.split()) for line in lines):
             if node_id not in down_ids:
                 times_by_route[index, epoch].append(seen_time)
@@ -144,3 +138,4 @@ def print_report(arguments):
     else:
         print_phases(arguments, phases)
         check_verification(arguments)
+        stalls.print_stalls(arguments, phases)

@@ -11,7 +11,7 @@ from pathlib import Path
 from harness.launcher import Launcher
 from harness.support import check_condition
 
-from fleet_run import files, routes, security
+from fleet_run import counters, files, routes, security
 
 KAFKA_PORT, PEER_PORT, ADMIN_PORT = 9092, 9440, 9640
 SEED_COUNT = 3
@@ -27,17 +27,22 @@ class FileServer(http.server.ThreadingHTTPServer):
 
 
 def publish_directory(arguments):
-    """on every machine: serves --directory read-only, and records the machine's CPU time"""
+    """on every machine: serves --directory read-only, and records the machine's CPU time and counters"""
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=arguments.directory)
     threading.Thread(target=FileServer((arguments.host, files.FILE_PORT), handler).serve_forever, daemon=True).start()
+    start_recording(arguments.directory / "machine-counters.jsonl", counters.MachineCounters().take_sample)
     record_samples(arguments.directory / "machine.jsonl", measure_machine)
 
 
-def record_samples(path, measure_seconds):
-    """Appends the Unix time and the CPU seconds by name once per second, forever."""
+def start_recording(path, take_sample):
+    threading.Thread(target=record_samples, args=(path, take_sample), daemon=True).start()
+
+
+def record_samples(path, take_sample):
+    """Appends the Unix time and the values by name once per second, forever."""
     with open(path, "w", buffering=1) as output:
         while True:
-            print(json.dumps([time.time(), measure_seconds()]), file=output)
+            print(json.dumps([time.time(), take_sample()]), file=output)
             time.sleep(1 - time.time() % 1)
 
 
@@ -80,6 +85,11 @@ def run_servers(arguments):
             if arguments.watch_routes:
                 address = (arguments.host, KAFKA_PORT + offset)
                 routes.start_watcher(arguments.directory, node_id, address, security.create_tls_context(arguments))
+        log_link = arguments.directory / files.SERVER_LOG_LINK
+        log_link.unlink(missing_ok=True)
+        log_link.symlink_to(f"node-{min(processes)}.log")
+        node_counters = counters.NodeCounters(arguments.host, ADMIN_PORT, security.create_tls_context(arguments))
+        start_recording(arguments.directory / "node-counters.jsonl", node_counters.take_sample)
         record_samples(
             arguments.directory / "nodes.jsonl",
             lambda: {node_id: measure_process(process.pid) for node_id, process in processes.items()},
