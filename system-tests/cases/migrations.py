@@ -59,6 +59,23 @@ def test_librdkafka_has_no_retry_in_stop(cluster):
     check_librdkafka_has_no_retry(cluster, "stop")
 
 
+def test_librdkafka_leaves_with_all_partitions(cluster):
+    """It uses each partition once in 12 s. The leader loses power when its replacement returns."""
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4])
+    cluster.create_topic("auth", 600)
+    producer = RecordingProducer(cluster, "auth", range(600)).start_load(50)
+    time.sleep(2)
+    node = cluster.list_followers()[0] if cluster.is_control else cluster.get_leader()
+    cluster.run_command(f"node replace {node.node_id} --with 4 --yes --wait")
+    cluster.cut_links([node.node_id], [*cluster.nodes, network.CLIENT_ID])
+    cluster.kill_nodes([node.node_id])
+    end_count = cluster.count_records("auth") + 300
+    has_progress = poll_until(lambda: cluster.count_records("auth") > end_count, 9)
+    check_promise(has_progress, "300 of 450 appends within 9 s", has_progress)
+    check_equal(producer.stop_load().find_violations(), [])
+
+
 def check_numbered_producer(cluster, producer):
     """Every record is acknowledged, and stored once and in order."""
     wait_until("the producer appends", lambda: cluster.count_records("auth") > 200, 60)

@@ -24,6 +24,13 @@ final class AppendPipeline {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * How long a migrating client's append waits for the new leader to be known. Its redirect would
+   * name no leader, and all clients that have used the partition meanwhile would then connect at
+   * once. This covers an election in the destination.
+   */
+  private static final long HANDOVER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   interface Owner {
     void sendAttempt(int nodeId, AppendAttempt attempt);
 
@@ -45,6 +52,8 @@ final class AppendPipeline {
 
     /** Whether an attempt has had an unknown outcome. */
     boolean possiblyStored;
+
+    boolean forwarded;
 
     /** Set by the first forwarding, so that a return of the partition does not make it current. */
     SwitchFence.@Nullable Origin forwardedOrigin;
@@ -149,6 +158,7 @@ final class AppendPipeline {
     var attempt = new Attempt(append);
     attempt.purpose = owner.getPurpose();
     if (targetNodeId != context.getNodeId()) {
+      append.forwarded = true;
       append.forwardedOrigin = attempt.origin;
     }
     latestAttempt = attempt;
@@ -178,10 +188,12 @@ final class AppendPipeline {
   /** A migrating client retries by itself, and in order if all its later appends fail too. */
   private boolean isExpired(Append append) {
     long ageNanos = context.getNanoTime() - append.arrivalNanos;
-    return owner.getPurpose() == AppendAttempt.Purpose.PROXY
-        ? ageNanos >= ForwardingContext.TIMEOUT_NANOS
-        : !append.redirected
-            && (ageNanos >= context.tuning().holdTimeoutNanos() || shouldRedirect());
+    if (owner.getPurpose() == AppendAttempt.Purpose.PROXY) {
+      return ageNanos >= ForwardingContext.TIMEOUT_NANOS;
+    }
+    long timeoutNanos =
+        append.forwarded ? context.tuning().holdTimeoutNanos() : HANDOVER_TIMEOUT_NANOS;
+    return !append.redirected && (ageNanos >= timeoutNanos || shouldRedirect());
   }
 
   private void finishAttempt() {

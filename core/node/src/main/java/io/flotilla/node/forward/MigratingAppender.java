@@ -289,6 +289,11 @@ final class MigratingAppender {
           }
           context.metrics().recordMigrationRedirect();
         }
+        // A hint cancels the refresh that librdkafka starts at an error. Each of its other
+        // partitions would then need an error too, or stay at a node that is switched off.
+        if (error == LogError.NOT_LEADER && idempotent && client.followsHints()) {
+          reportedRoute = null;
+        }
         callback.completeAppend(error, baseOffset, startOffset, reportedRoute);
       }
 

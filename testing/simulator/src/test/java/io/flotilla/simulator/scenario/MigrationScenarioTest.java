@@ -57,6 +57,22 @@ final class MigrationScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void slowActivationRedirectsNoClient() {
+    PartitionService service = connect(oldLeader, CLIENT_KEY, true);
+    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    frames.delayFrames(
+        frame -> frame.hasEndpoint("commit-command"), ofMillis(600), cluster.getSimulation());
+    submitMove(DESTINATION);
+    while (results.stream().noneMatch(result -> result.isDone() && result.join().route() != null)) {
+      results.add(client.sendAppend(oldLeader, service::append, client.createBatch()));
+      cluster.runFor(ofMillis(10));
+    }
+
+    assertThat(results.stream().map(cluster::waitForResult))
+        .allMatch(result -> result.error() == LogError.NONE);
+  }
+
+  @Test
   void loneClientIsRedirectedAfterOneForwardedAppend() {
     PartitionService service = connect(oldLeader, CLIENT_KEY, false);
     cluster.transferLeadership(SOURCE, newLeader);
@@ -197,6 +213,7 @@ final class MigrationScenarioTest extends ScenarioBase {
     assertThat(results.stream().map(result -> cluster.waitForResult(result).error()))
         .startsWith(LogError.NONE)
         .endsWith(LogError.NOT_LEADER);
+    assertThat(results.getLast().join().route()).as("a hint, which cancels the refresh").isNull();
   }
 
   /** Runs {@code load} every 10 ms, from 600 ms before the shutdown of the leader until its end. */
