@@ -12,6 +12,8 @@ compute_cache_key() {
 }
 
 python_prefix=$cache_directory/python-$(compute_cache_key <<<"${python_packages[*]}")
+s3_server_package=seaweedfs=4.18
+s3_server_prefix=$cache_directory/${s3_server_package/=/-}
 client_pom=$root/system-tests/compatibility/pom.xml
 class_path_directory=$cache_directory/class-paths-$(compute_cache_key <"$client_pom")
 
@@ -45,10 +47,13 @@ install_python_packages() {
 install_test_tools() {
   local format_version profile packages=(kcat nftables iproute2 strace gcc libc6-dev libfuse3-dev
     fuse3 python3-kafka golang-go golang-github-shopify-sarama-dev chromium openssl e2fsprogs
-    prometheus)
+    prometheus curl)
   command -v npm >/dev/null || packages+=(nodejs npm)
   install_debian_packages "${packages[@]}"
   install_python_packages
+  [[ -x $s3_server_prefix/bin/weed ]] ||
+    micromamba create --yes --quiet --prefix "$s3_server_prefix" --channel conda-forge \
+      "$s3_server_package"
   [[ -d $cache_directory/node_modules/kafkajs ]] ||
     npm install --prefix "$cache_directory" --no-audit --no-fund --ignore-scripts kafkajs@2.2.4
   for profile in tools java-3 java-4 frameworks broker; do
@@ -73,5 +78,5 @@ require_test_tools() {
   BROKER_CLASS_PATH=$(<"$class_path_directory/broker")
   export KAFKA_CLASS_PATH JAVA_3_CLASS_PATH JAVA_4_CLASS_PATH FRAMEWORK_CLASS_PATH \
     BROKER_CLASS_PATH NODE_PATH=$cache_directory/node_modules KAFKAJS_NO_PARTITIONER_WARNING=1 \
-    PYTHONDONTWRITEBYTECODE=1
+    PYTHONDONTWRITEBYTECODE=1 SEAWEEDFS_PATH=$s3_server_prefix/bin/weed AWS_EC2_METADATA_DISABLED=true
 }

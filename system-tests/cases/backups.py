@@ -75,7 +75,7 @@ def test_incremental_backup_into_smaller_cluster(cluster):
 
     replace_cluster(cluster, 1, 1)
     check_refusal(cluster, f"backup {get_target(cluster)}", "another cluster")
-    check_refusal(cluster, "backup s3://bucket/prefix", "not supported")
+    check_refusal(cluster, "backup gs://bucket/prefix", "must be a directory or s3://")
     cluster.run_command(f"backup verify {get_target(cluster)}")
     restore_backup(cluster)
     check_equal(producer.find_violations(), [])

@@ -18,65 +18,96 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a backup. It reads the catalog, then the committed offsets, then the end offsets, and
- * copies the records below those. So no saved commit is ahead of the saved records.
+ * Adds backups to a target, which it holds until it is closed. Each run reads the catalog, then the
+ * committed offsets, then the end offsets, and copies the records below those. So no saved commit
+ * is ahead of the saved records.
  */
-public final class Backup {
-  /** {@code copiedBytes} are the batches that this run has added. */
-  public record Result(BackupManifest manifest, long copiedBytes) {}
+public final class Backup implements Closeable {
+  /**
+   * @param startedAtMillis the start of this run. It is later than that of an unchanged manifest
+   * @param copiedBytes the size of the batches that this run has added
+   */
+  public record Result(BackupManifest manifest, long startedAtMillis, long copiedBytes) {}
 
   private final ClusterClient cluster;
   private final ObjectStore store;
   private final ProgressListener progress;
   private final Set<UUID> deletedTopicIds = ConcurrentHashMap.newKeySet();
-  private final CopyMeter meter = new CopyMeter();
   private final PartitionFetcher fetcher;
+  private final Closeable lock;
+  private CopyMeter meter = new CopyMeter();
 
-  public Backup(ClusterClient cluster, ObjectStore store, ProgressListener progress) {
+  /** The state after the previous run, if that has succeeded. */
+  private record Continuation(BackupWriter writer, BackupManifest manifest) {}
+
+  private @Nullable Continuation continuation;
+
+  public Backup(ClusterClient cluster, ObjectStore store, ProgressListener progress)
+      throws IOException {
     this.cluster = cluster;
     this.store = store;
     this.progress = progress;
     fetcher = new PartitionFetcher(cluster, deletedTopicIds);
+    lock = store.beginWrites();
   }
 
-  /** {@code recoveredPartitions} are the names of those that a recovery has left read-only. */
+  /**
+   * Returns the manifest of this object's previous run if nothing has changed since.
+   *
+   * @param recoveredPartitions the names of those that a recovery has left read-only
+   */
   public Result runBackup(Map<ClusterSetting, Long> settings, Set<String> recoveredPartitions)
       throws IOException, InterruptedException {
-    try (Closeable _ = store.acquireLock()) {
-      long startedAtMillis = System.currentTimeMillis();
-      BackupResponse.Catalog catalog = cluster.readCatalog();
-      var writer = new BackupWriter(store, catalog.clusterId());
-      var offsetsByGroup = new CommittedOffsets(cluster).readOffsets(catalog);
-      List<Topic> topics =
-          catalog.topics().stream()
-              .filter(topic -> topic.isPublished() && !topic.name().equals(OffsetsTopic.NAME))
-              .toList();
-      List<PartitionBackup> partitions = new ArrayList<>();
-      for (Topic topic : topics) {
-        for (int index = 0; index < topic.partitionIds().length; index++) {
-          partitions.add(new PartitionBackup(topic, index, writer::getTail));
-        }
+    Continuation previous = continuation;
+    continuation = null;
+    meter = new CopyMeter();
+    deletedTopicIds.clear();
+    long startedAtMillis = System.currentTimeMillis();
+    BackupResponse.Catalog catalog = cluster.readCatalog();
+    BackupWriter writer =
+        previous == null ? new BackupWriter(store, catalog.clusterId()) : previous.writer;
+    writer.checkClusterId(catalog.clusterId());
+    var offsetsByGroup = new CommittedOffsets(cluster).readOffsets(catalog);
+    List<Topic> topics =
+        catalog.topics().stream()
+            .filter(topic -> topic.isPublished() && !topic.name().equals(OffsetsTopic.NAME))
+            .toList();
+    List<PartitionBackup> partitions = new ArrayList<>();
+    for (Topic topic : topics) {
+      for (int index = 0; index < topic.partitionIds().length; index++) {
+        partitions.add(new PartitionBackup(topic, index, writer::getTail));
       }
-      copyPartitions(partitions, recoveredPartitions, writer);
-      partitions.removeIf(partition -> deletedTopicIds.contains(partition.getKey().topicId()));
-      var manifest =
-          new BackupManifest(
-              writer.getBackupNumber(),
-              UUID.randomUUID(),
-              catalog.clusterId(),
-              startedAtMillis,
-              describeTopics(topics, partitions),
-              offsetsByGroup,
-              catalog.accessPolicy(),
-              settings,
-              writer.listPacks(),
-              writer.collectOtherTails(
-                  partitions.stream().map(PartitionBackup::getKey).collect(Collectors.toSet())));
-      writer.commitManifest(manifest);
-      return new Result(manifest, meter.getSizeBytes());
     }
+    copyPartitions(partitions, recoveredPartitions, writer);
+    partitions.removeIf(partition -> deletedTopicIds.contains(partition.getKey().topicId()));
+    var manifest =
+        new BackupManifest(
+            writer.getBackupNumber(),
+            UUID.randomUUID(),
+            catalog.clusterId(),
+            startedAtMillis,
+            describeTopics(topics, partitions),
+            offsetsByGroup,
+            catalog.accessPolicy(),
+            settings,
+            writer.listPacks(),
+            writer.collectOtherTails(
+                partitions.stream().map(PartitionBackup::getKey).collect(Collectors.toSet())));
+    if (previous != null && previous.manifest.hasStateOf(manifest)) {
+      manifest = previous.manifest;
+    } else {
+      writer.commitManifest(manifest);
+    }
+    continuation = new Continuation(writer, manifest);
+    return new Result(manifest, startedAtMillis, meter.getSizeBytes());
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
   }
 
   private void copyPartitions(
@@ -94,6 +125,7 @@ public final class Backup {
                     partitions.stream()
                         .mapToLong(PartitionBackup::estimateRemainingRecords)
                         .sum())));
+    writer.commitRemainders();
   }
 
   private List<Workers.Task> createTasks(
@@ -136,7 +168,7 @@ public final class Backup {
                 ? PartitionFetcher.Outcome.COMPLETE
                 : PartitionFetcher.Outcome.ADVANCED;
           });
-      packs.commitPack();
+      packs.finishWrites();
     }
   }
 

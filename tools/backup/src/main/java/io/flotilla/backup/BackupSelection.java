@@ -3,6 +3,7 @@ package io.flotilla.backup;
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
+import io.flotilla.backup.store.ParallelReads;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
@@ -27,14 +28,16 @@ public record BackupSelection(BackupManifest manifest, List<BackupManifest.Saved
           "%s has no backup with --number %d; the latest is %d"
               .formatted(location, number, numbers.last()));
     }
-    for (long candidate : number == null ? numbers.descendingSet() : Set.of(number)) {
-      BackupManifest manifest = reader.readManifest(candidate);
-      List<BackupManifest.SavedTopic> topics =
-          manifest.topics().stream()
-              .filter(topic -> topicNames.isEmpty() || topicNames.contains(topic.name()))
-              .toList();
-      if (topics.size() >= topicNames.size()) {
-        return new BackupSelection(manifest, topics);
+    Set<Long> candidates = number == null ? numbers.descendingSet() : Set.of(number);
+    try (var manifests = ParallelReads.readAll(candidates, reader::readManifest)) {
+      for (var manifest = manifests.takeNext(); manifest != null; manifest = manifests.takeNext()) {
+        List<BackupManifest.SavedTopic> topics =
+            manifest.topics().stream()
+                .filter(topic -> topicNames.isEmpty() || topicNames.contains(topic.name()))
+                .toList();
+        if (topics.size() >= topicNames.size()) {
+          return new BackupSelection(manifest, topics);
+        }
       }
     }
     throw new BackupException(

@@ -2,44 +2,45 @@ package io.flotilla.backup;
 
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
-import io.flotilla.backup.store.Chunk;
+import io.flotilla.backup.store.ChunkScanner;
 import io.flotilla.backup.store.Pack;
+import io.flotilla.backup.store.ParallelReads;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Reads every byte of the complete backups in a target. */
 public record BackupVerifier(BackupReader reader, ProgressListener progress) {
-  private static final int WORKER_COUNT = 8;
+  /** {@code totalBytes} is the size of the packs of {@code latest} and all earlier backups. */
+  public record Result(BackupManifest latest, long totalBytes) {}
 
-  /** Passes each manifest to {@code consumer}, the oldest first, and returns the latest. */
-  public BackupManifest verifyBackups(Consumer<BackupManifest> consumer)
+  /** Passes each manifest to {@code consumer}, the oldest first. */
+  public Result verifyBackups(Consumer<BackupManifest> consumer)
       throws IOException, InterruptedException {
     BackupManifest latest = reader.readManifest(reader.requireBackupNumbers().last());
-    for (long number = 1; number <= latest.number(); number++) {
-      consumer.accept(reader.readManifest(number));
+    List<Long> numbers = LongStream.rangeClosed(1, latest.number()).boxed().toList();
+    try (var manifests = ParallelReads.readAll(numbers, reader::readManifest)) {
+      for (var manifest = manifests.takeNext(); manifest != null; manifest = manifests.takeNext()) {
+        consumer.accept(manifest);
+      }
     }
-    var _ = reader.checkIndexes(latest);
-    Queue<Pack> pendingPacks = new ConcurrentLinkedQueue<>(latest.packs());
+    List<Pack> packs = reader.listPacks(latest);
+    var _ = reader.checkIndexes(latest, packs);
     var verifiedBytes = new AtomicLong();
     Workers.Task task =
         () -> {
-          for (Pack pack = pendingPacks.poll();
-              pack != null && !Thread.currentThread().isInterrupted();
-              pack = pendingPacks.poll()) {
-            for (Chunk chunk : reader.readIndex(pack)) {
-              var _ = reader.readChunk(pack, chunk);
+          try (var scanner = new ChunkScanner(reader, packs, _ -> true)) {
+            for (var data = scanner.takeNext(); data != null; data = scanner.takeNext()) {
+              verifiedBytes.addAndGet(data.batches().length);
             }
-            verifiedBytes.addAndGet(pack.sizeBytes());
           }
         };
-    long totalBytes = latest.sumPackBytes();
+    long totalBytes = packs.stream().mapToLong(Pack::sizeBytes).sum();
     Workers.runTasks(
-        Collections.nCopies(WORKER_COUNT, task),
+        List.of(task),
         () -> progress.reportProgress(verifiedBytes.get(), totalBytes - verifiedBytes.get()));
-    return latest;
+    return new Result(latest, totalBytes);
   }
 }

@@ -12,7 +12,6 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /**
@@ -134,7 +133,7 @@ final class PartitionBackup {
       position += sizeBytes;
     }
     if (savedBytes > 0) {
-      writer.writeChunk(key, previousEndOffset, tail, ByteBuffer.wrap(batches, 0, savedBytes));
+      writer.writeChunk(key, previousEndOffset, tail, batches, savedBytes);
       meter.addRecords(recordCount, savedBytes);
     }
     readOffset = nextOffset;

@@ -10,7 +10,7 @@ import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Topic;
 import java.util.Arrays;
 
-/** The progress of one partition in a restore. Confined to one worker. */
+/** The progress of one partition in a restore. One worker changes it. */
 final class PartitionRestore {
   private final String name;
   private final int partitionId;
@@ -19,7 +19,7 @@ final class PartitionRestore {
   private final long resumeOffset;
 
   /** The end offset once the imports that were created so far are committed. */
-  private long endOffset;
+  private volatile long endOffset;
 
   PartitionRestore(
       BackupManifest.SavedTopic savedTopic, Topic topic, int index, long backupAgeMillis) {

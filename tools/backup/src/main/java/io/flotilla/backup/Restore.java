@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
-import io.flotilla.backup.store.Chunk;
 import io.flotilla.backup.store.Pack;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
@@ -22,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -41,8 +40,6 @@ public final class Restore {
   private final BackupManifest manifest;
   private final List<BackupManifest.SavedTopic> savedTopics;
   private final ProgressListener progress;
-  private final AtomicLong copiedBytes = new AtomicLong();
-  private final AtomicLong remainingBytes = new AtomicLong();
 
   /** What else must be in place before clients see the topics. */
   public interface Prerequisite {
@@ -71,7 +68,8 @@ public final class Restore {
       prerequisite.restoreState(cluster.readCatalog().accessPolicy());
       return 0;
     }
-    Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest);
+    List<Pack> packs = reader.listPacks(manifest);
+    Map<PartitionKey, Long> sizes = reader.checkIndexes(manifest, packs);
     Map<String, Topic> topics = createTopics();
     List<PartitionRestore> partitions = new ArrayList<>();
     Map<UUID, UUID> newTopicIds = new HashMap<>();
@@ -84,24 +82,20 @@ public final class Restore {
       }
       for (int index = 0; index < saved.partitions().size(); index++) {
         partitions.add(new PartitionRestore(saved, topic, index, backupAgeMillis));
-        remainingBytes.addAndGet(sizes.getOrDefault(partitions.getLast().getSavedKey(), 0L));
       }
     }
+    ToLongFunction<PartitionRestore> getSize =
+        partition -> sizes.getOrDefault(partition.getSavedKey(), 0L);
     List<List<PartitionRestore>> assignments =
-        cluster.assignWorkers(
-            partitions,
-            PartitionRestore::getPartitionId,
-            partition -> sizes.getOrDefault(partition.getSavedKey(), 0L));
-    runWorkers(assignments, assigned -> () -> importPartitions(assigned));
+        cluster.assignWorkers(partitions, PartitionRestore::getPartitionId, getSize);
+    commitImports(assignments, partition -> BatchImport.createQuery(partition.getPartitionId()));
+    long copiedBytes =
+        new ChunkDispatcher(cluster, assignments)
+            .importPacks(reader, packs, partitions.stream().mapToLong(getSize).sum(), progress);
     new CommittedOffsets(cluster).importOffsets(manifest.offsetsByGroup(), newTopicIds);
     prerequisite.restoreState(cluster.readCatalog().accessPolicy());
     // This also detects a recovery of a partition whose worker had already finished.
-    runWorkers(
-        assignments,
-        assigned ->
-            () ->
-                new PartitionImporter(cluster, assigned)
-                    .commitForAllPartitions(PartitionRestore::createLastImport));
+    commitImports(assignments, PartitionRestore::createLastImport);
     long maxEndOffset =
         partitions.stream().mapToLong(PartitionRestore::getEndOffset).max().orElse(0);
     for (List<Topic> window :
@@ -113,7 +107,7 @@ public final class Restore {
               window.stream().collect(Collectors.toMap(Topic::name, Topic::topicId)), maxEndOffset),
           BackupResponse.Completed.class);
     }
-    return copiedBytes.get();
+    return copiedBytes;
   }
 
   /**
@@ -174,37 +168,19 @@ public final class Restore {
     }
   }
 
-  private void runWorkers(
+  /** Commits one import for each partition. */
+  private void commitImports(
       List<List<PartitionRestore>> assignments,
-      Function<List<PartitionRestore>, Workers.Task> createTask)
+      Function<PartitionRestore, BatchImport> createImport)
       throws IOException, InterruptedException {
     Workers.runTasks(
-        assignments.stream().map(createTask).toList(),
-        () -> progress.reportProgress(copiedBytes.get(), remainingBytes.get()));
-  }
-
-  /** Each worker reads all indexes again, so that memory does not grow with the backup's size. */
-  private void importPartitions(List<PartitionRestore> partitions)
-      throws IOException, InterruptedException {
-    var importer = new PartitionImporter(cluster, partitions);
-    importer.commitForAllPartitions(
-        partition -> BatchImport.createQuery(partition.getPartitionId()));
-    Map<PartitionKey, PartitionRestore> partitionsByKey =
-        partitions.stream()
-            .collect(Collectors.toMap(PartitionRestore::getSavedKey, Function.identity()));
-    for (Pack pack : manifest.packs()) {
-      for (Chunk chunk : reader.readIndex(pack)) {
-        PartitionRestore partition = partitionsByKey.get(chunk.partition());
-        if (partition == null || partition.isExpired(chunk)) {
-          continue;
-        }
-        if (!partition.hasImported(chunk)) {
-          importer.addImport(partition.createImport(chunk, reader.readChunk(pack, chunk)));
-          copiedBytes.addAndGet(chunk.sizeBytes());
-        }
-        remainingBytes.addAndGet(-chunk.sizeBytes());
-      }
-    }
-    importer.commitImports();
+        assignments.stream()
+            .<Workers.Task>map(
+                assigned ->
+                    () ->
+                        new PartitionImporter(cluster, assigned)
+                            .commitForAllPartitions(createImport))
+            .toList(),
+        () -> {});
   }
 }

@@ -1,6 +1,7 @@
 package io.flotilla.backup;
 
 import io.flotilla.backup.store.BackupException;
+import io.flotilla.backup.store.RetriableException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -14,13 +15,6 @@ public final class RetryTimer {
 
   /** An attempt counts for at most this long, because the process can be paused during it. */
   private static final long MAX_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** The cluster has refused nothing, so a later attempt can succeed. */
-  public static final class TimeoutException extends BackupException {
-    private TimeoutException(String message) {
-      super(message);
-    }
-  }
 
   private final LongSupplier nanoClock;
   private long lastFailureNanos;
@@ -47,7 +41,7 @@ public final class RetryTimer {
     }
     lastFailureNanos = nowNanos;
     if (failingNanos > TIMEOUT.toNanos()) {
-      throw new TimeoutException(
+      throw new RetriableException(
           "no progress for %d s: %s. Check 'flotilla status --problems', and run the command again to continue"
               .formatted(TIMEOUT.toSeconds(), cause));
     }

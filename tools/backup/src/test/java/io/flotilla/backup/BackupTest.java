@@ -3,8 +3,10 @@ package io.flotilla.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.DirectoryStore;
+import io.flotilla.backup.store.Pack;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import java.nio.file.Files;
@@ -141,6 +143,41 @@ class BackupTest {
   }
 
   @Test
+  void restoresEachOfManyBackupsWhoseManifestsListFewPacks() throws Exception {
+    int listedPackCount = 0;
+    try (Backup backup = openBackup()) {
+      for (int number = 2; number <= 64; number++) {
+        source.appendValues("value " + number);
+        BackupManifest manifest = backup.runBackup(Map.of(), Set.of()).manifest();
+        assertThat(manifest.number()).isEqualTo(number);
+        listedPackCount += manifest.packs().size();
+        assertRestoreEqualsSource();
+      }
+    }
+    assertThat(listedPackCount).isLessThanOrEqualTo(64 * 4);
+  }
+
+  @Test
+  void repeatedRunAddsManifestOnlyAfterChange() throws Exception {
+    try (Backup backup = openBackup()) {
+      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(2);
+      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(2);
+      source.expireBelow(2);
+      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(3);
+    }
+    assertRestoreEqualsSource();
+  }
+
+  @Test
+  void skipsPackOfConcurrentBackup() throws Exception {
+    Files.copy(target.resolve("packs/000000000001"), target.resolve("packs/000000000002"));
+    source.appendValues("f");
+
+    assertThat(runBackup().manifest().packs()).extracting(Pack::number).containsExactly(1L, 3L);
+    assertRestoreEqualsSource();
+  }
+
+  @Test
   void keepsResumeOffsetOfRunThatEndedBeforePublication() throws Exception {
     InMemoryNode destination = runRestore();
     long resumeOffset = destination.endOffset;
@@ -176,8 +213,13 @@ class BackupTest {
   }
 
   private Backup.Result runBackup() throws Exception {
-    return new Backup(source.createClient(), new DirectoryStore(target), NO_PROGRESS)
-        .runBackup(Map.of(), Set.of());
+    try (Backup backup = openBackup()) {
+      return backup.runBackup(Map.of(), Set.of());
+    }
+  }
+
+  private Backup openBackup() throws Exception {
+    return new Backup(source.createClient(), new DirectoryStore(target), NO_PROGRESS);
   }
 
   private InMemoryNode runRestore() throws Exception {

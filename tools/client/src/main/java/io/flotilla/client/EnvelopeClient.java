@@ -1,14 +1,18 @@
 package io.flotilla.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.apache.kafka.common.message.EnvelopeRequestData;
@@ -17,7 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Sends the private requests of the {@code flotilla} command to given nodes of one cluster. Not for
- * applications. Thread-safe: each calling thread has its own connections.
+ * applications. Thread-safe: each pending request has its own connection.
  */
 public final class EnvelopeClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -28,7 +32,7 @@ public final class EnvelopeClient implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final MetadataCache metadata;
   private final Map<String, Broker> brokersByAddress = new ConcurrentHashMap<>();
-  private final Map<Thread, Session> sessions = new ConcurrentHashMap<>();
+  private final Map<String, Deque<Session>> idleSessionsByAddress = new ConcurrentHashMap<>();
 
   public EnvelopeClient(Credentials credentials) {
     ChannelSecurity security = ChannelSecurity.create(credentials, /* threadCount= */ 1);
@@ -51,7 +55,9 @@ public final class EnvelopeClient implements AutoCloseable {
     Broker broker =
         brokersByAddress.computeIfAbsent(
             address, _ -> Broker.parseBootstrapServers(address).getFirst());
-    Session session = sessions.computeIfAbsent(Thread.currentThread(), _ -> createSession());
+    Deque<Session> idleSessions =
+        idleSessionsByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
+    Session session = requireNonNullElseGet(idleSessions.pollFirst(), this::createSession);
     var request =
         new MessageRequest<>(
             new EnvelopeRequestData().setRequestData(ByteBuffer.wrap(body)),
@@ -61,6 +67,7 @@ public final class EnvelopeClient implements AutoCloseable {
     CompletableFuture<T> result =
         request
             .getFuture()
+            .whenComplete((_, _) -> idleSessions.addFirst(session))
             .thenApply(
                 response -> {
                   if (response.errorCode() != Errors.NONE.code()) {

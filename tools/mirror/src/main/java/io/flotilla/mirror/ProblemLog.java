@@ -1,7 +1,7 @@
 package io.flotilla.mirror;
 
-import io.flotilla.backup.RetryTimer;
 import io.flotilla.backup.store.BackupException;
+import io.flotilla.backup.store.RetriableException;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +44,7 @@ final class ProblemLog {
     try {
       return step.runStep();
     } catch (IOException e) {
-      if (e instanceof BackupException && !(e instanceof RetryTimer.TimeoutException)) {
+      if (e instanceof BackupException && !(e instanceof RetriableException)) {
         throw new MirrorException("the target refuses the mirror: " + e.getMessage(), e);
       }
       recordProblem(String.valueOf(e.getMessage()));

@@ -2,7 +2,9 @@ package io.flotilla.backup.store;
 
 import java.io.IOException;
 
-/** A failure that a retry would only repeat. The message names the cause and the remedy. */
+/**
+ * The message names the cause and the remedy. A retry repeats all but a {@link RetriableException}.
+ */
 public class BackupException extends IOException {
   public BackupException(String message) {
     super(message);

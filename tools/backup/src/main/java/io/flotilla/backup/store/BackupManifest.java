@@ -6,6 +6,7 @@ import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.AccessPolicy;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.UUID;
  * One complete backup.
  *
  * @param startedAtMillis it has what was acknowledged before this time
- * @param packs those of this and all earlier backups, in ascending order
+ * @param packs those of the backups after {@link #getBaseNumber} up to this one, in ascending order
  * @param deletedPartitions those of earlier backups only. A recovery of the catalog can bring them
  *     back
  * @param settings those that differ from their default
@@ -54,7 +55,29 @@ public record BackupManifest(
     return tails;
   }
 
-  public long sumPackBytes() {
-    return packs.stream().mapToLong(Pack::sizeBytes).sum();
+  /**
+   * Returns the backup whose manifest lists the preceding packs, or 0. As in a Fenwick tree, at
+   * most 1 + log2(n) of n manifests list the same pack, and a reader needs at most as many.
+   */
+  static long getBaseNumber(long number) {
+    return number & (number - 1);
+  }
+
+  /** Returns whether {@code next} adds nothing. A new pack would have changed a tail. */
+  public boolean hasStateOf(BackupManifest next) {
+    var withSameHeader =
+        new BackupManifest(
+            number,
+            backupId,
+            next.clusterId,
+            startedAtMillis,
+            next.topics,
+            next.offsetsByGroup,
+            next.accessPolicy,
+            next.settings,
+            packs,
+            next.deletedPartitions);
+    // The verifiers of users are arrays, which records compare by identity.
+    return Arrays.equals(CODEC.encode(this), CODEC.encode(withSameHeader));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Reads a target. Everything that it returns has passed its checksum. Thread-safe. */
@@ -50,7 +51,24 @@ public record BackupReader(ObjectStore store) {
 
   /** Returns whether a backup after {@code latest} is running or was interrupted. */
   public boolean hasIncompleteBackup(BackupManifest latest) throws IOException {
-    return !listLaterPacks(latest.packs()).isEmpty();
+    return !listLaterPacks(listPacks(latest)).isEmpty();
+  }
+
+  /** Returns the packs of {@code manifest} and all earlier backups, in ascending order. */
+  public List<Pack> listPacks(BackupManifest manifest) throws IOException {
+    return readPackLists(manifest).values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns what {@code manifest} and its bases list, by backup number. */
+  NavigableMap<Long, List<Pack>> readPackLists(BackupManifest manifest) throws IOException {
+    NavigableMap<Long, List<Pack>> packLists = new TreeMap<>();
+    packLists.put(manifest.number(), manifest.packs());
+    for (long number = BackupManifest.getBaseNumber(manifest.number());
+        number > 0;
+        number = BackupManifest.getBaseNumber(number)) {
+      packLists.put(number, readManifest(number).packs());
+    }
+    return packLists;
   }
 
   /** Returns the sizes, by number, of the packs that follow {@code packs}. */
@@ -75,22 +93,25 @@ public record BackupReader(ObjectStore store) {
   }
 
   /**
-   * Checks, without reading records, that the packs have every chunk of {@code manifest}. Returns
-   * the size of each partition's chunks that end above its start offset.
+   * Checks, without reading records, that {@code packs} have every chunk of {@code manifest}.
+   * Returns the size of each partition's chunks that end above its start offset.
    */
-  public Map<PartitionKey, Long> checkIndexes(BackupManifest manifest) throws IOException {
-    checkPackSizes(manifest.packs());
+  public Map<PartitionKey, Long> checkIndexes(BackupManifest manifest, List<Pack> packs)
+      throws IOException {
+    checkPackSizes(packs);
     Map<PartitionKey, LogTail> tails = manifest.collectTails();
     Map<PartitionKey, LogTail> chunkTails = new HashMap<>();
     Map<PartitionKey, Long> sizes = new HashMap<>();
-    for (Pack pack : manifest.packs()) {
-      for (Chunk chunk : readIndex(pack)) {
-        checkEndOffset(
-            chunkTails, chunk.partition(), chunk.tail().generation(), chunk.previousEndOffset());
-        chunkTails.put(chunk.partition(), chunk.tail());
-        LogTail tail = tails.get(chunk.partition());
-        if (tail != null && tail.includesChunk(chunk)) {
-          sizes.merge(chunk.partition(), (long) chunk.sizeBytes(), Long::sum);
+    try (var indexes = ParallelReads.readAll(packs, this::readIndex)) {
+      for (var chunks = indexes.takeNext(); chunks != null; chunks = indexes.takeNext()) {
+        for (Chunk chunk : chunks) {
+          checkEndOffset(
+              chunkTails, chunk.partition(), chunk.tail().generation(), chunk.previousEndOffset());
+          chunkTails.put(chunk.partition(), chunk.tail());
+          LogTail tail = tails.get(chunk.partition());
+          if (tail != null && tail.includesChunk(chunk)) {
+            sizes.merge(chunk.partition(), (long) chunk.sizeBytes(), Long::sum);
+          }
         }
       }
     }
@@ -101,7 +122,7 @@ public record BackupReader(ObjectStore store) {
     return sizes;
   }
 
-  public List<Chunk> readIndex(Pack pack) throws IOException {
+  List<Chunk> readIndex(Pack pack) throws IOException {
     ObjectFormat.Footer<Pack.Index> footer =
         ObjectFormat.readFooter(store, pack.getName(), pack.sizeBytes(), Pack.Index.CODEC);
     if (footer.crc() != pack.crc()) {
@@ -109,11 +130,6 @@ public record BackupReader(ObjectStore store) {
           store, pack.getName() + " is not the pack that the manifest lists");
     }
     return footer.value().chunks();
-  }
-
-  public byte[] readChunk(Pack pack, Chunk chunk) throws IOException {
-    return ObjectFormat.readChecked(
-        store, pack.getName(), chunk.position(), chunk.sizeBytes(), chunk.crc());
   }
 
   private long requireSize(String name) throws IOException {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record DirectoryStore(Path root) implements ObjectStore {
   private static final String UPLOAD_DIRECTORY = "partial-objects";
+  private static final int PACK_BYTES = 32 << 20;
 
   @Override
   public String getLocation() {
@@ -30,7 +31,12 @@ public record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public Closeable acquireLock() throws IOException {
+  public int getPackBytes() {
+    return PACK_BYTES;
+  }
+
+  @Override
+  public Closeable beginWrites() throws IOException {
     createDirectory(root.resolve(UPLOAD_DIRECTORY).toAbsolutePath());
     FileChannel channel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

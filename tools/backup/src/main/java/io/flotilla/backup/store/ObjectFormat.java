@@ -4,6 +4,7 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.codec.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,6 +22,9 @@ final class ObjectFormat {
 
   /** Bounds the memory that a damaged size can take. */
   private static final int MAX_VALUE_BYTES = 1 << 30;
+
+  /** The first read of a footer. Most need no second one. */
+  private static final int FOOTER_READ_BYTES = 64 << 10;
 
   /** The value at the end of an object. */
   record Footer<T>(T value, int crc) {}
@@ -78,15 +82,22 @@ final class ObjectFormat {
     if (valueEnd <= 0) {
       throw BackupException.createForDamage(store, name + " is truncated");
     }
-    ByteBuffer trailer = ByteBuffer.wrap(store.readRange(name, valueEnd, TRAILER_BYTES));
+    int suffixBytes = (int) Math.min(sizeBytes, FOOTER_READ_BYTES);
+    byte[] suffix = store.readRange(name, sizeBytes - suffixBytes, suffixBytes);
+    int trailerPosition = suffixBytes - TRAILER_BYTES;
+    ByteBuffer trailer = ByteBuffer.wrap(suffix).position(trailerPosition);
     int valueBytes = trailer.getInt();
     int crc = trailer.getInt();
     if (valueBytes <= 0 || valueBytes > Math.min(valueEnd, MAX_VALUE_BYTES)) {
       throw BackupException.createForDamage(store, name + " has no valid footer");
     }
+    byte[] value =
+        valueBytes <= trailerPosition
+            ? Arrays.copyOfRange(suffix, trailerPosition - valueBytes, trailerPosition)
+            : store.readRange(name, valueEnd - valueBytes, valueBytes);
+    checkCrc(store, name, valueEnd - valueBytes, value, crc);
     try {
-      return new Footer<>(
-          codec.decode(readChecked(store, name, valueEnd - valueBytes, valueBytes, crc)), crc);
+      return new Footer<>(codec.decode(value), crc);
     } catch (MalformedDataException e) {
       throw new IOException(
           "this release cannot read %s in %s: %s"
@@ -95,15 +106,13 @@ final class ObjectFormat {
     }
   }
 
-  static byte[] readChecked(ObjectStore store, String name, long position, int sizeBytes, int crc)
-      throws IOException {
-    byte[] bytes = store.readRange(name, position, sizeBytes);
+  static void checkCrc(ObjectStore store, String name, long position, byte[] bytes, int crc)
+      throws BackupException {
     if (computeCrc(ByteBuffer.wrap(bytes)) != crc) {
       throw BackupException.createForDamage(
           store,
           "%s fails the checksum of the %d bytes at position %d"
-              .formatted(name, sizeBytes, position));
+              .formatted(name, bytes.length, position));
     }
-    return bytes;
   }
 }

@@ -22,8 +22,11 @@ public interface ObjectStore {
   /** Returns the target as the user has named it. */
   String getLocation();
 
-  /** Excludes other writers until the result is closed or the process ends. Precedes any upload. */
-  Closeable acquireLock() throws IOException;
+  /** Returns the size at which a pack ends. An interruption discards as much per worker. */
+  int getPackBytes();
+
+  /** Precedes any upload. A store with a lock holds it until the result is closed. */
+  Closeable beginWrites() throws IOException;
 
   Upload startUpload(String name) throws IOException;
 

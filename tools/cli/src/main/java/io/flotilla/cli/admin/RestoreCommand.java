@@ -37,7 +37,9 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
   private static final int MAX_GRANTS_PER_REQUEST = 100;
 
-  @Parameters(paramLabel = "TARGET", description = "The directory of 'flotilla backup'.")
+  @Parameters(
+      paramLabel = "TARGET",
+      description = "The directory or s3://BUCKET/PREFIX of 'flotilla backup'.")
   private @Nullable String target;
 
   @Option(
