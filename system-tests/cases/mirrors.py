@@ -350,6 +350,19 @@ def test_source_that_lost_records(cluster):
     check_promise(read_log(cluster, "auth", [0]) == expected_log, "an unchanged copy", "compared")
 
 
+def test_group_id_beyond_limit(cluster):
+    cluster.initialize(1, 1)
+    kafka = ApacheKafka(cluster)
+    kafka.create_topic("auth")
+    write_records(kafka, "auth", 100)
+    for group in ("g" * 2000, "g" * 255):
+        commit_offset(kafka, group, 50)
+    result = cluster.try_command(f"mirror --source {kafka.get_bootstrap()} --once")
+    is_reported = "its ID has 2000 characters" in result.stderr
+    check_promise(result.returncode == 0 and is_reported, "success and a warning", result)
+    check_equal(get_committed_offset(cluster, "g" * 255), 50)
+
+
 def test_promotion_without_source(cluster):
     """The source has TLS and SCRAM. It is lost with a commit beyond the mirrored records."""
     cluster.enable_tls()

@@ -268,7 +268,7 @@ public final class Coordinator implements ConsumerGroupService {
       String groupId,
       BiConsumer<LoadedPartition, Consumer<GroupResult<T>>> handler,
       Consumer<GroupResult<T>> callback) {
-    if (groupId.isEmpty() || groupId.length() > CoordinatorLimits.MAX_NAME_CHARACTERS) {
+    if (!OffsetsTopic.isValidGroupId(groupId)) {
       callback.accept(GroupResult.createFailure(GroupError.INVALID_GROUP_ID));
     } else if (getPartitions().isEmpty()) {
       callback.accept(GroupResult.createFailure(GroupError.NOT_COORDINATOR));

@@ -22,7 +22,7 @@ public record CoordinatorLimits(
       new CoordinatorLimits(DEFAULT.maxStateBytes, 2048, DEFAULT.retention, Duration.ofSeconds(1));
 
   // These three keep every record smaller than a record batch.
-  static final int MAX_NAME_CHARACTERS = 255;
+  static final int MAX_NAME_CHARACTERS = OffsetsTopic.MAX_GROUP_ID_CHARACTERS;
   static final int MAX_MEMBER_FIELD_BYTES = 384 << 10;
   static final int MAX_OFFSETS_PER_RECORD = 32;
 

@@ -87,6 +87,14 @@ final class OffsetMirror {
           offsets.put(partition.getTargetKey(), convertOffset(entry.getValue(), partition, stored));
         }
       }
+      if (!offsets.isEmpty() && !OffsetsTopic.isValidGroupId(group.getKey())) {
+        // The target refuses such a group's consumers too, so none can begin at a wrong offset.
+        problems.reportWarning(
+            "group '%.80s' is not mirrored: its ID has %d characters, and the target takes 1 to %d"
+                .formatted(
+                    group.getKey(), group.getKey().length(), OffsetsTopic.MAX_GROUP_ID_CHARACTERS));
+        continue;
+      }
       mirroredCount += offsets.isEmpty() ? 0 : 1;
       if (!renewing) {
         offsets.entrySet().removeIf(entry -> isSettled(group.getKey(), entry, stored));

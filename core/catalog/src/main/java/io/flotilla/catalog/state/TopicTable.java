@@ -94,6 +94,9 @@ public final class TopicTable {
       case TopicChange.Extend _ when TopicImports.isRestored(topic) ->
           "Topic '%s' has read-only partitions from a restore; finish it, and run 'flotilla partition resume' first"
               .formatted(topic.name());
+      case TopicChange.Extend _ when topic.isMirrored() ->
+          "Topic '%s' is mirrored; add the partitions at its source, or run 'flotilla mirror promote' first"
+              .formatted(topic.name());
       case TopicChange.Extend(int count) when count < currentCount ->
           "Partitions cannot be removed from topic '%s': partitions=%d current=%d"
               .formatted(topic.name(), count, currentCount);

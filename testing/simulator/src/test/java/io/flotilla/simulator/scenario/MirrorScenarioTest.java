@@ -75,6 +75,17 @@ final class MirrorScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void clientExtendsTopicOnlyAfterPromotion() {
+    assertThat(extendTopic(2).message()).contains("mirror promote");
+    assertThat(getTopic().partitionIds()).hasSize(1);
+
+    promoteTopic();
+
+    assertThat(extendTopic(2)).isEqualTo(TopicChange.Result.APPLIED);
+    assertThat(appendBatch(1).baseOffset()).isZero();
+  }
+
+  @Test
   void promotionOfOrdinaryTopicPromotesNothing() {
     cluster.executeAdminRequest(
         new AdminRequest.PromoteTopics(List.of(NAME, ScenarioCluster.TOPIC_NAME)),
@@ -191,6 +202,19 @@ final class MirrorScenarioTest extends ScenarioBase {
                 List.of(new TopicChange(NAME, getTopic().topicId(), action))));
     cluster.runFor(ofSeconds(1));
     return response;
+  }
+
+  private TopicChange.Result extendTopic(int partitionCount) {
+    SimulatedNode host = cluster.waitForLeader(CATALOG);
+    var change = new TopicChange(NAME, null, new TopicChange.Extend(partitionCount));
+    var results = new CompletableFuture<List<TopicChange.Result>>();
+    ScenarioClient.sendRequest(
+        host,
+        _ ->
+            host.findNode()
+                .getTopicService()
+                .changeTopics(List.of(change), /* validateOnly= */ false, results::complete));
+    return cluster.waitForResult(results).getFirst();
   }
 
   private void promoteTopic() {
