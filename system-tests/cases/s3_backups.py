@@ -185,5 +185,7 @@ def test_idle_follow_adds_no_objects_or_connections(cluster):
     load_cluster(cluster, 400)
     backup = FollowingBackup(cluster, get_target(cluster), "--interval 10ms")
     wait_until("100 backups are complete", lambda: len(backup.reports) >= 100, 120)
-    check_promise(backup.count_descriptors() < 150, "under 150 descriptors", backup.count_descriptors())
+    check_promise(
+        backup.count_descriptors() < 150, "under 150 descriptors", backup.count_descriptors()
+    )
     check_equal({report["number"] for report in backup.reports}, {1})
