@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backup implements Closeable {
   /**
+   * The outcome of one run.
+   *
    * @param startedAtMillis the start of this run. It is later than that of an unchanged manifest
    * @param copiedBytes the size of the batches that this run has added
    */
