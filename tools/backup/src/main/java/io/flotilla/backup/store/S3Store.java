@@ -68,7 +68,8 @@ public final class S3Store implements ObjectStore {
     // A PUT can create a missing bucket on some servers, and a listing reports it.
     var _ = listObjects(PROBE_NAME);
     List<byte[]> content = List.of(new byte[1]);
-    if (putIfAbsent(PROBE_NAME, content) && putIfAbsent(PROBE_NAME, content)) {
+    boolean created = putIfAbsent(PROBE_NAME, content);
+    if (created && putIfAbsent(PROBE_NAME, content)) {
       throw new BackupException(
           "the server of %s ignores If-None-Match, so backups could overwrite each other; use a server with conditional writes"
               .formatted(getLocation()));
