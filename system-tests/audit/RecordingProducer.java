@@ -1,8 +1,9 @@
+import java.io.FileReader;
 import java.io.PrintWriter;
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -11,7 +12,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * The stock Java producer at its defaults. Writes the Append events of history.py until its standard
- * input has a byte. Arguments: bootstrap servers, topic, partition count, seed, output file.
+ * input has a byte. Arguments: bootstrap servers, topic, partition count, seed, output file, and
+ * optionally a file of further properties, such as credentials.
  */
 final class RecordingProducer {
   private static final long SEND_INTERVAL_NANOS = 3_000_000;
@@ -20,9 +22,15 @@ final class RecordingProducer {
     int partitionCount = Integer.parseInt(arguments[2]);
     var random = new Random(Long.parseLong(arguments[3]));
     var serializer = new ByteArraySerializer();
+    var settings = new Properties();
+    settings.put("bootstrap.servers", arguments[0]);
+    if (arguments.length > 5) {
+      try (var reader = new FileReader(arguments[5])) {
+        settings.load(reader);
+      }
+    }
     try (var output = new PrintWriter(arguments[4])) {
-      var producer =
-          new KafkaProducer<>(Map.of("bootstrap.servers", arguments[0]), serializer, serializer);
+      var producer = new KafkaProducer<>(settings, serializer, serializer);
       producer.partitionsFor(arguments[1]);
       while (System.in.available() == 0) {
         byte[] value = new byte[random.nextInt(200, 801)];

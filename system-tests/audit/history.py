@@ -262,7 +262,7 @@ class Recorder:
         self._file.close()
 
 
-def load_events(history_directory):
+def load_events(history_directory, event_types=EVENT_TYPES):
     for path in sorted(Path(history_directory).glob("*.jsonl")):
         with open(path) as lines:
             for line in lines:
@@ -270,7 +270,7 @@ def load_events(history_directory):
                     yield Observation("recovery", f"{path.name} is truncated")
                     break
                 type_name, *fields = json.loads(line)
-                yield EVENT_TYPES[type_name](*fields)
+                yield event_types[type_name](*fields)
 
 
 def group_by(events, get_key):

@@ -1,6 +1,8 @@
 """Recorded librdkafka clients. Each run_* function is the body of one process."""
 
+import json
 import logging
+import os
 import random
 import time
 from concurrent.futures import wait
@@ -55,9 +57,11 @@ class ProducerProfile(NamedTuple):
 
 
 def create_settings(bootstrap_servers, settings):
+    """AUDIT_CLIENT_SETTINGS can add settings as a JSON object, such as credentials."""
     return {
         "bootstrap.servers": bootstrap_servers,
         "logger": logging.getLogger("kafka"),
+        **json.loads(os.environ.get("AUDIT_CLIENT_SETTINGS", "{}")),
         **settings,
     }
 
