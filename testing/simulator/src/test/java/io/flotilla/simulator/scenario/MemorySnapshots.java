@@ -1,5 +1,7 @@
 package io.flotilla.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
+
 import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulated.SimulatedMachine;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -27,6 +29,8 @@ final class MemorySnapshots {
   /** Restarts the nodes from the snapshots. */
   void restoreNodes(ScenarioCluster cluster) {
     nodes.forEach(node -> node.getMachine().crashProcess());
+    // A heartbeat of a crashed leader that is still in flight would expose the rollback.
+    cluster.runFor(ofMillis(1));
     copies.forEach(SimulatedDisk::restoreFrom);
     nodes.forEach(cluster::startNode);
   }

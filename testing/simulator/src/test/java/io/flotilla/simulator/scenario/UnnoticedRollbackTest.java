@@ -1,5 +1,6 @@
 package io.flotilla.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +43,10 @@ final class UnnoticedRollbackTest {
     frames.dropFrames(frame -> frame.hasEndpoint("register-start"));
     cluster.waitUntil(() -> getLifecycle() == Lifecycle.ACTIVE);
 
+    frames.stopDropping();
+    // An election before the next registration is the known loss without an answering catalog.
+    frames.dropFrames(frame -> frame.isAddressedTo(follower));
+    cluster.runFor(ofMillis(200));
     frames.stopDropping();
     cluster.runFor(ofSeconds(30));
 
