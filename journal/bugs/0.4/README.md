@@ -16,5 +16,6 @@
 - [A retry without sequences can follow a later batch](reordered-retry-without-sequences.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
+- [Three scenarios depended on their schedule](schedule-dependent-scenarios.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
 - [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)

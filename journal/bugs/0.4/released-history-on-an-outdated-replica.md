@@ -25,4 +25,8 @@ so a replica that has been away during a large move does not delay an ordinary r
 
 Seeds 100464 and 202430 of the same commit were no faults of the product. In both, a rebooted voter waited for another one that had lost its replica, and its log named
 `flotilla node confirm-disk`, as the manual says. The simulated operator never confirms a node that may have lost writes earlier in the run, and that mark had not been cleared.
-With a temporary change that confirms those two nodes after 120 s, both seeds pass all checkers. The simulated operator still has this gap.
+Both had had a flipped bit, after which `LossGate` forbade further losses and also stopped observing repairs.
+
+A temporary change that confirmed those nodes after 120 s let both seeds pass, but it could have confirmed a disk that lacks writes. Now the mark ends when the node has
+started since the flip, all disks are verified and all groups are fully replicated, and a recovery phase begins only then (`DiskOperatorTest`).
+On that commit with this change, 100464 passes through the same restored majority. 202430 passes too, but takes another course before its recovery.

@@ -59,14 +59,22 @@ final class ProducerMemoryTest {
     long activeProducerId = nextProducerId;
     addProducers(active, 1000);
     assertThat(appendRecord(active, nextProducerId, 0)).isEqualTo(LogError.UNAVAILABLE);
+    int activeRowCount = getMaxRowCount() - 7500;
+    assertThat(activeRowCount).isBetween(1, 997);
 
-    cluster.runFor(ofSeconds(90));
+    // Expiry ends once there is room, so all idle producers must exceed the limit at the same time.
+    setExpiry(ClusterSetting.UNLIMITED);
+    cluster.runFor(ofSeconds(80));
+    setExpiry(ClusterSetting.PRODUCER_EXPIRY.getDefaultValue());
+    cluster.runFor(ofSeconds(10));
 
     assertThat(appendRecord(active, nextProducerId, 0)).isEqualTo(LogError.NONE);
     assertThat(appendRecord(active, activeProducerId, 1)).isEqualTo(LogError.NONE);
     // Sequence 1 can have been refused elsewhere, and an acknowledgment of 2 would imply it.
     assertThat(appendRecord(idle, idleProducerId, 2)).isEqualTo(LogError.SEQUENCE_GAP);
-    assertThat(getMaxRowCount()).isLessThan(1000);
+    assertThat(getMaxRowCount())
+        .as("the active producers, the new one, and the idle one that was restored from the log")
+        .isEqualTo(activeRowCount + 2);
   }
 
   @Test
