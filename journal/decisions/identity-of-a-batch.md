@@ -43,7 +43,7 @@ The bound of 32 epochs is gone. A count of refusals would be a guess too, becaus
 | First batch of an epoch | Answer | Why |
 | --- | --- | --- |
 | Equals one of the five latest | A permanent error. For librdkafka its own code -192, `_MSG_TIMED_OUT` | In `rd_kafka_handle_Produce_error`, only that code is permanent, possibly persisted and not fatal. A retriable error would block the partition for 300 s |
-| Begins with a suffix of one | `REQUEST_TIMED_OUT` | Its leading records have just timed out, so the other stored ones soon do. The client then sends the new records alone: all 1,000 in the test, which failed before |
+| Begins with a suffix of one | `REQUEST_TIMED_OUT` | Its leading records have just timed out, so the other stored ones soon do. The client then sends the new records alone: all 1,000 in the test, which failed before. [A steady producer needs an exception](../bugs/0.4/timeout-cycle-of-librdkafka.md) |
 
 The check for an unapplied original scanned the group's whole queue for each such batch, which is quadratic under overload. `PendingEpochs` indexes each queued
 batch at most once, and only when a check asks. Its effect on a surge was not measured.

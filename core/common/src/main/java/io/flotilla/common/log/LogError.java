@@ -27,7 +27,7 @@ public enum LogError {
   /** Refused: the producer's state has expired. */
   @Tag(4307)
   UNKNOWN_PRODUCER,
-  /** Refused: the first batch of an epoch equals a stored batch of the producer's former epoch. */
+  /** Refused: the first batch of an epoch repeats stored records of the producer's former epoch. */
   @Tag(4308)
   POSSIBLE_DUPLICATE,
   /** The offset is outside the log, as confirmed by a quorum. */

@@ -107,6 +107,19 @@ final class DuplicateFilter {
         && RecordBatches.getProducerEpoch(batch, 0) > formerEpoch;
   }
 
+  /**
+   * librdkafka repeats a suffix of {@code storedBatch} when its leading records have timed out.
+   * After a retriable error it waits until the suffix has too, and then sends the new records
+   * alone. But a steady producer's next records are about to time out by then, so their batch is
+   * stored without an acknowledgment, and the cycle repeats. A stored batch that has itself begun
+   * an epoch shows that state, and a permanent error ends it by failing the backlog.
+   */
+  private static LogError selectOverlapError(byte[] storedBatch) {
+    return beginsEpoch(storedBatch, /* formerEpoch= */ 0)
+        ? LogError.POSSIBLE_DUPLICATE
+        : LogError.OUTCOME_UNKNOWN;
+  }
+
   private void refuseAppend(LogService.AppendCallback callback, LogError error) {
     metrics.recordAppendErrors(error, 1);
     callback.completeAppend(error, -1, -1, null);
@@ -257,10 +270,7 @@ final class DuplicateFilter {
             stored.batches(),
             overlapping -> {
               if (overlapping) {
-                // librdkafka forms such a batch when the leading records of the original have timed
-                // out. It retries until the other stored ones have too, and then sends the new
-                // ones.
-                failAppend(LogError.OUTCOME_UNKNOWN);
+                failAppend(selectOverlapError(stored.batches()));
               } else {
                 onDistinct.run();
               }

@@ -5,11 +5,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.Route;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +110,35 @@ final class ProducerScenarioTest extends ScenarioBase {
       assertThat(client.tryAppend(client.findLeader(), batch.withEpoch(++epoch, 0)).error())
           .isEqualTo(LogError.POSSIBLE_DUPLICATE);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, OUTCOME_UNKNOWN", "1, POSSIBLE_DUPLICATE"})
+  void overlapIsPermanentErrorIfStoredBatchHasBegunEpoch(int storedEpoch, LogError expected) {
+    ScenarioClient other = cluster.createTopic("other", 1).getFirst();
+    SimulatedNode leader = other.findLeader();
+    ProducedBatch stored = other.createBatch().withEpoch(storedEpoch, 0);
+    byte[] overlapping = other.createBatch().withEpoch(storedEpoch + 1, 0).bytes();
+    assertThat(other.tryAppend(leader, stored).error()).isEqualTo(LogError.NONE);
+    var result = new CompletableFuture<LogError>();
+    var callback =
+        new LogService.AppendCallback() {
+          @Override
+          public void completeAppend(
+              LogError error, long baseOffset, long startOffset, Route route) {
+            result.complete(error);
+          }
+
+          @Override
+          public void detectOverlap(byte[] batch, byte[] storedBatch, Consumer<Boolean> handler) {
+            handler.accept(true);
+          }
+        };
+
+    ScenarioClient.sendRequest(
+        leader, log -> log.append(other.getPartitionId(), overlapping, callback));
+
+    assertThat(cluster.waitForResult(result)).isEqualTo(expected);
   }
 
   @ParameterizedTest
