@@ -15,11 +15,11 @@ The recovery of group 5 then restored the partition without history.
 | Continue from the outdated replica | It would lose the later appends of the group's other partitions |
 | The survivor copies what the other replicas have and it has released, and holds it again | Chosen. The reconciliation already assembles a history from held copies, and drops the redundant ones |
 
-`ReleasedCopySearch` takes only applied state, from replicas whose last entry is in the survivor's history. It skips a partition that another group serves,
+`ReplicaComparison` takes only applied state, from replicas whose last entry is in the survivor's history. It skips a partition that another group serves,
 so a replica that has been away during a large move does not delay an ordinary recovery. The seed passes with it, and so does
 `LostOffsetsScenarioTest.keepsReleasedHistoryThatOnlyOlderBackupOfSourceHas`.
 
-**Cost.** One more call to all nodes in each round of a recovery, which waits 2 s for a node that is down. The dry run names those offsets as lost, although they are kept.
+**Cost.** One more call to all nodes in each round of a recovery, which waits 2 s for a node that is down. The dry run named those offsets as lost, until it [ran the same search](wrong-reports-around-recoveries.md).
 
 ## Two seeds that made no progress
 

@@ -299,6 +299,13 @@ public final class RaftReplica {
     return log.getCommitIndex();
   }
 
+  /** Returns whether the log has {@code id} after its commit index. */
+  public boolean hasUncommittedEntry(EntryId id) {
+    return id.index() > log.getCommitIndex()
+        && id.index() <= getLastIndex()
+        && log.getEntryId(id.index()).equals(id);
+  }
+
   /** Returns the index of the last entry that was passed to {@link RaftOutput#applyEntry}. */
   public long getAppliedIndex() {
     return log.getAppliedIndex();

@@ -11,12 +11,14 @@ import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.storage.segment.SegmentInfo;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets that a surviving replica knows of, and that none has. It changes nothing. Of
- * each group, only the most up-to-date replica counts, and the history that the owner's members
- * have copied.
+ * each group, only the most up-to-date replica counts, the released history that its recovery would
+ * copy from the others, and the history that the owner's members have copied.
  */
 final class OffsetSurvey {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -40,28 +42,41 @@ final class OffsetSurvey {
   private final Map<Integer, Recovery.LogBounds> latestSeals = new HashMap<>();
   private final Map<Integer, List<OffsetRange>> survivingRanges = new HashMap<>();
 
-  private OffsetSurvey(Collection<Recovery.NodeOffsets> responses, boolean reconciled) {
-    List<Recovery.ReplicaOffsets> replicas =
-        responses.stream().flatMap(response -> response.replicas().stream()).toList();
-    Map<Integer, Recovery.ReplicaOffsets> bestByGroup =
+  /** By group ID, the nodes of the most up-to-date replicas that have sealed a partition. */
+  private final SortedMap<Integer, Integer> sourceNodeIds = new TreeMap<>();
+
+  private record NodeReplica(int nodeId, Recovery.ReplicaOffsets offsets) {}
+
+  private OffsetSurvey(Map<Integer, Recovery.NodeOffsets> responsesByNode, boolean reconciled) {
+    List<NodeReplica> replicas = new ArrayList<>();
+    // Of equal logs, the one on the node with the lowest ID is the survivor, as in ReplicaSurvey.
+    new TreeMap<>(responsesByNode)
+        .forEach(
+            (nodeId, response) ->
+                response
+                    .replicas()
+                    .forEach(offsets -> replicas.add(new NodeReplica(nodeId, offsets))));
+    Map<Integer, NodeReplica> bestByGroup =
         replicas.stream()
             .collect(
                 Collectors.toMap(
-                    Recovery.ReplicaOffsets::groupId,
+                    replica -> replica.offsets.groupId(),
                     replica -> replica,
                     BinaryOperator.maxBy(
-                        Comparator.comparing(Recovery.ReplicaOffsets::lastEntry))));
-    for (Recovery.ReplicaOffsets best : bestByGroup.values()) {
+                        Comparator.comparing(replica -> replica.offsets.lastEntry()))));
+    for (NodeReplica survivor : bestByGroup.values()) {
+      Recovery.ReplicaOffsets best = survivor.offsets;
       addRanges(best.storedRanges());
       for (Recovery.LogBounds bounds : best.bounds()) {
         latestBounds.merge(bounds.partitionId(), bounds, LATER_BOUNDS);
         if (bounds.sealed()) {
           latestSeals.merge(bounds.partitionId(), bounds, LATER_BOUNDS);
+          sourceNodeIds.put(best.groupId(), survivor.nodeId);
         }
       }
     }
     if (!reconciled) {
-      replicas.forEach(this::addCopiedRanges);
+      replicas.forEach(replica -> addCopiedRanges(replica.offsets));
     }
   }
 
@@ -98,12 +113,60 @@ final class OffsetSurvey {
         Recovery.LIST_OFFSETS,
         new Endpoint.Empty(),
         TIMEOUT_NANOS,
-        responses ->
-            callback.accept(
-                responses.size() < nodeIds.size()
-                    ? null
-                    : new OffsetSurvey(responses.values(), reconciled)
-                        .listLostOffsets(context, isIncluded)));
+        responses -> {
+          if (responses.size() < nodeIds.size()) {
+            callback.accept(null);
+            return;
+          }
+          var survey = new OffsetSurvey(responses, reconciled);
+          List<AdminResponse.LostOffsets> lostOffsets = survey.listLostOffsets(context, isIncluded);
+          if (reconciled || lostOffsets.isEmpty()) {
+            callback.accept(lostOffsets);
+          } else {
+            survey.addReleasedCopies(
+                context,
+                nodeIds,
+                complete ->
+                    callback.accept(complete ? survey.listLostOffsets(context, isIncluded) : null));
+          }
+        });
+  }
+
+  /**
+   * Only a recovery holds released history again, so the groups with a leader add none. {@code
+   * callback} gets whether all survivors have answered.
+   */
+  private void addReleasedCopies(
+      ControllerContext context, List<Integer> nodeIds, Consumer<Boolean> callback) {
+    Map.Entry<Integer, Integer> source = sourceNodeIds.pollFirstEntry();
+    while (source != null && context.nodes().findLeader(source.getKey()) != null) {
+      source = sourceNodeIds.pollFirstEntry();
+    }
+    if (source == null) {
+      callback.accept(true);
+      return;
+    }
+    context
+        .steps()
+        .getMessenger()
+        .call(
+            source.getValue(),
+            Recovery.PREVIEW_SALVAGE,
+            new Recovery.PreviewSalvage(source.getKey(), nodeIds),
+            TIMEOUT_NANOS,
+            response -> {
+              if (response == null) {
+                callback.accept(false);
+                return;
+              }
+              for (Recovery.Copy copy : response.copies()) {
+                addRanges(
+                    Map.of(
+                        copy.partitionId(),
+                        copy.segments().stream().map(SegmentInfo::getOffsetRange).toList()));
+              }
+              addReleasedCopies(context, nodeIds, callback);
+            });
   }
 
   private List<AdminResponse.LostOffsets> listLostOffsets(

@@ -41,6 +41,10 @@ public final class Recovery {
   public static final Endpoint<Endpoint.Empty, NodeOffsets> LIST_OFFSETS =
       Endpoint.create("list-stored-offsets", Lane.BULK, Endpoint.Empty.class, NodeOffsets.class);
 
+  /** Served by every node. It changes nothing. */
+  public static final Endpoint<PreviewSalvage, ReleasedCopies> PREVIEW_SALVAGE =
+      Endpoint.create("preview-salvage", Lane.BULK, PreviewSalvage.class, ReleasedCopies.class);
+
   /**
    * Served by every node. Answers Accepted if a quorum still follows the node's replica in that
    * term.
@@ -180,6 +184,12 @@ public final class Recovery {
    */
   public record StoredPrefixes(
       Map<Integer, SegmentInfo> prefixes, @Since(2) Map<Integer, Integer> lastLeaderEpochs) {}
+
+  /** Asks what a recovery of {@code groupId} on this node would copy from {@code nodeIds}. */
+  public record PreviewSalvage(int groupId, List<Integer> nodeIds) {}
+
+  /** History that the survivor has released after a move, and that an outdated replica has. */
+  public record ReleasedCopies(List<Copy> copies) {}
 
   /** The replicas of data groups on a node, including those that are set aside. */
   public record NodeOffsets(List<ReplicaOffsets> replicas) {}

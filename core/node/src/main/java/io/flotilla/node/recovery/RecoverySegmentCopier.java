@@ -53,10 +53,9 @@ final class RecoverySegmentCopier {
   /**
    * @param intactPrefixes the intact parts of the segments that remain incomplete or damaged, and
    *     of those that can be ahead of a survivor that was set aside
-   * @param releasedCopies see {@link ReleasedCopySearch}
    */
-  record Result(List<SegmentInfo> intactPrefixes, List<Recovery.Copy> releasedCopies) {
-    static final Result EMPTY = new Result(List.of(), List.of());
+  record Result(List<SegmentInfo> intactPrefixes, ReplicaComparison.Findings findings) {
+    static final Result EMPTY = new Result(List.of(), ReplicaComparison.Findings.NONE);
   }
 
   private record Round(
@@ -64,7 +63,7 @@ final class RecoverySegmentCopier {
       long branchId,
       Recovery.SegmentQueries request,
       List<Recovery.SegmentQuery> continuationQueries,
-      List<Recovery.Copy> releasedCopies,
+      ReplicaComparison.Findings findings,
       Consumer<@Nullable Result> callback) {}
 
   private final Scheduler scheduler;
@@ -100,13 +99,12 @@ final class RecoverySegmentCopier {
     if (!busyGroupIds.add(survivor.getGroupId())) {
       callback.accept(null);
     } else if (survivor.getGroupId() == Topology.CATALOG_GROUP_ID) {
-      startRound(survivor, fenceEpoch, setAside, List.of(), callback);
+      startRound(survivor, fenceEpoch, setAside, ReplicaComparison.Findings.NONE, callback);
     } else {
-      ReleasedCopySearch.findCopies(
-          messenger,
-          clusterInfo,
+      ReplicaComparison.queryAllNodes(
+messenger, clusterInfo,
           survivor,
-          copies -> startRound(survivor, fenceEpoch, setAside, copies, callback));
+          findings -> startRound(survivor, fenceEpoch, setAside, findings, callback));
     }
   }
 
@@ -114,11 +112,11 @@ final class RecoverySegmentCopier {
       Replica survivor,
       int fenceEpoch,
       boolean setAside,
-      List<Recovery.Copy> releasedCopies,
+      ReplicaComparison.Findings findings,
       Consumer<@Nullable Result> callback) {
     int groupId = survivor.getGroupId();
     List<SegmentInfo> releasedSegments =
-        releasedCopies.stream().flatMap(copy -> copy.segments().stream()).toList();
+        findings.releasedCopies().stream().flatMap(copy -> copy.segments().stream()).toList();
     checkpointer.pinSegments(groupId, releasedSegments.stream().map(SegmentInfo::id).toList());
     Predicate<SegmentId> isDamaged = SegmentSearch.createDamageTest(store, transfer);
     List<SegmentInfo> segments =
@@ -141,7 +139,7 @@ final class RecoverySegmentCopier {
             branchId,
             new Recovery.SegmentQueries(queries),
             setAside ? createContinuationQueries(survivor, segments, branchId) : List.of(),
-            releasedCopies,
+            findings,
             callback);
     if (queries.isEmpty()) {
       finishRound(round, List.of());
@@ -199,7 +197,7 @@ final class RecoverySegmentCopier {
           round.callback.accept(
               new Result(
                   Stream.concat(intactPrefixes.stream(), continuations.stream()).toList(),
-                  round.releasedCopies));
+                  round.findings));
         };
     if (round.continuationQueries.isEmpty()) {
       finish.accept(List.of());

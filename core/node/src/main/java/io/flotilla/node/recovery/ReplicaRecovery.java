@@ -94,7 +94,7 @@ public final class ReplicaRecovery {
         (_, request, responder) ->
             SegmentSearch.findSegments(
                 store, transfer, host, quarantinedReplicas, request.queries(), responder));
-    ReleasedCopySearch.serveQueries(messenger, host, quarantinedReplicas);
+    ReplicaComparison.serveQueries(messenger, host, quarantinedReplicas);
     messenger.serve(
         Recovery.LIST_OFFSETS,
         (_, _, responder) ->
@@ -297,10 +297,12 @@ public final class ReplicaRecovery {
           .getGroup()
           .replaySurvivingEntries(
               entries,
-              SupersededEntries.findCommitIndex(survivor, request.committedEntries()),
+              Math.max(
+                  SupersededEntries.findCommitIndex(survivor, request.committedEntries()),
+                  salvage.findings().commitIndex()),
               request.fenceEpoch(),
               salvage.intactPrefixes(),
-              salvage.releasedCopies());
+              salvage.findings().releasedCopies());
       snapshot = survivor.getGroup().captureSnapshot().get();
       // The commands can have started downloads.
       survivor.getGroup().close();

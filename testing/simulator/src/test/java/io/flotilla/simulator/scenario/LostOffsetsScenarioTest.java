@@ -65,6 +65,7 @@ final class LostOffsetsScenarioTest extends RecoveredHistoryScenarioBase {
     restoreBackupsAroundMove(/* checkpointsRelease= */ true, /* earlySourceCount= */ 1);
     long recordCount = client.getEndOffset();
 
+    assertThat(requestDryRun(recoversSourceFirst ? SOURCE : DESTINATION).lostOffsets()).isEmpty();
     recoverGroups(
         recoversSourceFirst ? new int[] {SOURCE, DESTINATION} : new int[] {DESTINATION, SOURCE});
 

@@ -2,11 +2,14 @@ package io.flotilla.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.RecordBatches;
+import io.flotilla.simulated.SimulatedDisk;
 import io.flotilla.simulator.checker.ProducedBatch;
 import io.flotilla.simulator.checker.StoredBatch;
 import io.flotilla.simulator.cluster.SimulatedNode;
@@ -115,6 +118,37 @@ final class ResumeOffsetScenarioTest extends RecoveredHistoryScenarioBase {
         .isEqualTo(FIRST_RESUME_OFFSET);
   }
 
+  /** The survivor is the voter with the lowest node ID, and the catalog has no later report. */
+  @Test
+  void keepsOffsetOfAppendThatOnlyAnotherReplicaKnowsToBeCommitted() {
+    List<SimulatedNode> voters = cluster.listVoters(SOURCE);
+    SimulatedNode leader =
+        voters.stream().max(comparingInt(SimulatedNode::getNodeId)).orElseThrow();
+    cluster.transferLeadership(SOURCE, leader);
+    cluster.runFor(ofSeconds(1));
+    long endOffset = client.getEndOffset();
+    ProducedBatch batch = client.createBatch();
+    client.appendBatch(batch);
+    cluster.isolateNode(leader);
+    voters.stream()
+        .filter(node -> !node.equals(leader))
+        .forEach(node -> node.getMachine().crashProcess());
+    cluster.runFor(ofSeconds(1));
+    crashNodes(List.of(leader));
+    voters.forEach(this::rollBackOneStart);
+    cluster.getNetwork().heal();
+    voters.forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(requestRecovery(SOURCE, true, AdminResponse.RecoveryPlan.class).node())
+        .isNotEqualTo(leader.getNodeId());
+    recoverGroups(SOURCE);
+
+    assertThat(readBatches(endOffset).getFirst().getBaseOffset()).isEqualTo(endOffset);
+    assertThat(findPartition(SOURCE).getEndOffset()).isEqualTo(FIRST_RESUME_OFFSET);
+    resumePartitions();
+  }
+
   @Test
   void rebuiltPartitionRecognizesRetries() {
     client.changeProducerId();
@@ -178,5 +212,16 @@ final class ResumeOffsetScenarioTest extends RecoveredHistoryScenarioBase {
     LogReader.PartitionData data = client.readBatches(client.findLeader(), offset);
     assertThat(data.error()).isEqualTo(LogError.NONE);
     return StoredBatch.parseBatches(client.getPartitionId(), data.batches());
+  }
+
+  /** Leaves {@code node} stopped and isolated, with a state directory that is ahead of its disk. */
+  private void rollBackOneStart(SimulatedNode node) {
+    SimulatedDisk disk = node.getMachine().getDataDisk();
+    SimulatedDisk backup = disk.copy();
+    cluster.isolateNode(node);
+    cluster.startNode(node);
+    cluster.runFor(ofSeconds(1));
+    crashNodes(List.of(node));
+    disk.restoreFrom(backup);
   }
 }
