@@ -61,6 +61,28 @@ def test_finish_at_node_of_previous_release(cluster):
 
 
 @mark_slow
+def test_new_requests_at_node_of_previous_release(cluster):
+    """Each error names the cause, the unknown part of the request, and the remedy."""
+    releases.select_previous_release(cluster, [1, 2, 3])
+    cluster.initialize(3, 1)
+    releases.upgrade_nodes(cluster, [2, 3])
+    for command_line, unknown_name in (
+        ("group recover 1 --dry-run", "lost_nodes"),
+        ("topic create compacted --cleanup-policy compact", "settings"),
+        ("resize --replication-factor 5 --dry-run", "set_replication_factor"),
+        ("config set auto_confirm_reboots true", "auto_confirm_reboots"),
+        ("node confirm-disk 1 --yes", "POST /v1/nodes/confirm-disk"),
+    ):
+        result = cluster.try_command(command_line, node_ids=[1])
+        expected_parts = ("runs an earlier release", f"'{unknown_name}'", "upgrade finish")
+        check_promise(
+            result.returncode == 1 and all(part in result.stderr for part in expected_parts),
+            f"the error of {command_line} has {expected_parts}",
+            result.stderr,
+        )
+
+
+@mark_slow
 def test_restore_beside_later_node(cluster):
     run_with_pending_upgrade(cluster, restores.test_restore_beside_later_node)
 

@@ -196,8 +196,10 @@ def restore_one_group(cluster, inject_fault=lambda: None):
 def check_group_serves(cluster, producer, later_producer):
     is_appended = later_producer.try_appends(100, 15) >= 100
     violations = producer.find_violations(10, True) + later_producer.find_violations(10, True)
+    # A recovered group is healthy only when it has regained its voters.
+    is_healthy = bool(poll_until(cluster.is_healthy, 30))
     check_equal(
-        {"is_healthy": cluster.is_healthy(), "is_appended": is_appended, "violations": violations},
+        {"is_healthy": is_healthy, "is_appended": is_appended, "violations": violations},
         {"is_healthy": True, "is_appended": True, "violations": []},
     )
 

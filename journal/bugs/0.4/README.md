@@ -1,6 +1,7 @@
 # Bugs examined for release 0.4
 
 - [The audit failed in CI, and passed elsewhere](audit-failures-in-ci.md)
+- [A recovery moved appends whose commit another replica knew](commit-known-to-another-replica.md)
 - [A saturated leader counted as a slow disk](degraded-busy-leader.md)
 - [The graceful stop of a leader took 20 s with few clients](graceful-stop-takes-20-seconds.md)
 - [kafkajs loses records in a rolling upgrade from 0.3](kafkajs-in-rolling-upgrade.md)
@@ -18,4 +19,6 @@
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
 - [Three scenarios depended on their schedule](schedule-dependent-scenarios.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
+- [librdkafka kept timing out after an outage](timeout-cycle-of-librdkafka.md)
 - [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)
+- [Four wrong reports around recoveries](wrong-reports-around-recoveries.md)

@@ -52,4 +52,4 @@ The second response would help a new group member, but a node cannot tell it fro
 
 **A silent coordinator.** librdkafka sends [nothing to any other node](../0.2/consumers-of-failed-coordinator.md) until its session has ended, so no server can tell it the new coordinator.
 
-**A healthy status with two voters** after a recovery follows from the documented definition of `healthy`, and was left. So was the false `node_stalled` on [saturated links](../0.2/saturated-links.md).
+**A healthy status with two voters** after a recovery follows from the documented definition of `healthy`, and was left, [at first](wrong-reports-around-recoveries.md). So was the false `node_stalled` on [saturated links](../0.2/saturated-links.md).

@@ -22,6 +22,7 @@ Release 0.3 failed the batch in step 3, which emptied the backlog, so the retria
 
 **Cost.** The new records of that one batch fail with `_MSG_TIMED_OUT`, although they were not stored.
 
-MEASUREMENT
+**Measurement.** Ten producers with timeouts of 3 to 9 s sent 50 records/s each through an outage of 12 s. Before the change 6,707 of their records timed out, and at most 1,125 of one producer;
+after it 4,926 and 800. These are single runs on a busy machine, the first with the client's debug log. Both passed the case's check, which begins 12 s after the outage.
 
 **Test.** `ProducerScenarioTest.overlapIsPermanentErrorIfStoredBatchHasBegunEpoch`.

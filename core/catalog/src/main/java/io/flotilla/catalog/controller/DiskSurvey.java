@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Which voters of the leaderless groups wait because of an unverified disk. Needs no catalog. */
+/** Which voters of leaderless groups are closed or have an unverified disk. Needs no catalog. */
 public record DiskSurvey(Map<Integer, DiskConfirmation.Report> reportsByNode) {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
@@ -37,13 +38,20 @@ public record DiskSurvey(Map<Integer, DiskConfirmation.Report> reportsByNode) {
 
   /** Returns the nodes whose replica of {@code groupId} waits for one of {@code causes}. */
   List<Integer> listWaitingNodeIds(int groupId, Set<WaitCause> causes) {
+    return listNodeIds(
+        report ->
+            report.replicas().stream()
+                .anyMatch(
+                    replica -> replica.groupId() == groupId && causes.contains(replica.cause())));
+  }
+
+  List<Integer> listClosedNodeIds(int groupId) {
+    return listNodeIds(report -> report.closedGroupIds().contains(groupId));
+  }
+
+  private List<Integer> listNodeIds(Predicate<DiskConfirmation.Report> condition) {
     return reportsByNode.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue().replicas().stream()
-                    .anyMatch(
-                        replica ->
-                            replica.groupId() == groupId && causes.contains(replica.cause())))
+        .filter(entry -> condition.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -29,6 +29,14 @@ record OutageDiagnosis(String cause, String nextCommand) {
               .formatted(formatList(downIds)),
           recoveryCommand);
     }
+    List<Integer> closedIds =
+        voterIds.stream().filter(disks.listClosedNodeIds(groupId)::contains).toList();
+    if (2 * (downIds.size() + closedIds.size()) >= voterIds.size()) {
+      return new OutageDiagnosis(
+          "it has lost committed entries, as in a rollback, so its replicas on nodes %s have stopped. Start all nodes; only a recovery ends it"
+              .formatted(formatList(closedIds)),
+          recoveryCommand);
+    }
     List<Integer> rolledBackIds =
         disks.listWaitingNodeIds(groupId, Set.of(WaitCause.PROVEN_ROLLBACK)).stream()
             .filter(voterIds::contains)

@@ -284,18 +284,13 @@ final class ProblemReporter {
     }
     String name = NameFormatter.formatGroup(group.groupId());
     IntPredicate partitions = problems.selectPartitionsOfGroup(group.groupId());
-    int voterCount = group.configuration().voters().size();
-    CatalogOperation changer = context.getOperations().findVoterChanger(group.groupId());
-    Plan.VoterChange change =
-        changer == null ? null : changer.getPlanOrEmpty().findVoterChange(group.groupId());
-    if (voterCount < group.getTargetVoterCount()
-        && (change == null || voterCount < change.previousCount())) {
+    if (status.isMissingVoters(group)) {
       problems.addProblem(
           AdminResponse.ProblemKind.MISSING_VOTER,
           "After a recovery, a cancelled resize or the growth of the cluster, %s has %d of %d voters. %s"
               .formatted(
                   name,
-                  voterCount,
+                  group.configuration().voters().size(),
                   group.getTargetVoterCount(),
                   group.replacements().isEmpty()
                       ? "Start a node on another host"

@@ -3,8 +3,10 @@ package io.flotilla.catalog.controller;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.state.CatalogGroup;
 import io.flotilla.catalog.state.CatalogNode;
+import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.NodeGroupTable;
+import io.flotilla.catalog.state.Plan;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.consumer.OffsetsTopic;
@@ -62,6 +64,18 @@ final class StatusReporter {
   long getRemainingCopyBytes(CatalogGroup group, Member voter) {
     NodeReport.Replica replica = nodes.findReplica(group.groupId(), voter);
     return replica == null ? 0 : replica.remainingCopyBytes();
+  }
+
+  /** The voters that a running change of the replication factor has yet to add do not count. */
+  boolean isMissingVoters(CatalogGroup group) {
+    int voterCount = group.configuration().voters().size();
+    if (voterCount >= group.getTargetVoterCount()) {
+      return false;
+    }
+    CatalogOperation changer = context.getOperations().findVoterChanger(group.groupId());
+    Plan.VoterChange change =
+        changer == null ? null : changer.getPlanOrEmpty().findVoterChange(group.groupId());
+    return change == null || voterCount < change.previousCount();
   }
 
   AdminResponse.TopicList listTopics() {
@@ -153,9 +167,17 @@ final class StatusReporter {
     return group.isCreated() ? nodes.findLeader(group.groupId()) : null;
   }
 
+  /** The catalog of a large cluster is healthy without the voters above the replication factor. */
+  private boolean isUnderReplicated(CatalogGroup group) {
+    return isMissingVoters(group)
+        && group.configuration().voters().size()
+            < context.getNodeGroupTable().getReplicationFactor();
+  }
+
   private boolean isHealthy(CatalogGroup group) {
     NodeMonitor.Leader leader = findLeader(group);
     return leader != null
+        && !isUnderReplicated(group)
         && leader.leadership().configuration().listVoters().stream()
             .allMatch(
                 voter ->

@@ -14,8 +14,13 @@ public final class DiskConfirmation {
   public static final Endpoint<Request, Endpoint.Empty> CONFIRM =
       Endpoint.create("confirm-disk", Lane.CONTROL, Request.class, Endpoint.Empty.class);
 
-  /** The waiting replicas of the process with {@code processId}. */
-  public record Report(long processId, List<WaitingReplica> replicas) {}
+  /**
+   * The waiting replicas of the process with {@code processId}.
+   *
+   * @param closedGroupIds the groups whose replica has stopped, which no confirmation changes
+   */
+  public record Report(
+      long processId, List<WaitingReplica> replicas, List<Integer> closedGroupIds) {}
 
   /** States that the disk was not restored. Only the process with {@code processId} accepts it. */
   public record Request(long processId) {}

@@ -102,7 +102,8 @@ final class RecoverySegmentCopier {
       startRound(survivor, fenceEpoch, setAside, ReplicaComparison.Findings.NONE, callback);
     } else {
       ReplicaComparison.queryAllNodes(
-messenger, clusterInfo,
+          messenger,
+          clusterInfo,
           survivor,
           findings -> startRound(survivor, fenceEpoch, setAside, findings, callback));
     }

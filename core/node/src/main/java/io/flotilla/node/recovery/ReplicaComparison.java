@@ -55,27 +55,25 @@ final class ReplicaComparison {
 
   static void serveQueries(
       Messenger messenger, ReplicaHost host, QuarantinedReplicas quarantinedReplicas) {
-    messenger
-        .serve(
-            DESCRIBE_NODE,
-            (_, query, responder) ->
-                quarantinedReplicas.loadManifest(
-                    query.groupId,
-                    setAside -> responder.accept(describeNode(host, query.groupId, setAside))));
-    messenger
-        .serve(
-            Recovery.PREVIEW_SALVAGE,
-            (_, request, responder) ->
-                quarantinedReplicas.loadManifest(
-                    request.groupId(),
-                    setAside ->
-                        previewSalvage(
-                            messenger,
-                            findReplica(host, request.groupId(), setAside),
-                            request.nodeIds(),
-                            findings ->
-                                responder.accept(
-                                    new Recovery.ReleasedCopies(findings.releasedCopies)))));
+    messenger.serve(
+        DESCRIBE_NODE,
+        (_, query, responder) ->
+            quarantinedReplicas.loadManifest(
+                query.groupId,
+                setAside -> responder.accept(describeNode(host, query.groupId, setAside))));
+    messenger.serve(
+        Recovery.PREVIEW_SALVAGE,
+        (_, request, responder) ->
+            quarantinedReplicas.loadManifest(
+                request.groupId(),
+                setAside ->
+                    previewSalvage(
+                        messenger,
+                        findReplica(host, request.groupId(), setAside),
+                        request.nodeIds(),
+                        findings ->
+                            responder.accept(
+                                new Recovery.ReleasedCopies(findings.releasedCopies)))));
   }
 
   private static void previewSalvage(
@@ -113,24 +111,25 @@ final class ReplicaComparison {
             servedIds);
   }
 
-  static void queryAllNodes(Messenger messenger, ClusterInfo clusterInfo, Replica survivor, Consumer<Findings> callback) {
-    List<Integer> nodeIds = clusterInfo.getTopology().nodes().stream().map(NodeInfo::nodeId).toList();
+  static void queryAllNodes(
+      Messenger messenger, ClusterInfo clusterInfo, Replica survivor, Consumer<Findings> callback) {
+    List<Integer> nodeIds =
+        clusterInfo.getTopology().nodes().stream().map(NodeInfo::nodeId).toList();
     queryNodes(messenger, survivor, nodeIds, callback);
   }
 
   private static void queryNodes(
       Messenger messenger, Replica survivor, List<Integer> nodeIds, Consumer<Findings> callback) {
-    messenger
-        .callAll(
-            nodeIds,
-            DESCRIBE_NODE,
-            new Query(survivor.getGroupId()),
-            TIMEOUT_NANOS,
-            responses ->
-                callback.accept(
-                    new Findings(
-                        selectCopies(survivor, responses.values()),
-                        findCommitIndex(survivor, responses.values()))));
+    messenger.callAll(
+        nodeIds,
+        DESCRIBE_NODE,
+        new Query(survivor.getGroupId()),
+        TIMEOUT_NANOS,
+        responses ->
+            callback.accept(
+                new Findings(
+                    selectCopies(survivor, responses.values()),
+                    findCommitIndex(survivor, responses.values()))));
   }
 
   /** A follower learns of a commit after the acknowledgment, so it can stop without knowing it. */

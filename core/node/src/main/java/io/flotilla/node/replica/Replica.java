@@ -412,6 +412,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     supersededPartitionIds = partitionIds;
   }
 
+  @Override
   public boolean isClosed() {
     return closed;
   }

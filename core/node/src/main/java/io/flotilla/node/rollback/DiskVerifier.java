@@ -86,10 +86,7 @@ public final class DiskVerifier {
     new PeerStartCounters(messenger, runtime.getDataDisk(), executor).serveRegistrations();
     registerStartCounter();
     messenger.serve(
-        DiskConfirmation.GET_REPORT,
-        (_, _, responder) ->
-            responder.accept(
-                new DiskConfirmation.Report(cluster.getProcessId(), listWaitingReplicas())));
+        DiskConfirmation.GET_REPORT, (_, _, responder) -> responder.accept(createReport()));
     messenger.serve(
         DiskConfirmation.CONFIRM, (_, request, responder) -> confirmDisk(request, responder));
   }
@@ -175,6 +172,16 @@ public final class DiskVerifier {
                     getWaitCause(replica),
                     replica.getRaft().listAwaitedVoters().stream().map(Member::nodeId).toList()))
         .toList();
+  }
+
+  private DiskConfirmation.Report createReport() {
+    return new DiskConfirmation.Report(
+        cluster.getProcessId(),
+        listWaitingReplicas(),
+        replicas.get().stream()
+            .filter(LocalReplica::isClosed)
+            .map(LocalReplica::getGroupId)
+            .toList());
   }
 
   /** A replica without a log waits only for a leader. */

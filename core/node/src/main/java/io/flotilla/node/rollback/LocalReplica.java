@@ -11,6 +11,9 @@ public interface LocalReplica {
 
   RaftReplica getRaft();
 
+  /** Returns whether the replica has stopped, as after the detection of lost entries. */
+  boolean isClosed();
+
   /** Schedules Raft's output for the end of the current burst. */
   void requestFlush();
 }

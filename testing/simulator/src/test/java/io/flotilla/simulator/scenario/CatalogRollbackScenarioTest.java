@@ -49,6 +49,23 @@ final class CatalogRollbackScenarioTest extends RecoveryScenarioBase {
   }
 
   @Test
+  void problemNamesRollbackAndRecovery() {
+    createTopicWithRecords("lost");
+    resumeSnapshots();
+
+    AdminResponse.Problem problem =
+        cluster
+            .executeAdminRequest(new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+            .problems()
+            .getFirst();
+
+    assertThat(problem.cause())
+        .contains("catalog: it has lost committed entries", "nodes 1 2 have stopped");
+    assertThat(problem.nextCommand()).isEqualTo("flotilla group recover catalog --dry-run");
+    recoverCatalog();
+  }
+
+  @Test
   void newTopicWaitsForSilentGroups() {
     List<ScenarioClient> lostClients = createTopicWithRecords("lost");
     restoreBackupsInIsolation();

@@ -79,6 +79,28 @@ class RecoveredGroupGrowthTest extends RecoveryScenarioBase {
     assertThat(countVoters()).isEqualTo(3);
   }
 
+  @Test
+  void isUnhealthyUntilLastVoterIsAdded() {
+    client.appendBytes(8 * COPY_BYTES_PER_SECOND);
+    recoverWithLimitedCopyRate();
+    assertThat(countVoters()).isEqualTo(1);
+    assertThat(isHealthy()).isFalse();
+
+    cluster.waitUntil(() -> countVoters() == 2);
+    cluster.runFor(ofSeconds(2));
+    assertThat(countVoters()).isEqualTo(2);
+    assertThat(isHealthy()).isFalse();
+
+    waitForVoters(SOURCE);
+    assertThat(isHealthy()).isTrue();
+  }
+
+  private boolean isHealthy() {
+    return cluster
+        .executeAdminRequest(new AdminRequest.GetStatus(), AdminResponse.Status.class)
+        .healthy();
+  }
+
   /** Returns the partitions of the destination, each of which has a history. */
   private List<String> createHistories() {
     client.appendBytes(8 * COPY_BYTES_PER_SECOND);

@@ -175,7 +175,11 @@ public final class AdminConnection {
       HostAndPort address, AdminRequest request, Class<? extends AdminResponse> responseType)
       throws InterruptedException {
     try {
-      return decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
+      AdminResponse response =
+          decodeReply(waitForReply(address, AdminCall.encodeRequest(request)), responseType);
+      return response instanceof Failure failure
+          ? ReleaseMismatch.explainFailure(address, failure)
+          : response;
     } catch (IOException e) {
       String refusal = AdminCredentials.findTlsRefusal(e);
       return refusal != null
