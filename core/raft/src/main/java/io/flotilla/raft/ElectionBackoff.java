@@ -10,6 +10,7 @@ final class ElectionBackoff {
   private final RaftLog log;
   private long term;
   private int uncommittedTermCount;
+  private int timeoutScale = 1;
 
   ElectionBackoff(RaftLog log) {
     this.log = log;
@@ -18,6 +19,15 @@ final class ElectionBackoff {
   void recordTerm(long nextTerm) {
     uncommittedTermCount = hasCommittedInTerm() ? 0 : uncommittedTermCount + 1;
     term = nextTerm;
+  }
+
+  void setTimeoutScale(int timeoutScale) {
+    this.timeoutScale = timeoutScale;
+  }
+
+  /** Returns the factor of the timeouts that end a leadership, even in a term with commits. */
+  int getTimeoutScale() {
+    return timeoutScale;
   }
 
   /** One failed term, as after a split vote, extends nothing. */

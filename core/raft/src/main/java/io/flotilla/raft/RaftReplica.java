@@ -65,6 +65,14 @@ public final class RaftReplica {
     log.advanceCommitIndex(index);
   }
 
+  /**
+   * Multiplies the silence after which a follower campaigns and a leader steps down. The reaction
+   * to {@link #handlePeerDeath} is unchanged.
+   */
+  public void setElectionTimeoutScale(int scale) {
+    context.backoff().setTimeoutScale(scale);
+  }
+
   /** Checks timeouts. Call it, and then {@link #flush}, about every 10 ms. */
   public void tick(long nowNanos) {
     context.clock().advanceTo(nowNanos);

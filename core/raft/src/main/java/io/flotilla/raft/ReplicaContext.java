@@ -35,7 +35,7 @@ record ReplicaContext(
 
   long drawElectionDeadline() {
     return getNowNanos()
-        + backoff.getMultiplier()
+        + Math.max(backoff.getMultiplier(), backoff.getTimeoutScale())
             * random.nextLong(options.minElectionTimeoutNanos(), options.maxElectionTimeoutNanos());
   }
 

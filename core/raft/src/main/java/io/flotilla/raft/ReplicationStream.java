@@ -77,14 +77,15 @@ final class ReplicationStream {
     return lag.getKeepingUpNanos(context.getNowNanos());
   }
 
-  /** Returns whether the member has been silent for an election timeout, for check-quorum. */
-  boolean isTimedOut() {
+  /** Returns whether the member has been silent for {@code timeoutCount} election timeouts. */
+  boolean isTimedOut(int timeoutCount) {
     return regressed
-        || context.getNowNanos() - responseNanos >= context.options().minElectionTimeoutNanos();
+        || context.getNowNanos() - responseNanos
+            >= timeoutCount * context.options().minElectionTimeoutNanos();
   }
 
   boolean isResponsive() {
-    return reachable && !isTimedOut();
+    return reachable && !isTimedOut(1);
   }
 
   /** Returns whether the member takes entries from the log, at whatever lag. */

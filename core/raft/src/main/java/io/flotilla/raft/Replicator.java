@@ -51,9 +51,10 @@ final class Replicator {
   }
 
   boolean hasRecentQuorum() {
+    int timeoutCount = context.backoff().getTimeoutScale();
     return context
         .getConfiguration()
-        .hasQuorum(member -> testMember(member, stream -> !stream.isTimedOut()));
+        .hasQuorum(member -> testMember(member, stream -> !stream.isTimedOut(timeoutCount)));
   }
 
   long computeDurableIndex() {

@@ -57,6 +57,19 @@ final class ElectionTest extends ScenarioBase {
   }
 
   @Test
+  void scaledTimeoutOutlastsSilenceAndStillReplacesLeader() {
+    group.hosts.forEach(host -> host.replica.setElectionTimeoutScale(8));
+    group.runFor(100);
+    network.isolateHosts(leader);
+    group.runFor(2_000);
+    assertThat(leader.isLeader()).isTrue();
+    assertThat(group.hosts).allMatch(host -> host.replica.getTerm() == initialTerm);
+    assertThat(group.runUntil(() -> follower.isLeader() || otherFollower.isLeader()))
+        .isLessThan(2_500);
+    assertThat(leader.isLeader()).isFalse();
+  }
+
+  @Test
   void pauseOfAllProcessesCausesNoElection() {
     group.hosts.forEach(host -> host.paused = true);
     group.runFor(TestGroup.SETTLE_MILLIS);

@@ -33,6 +33,9 @@ public record Topology(
 
   public static final int MAX_CATALOG_VOTER_COUNT = 5;
 
+  private static final int NODES_PER_CATALOG_TIMEOUT = 125;
+  private static final int MAX_CATALOG_TIMEOUT_SCALE = 8;
+
   public static int getCatalogVoterCount(int replicationFactor) {
     return Math.min(replicationFactor, MAX_CATALOG_VOTER_COUNT);
   }
@@ -59,6 +62,14 @@ public record Topology(
         topicsVersion,
         topics,
         List.of());
+  }
+
+  /**
+   * Returns the factor of the catalog's election timeouts. Its members serve all nodes, so their
+   * delays grow with the node count. See journal/experiments/thousand-nodes.md.
+   */
+  public int getCatalogTimeoutScale() {
+    return Math.min(1 + nodes.size() / NODES_PER_CATALOG_TIMEOUT, MAX_CATALOG_TIMEOUT_SCALE);
   }
 
   /**

@@ -515,6 +515,12 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
 
   private void tickReplicas() {
     long nowNanos = context.getNanoTime();
+    Replica catalog = findReplica(Topology.CATALOG_GROUP_ID);
+    if (catalog != null) {
+      catalog
+          .getRaft()
+          .setElectionTimeoutScale(context.getClusterInfo().getTopology().getCatalogTimeoutScale());
+    }
     driveReplicas(raft -> raft.tick(nowNanos));
     boolean idle =
         log.getAppendedBytes() == lastTickWalBytes

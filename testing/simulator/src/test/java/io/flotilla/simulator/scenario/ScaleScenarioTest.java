@@ -86,6 +86,20 @@ class ScaleScenarioTest {
     checkTraffic("failure");
   }
 
+  @Test
+  void keepsLeaderOfLargeCatalogThroughShortSilence() {
+    cluster.initializeNodes(250, 1);
+    cluster.runFor(ofSeconds(3));
+    long term = getStatus().catalog().term();
+
+    cluster.isolateNode(cluster.waitForLeader(CATALOG_GROUP_ID));
+    cluster.runFor(ofMillis(650));
+    cluster.getNetwork().heal();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getStatus().catalog().term()).isEqualTo(term);
+  }
+
   /** Has the default tuning, apart from the memory and the disk space that a node preallocates. */
   private static NodeTuning createTuning(RandomGenerator random) {
     NodeTuning defaults = NodeTuning.createDefault(1L << 30, new OpenFileLimits(65_536));
