@@ -37,6 +37,12 @@ final class MetadataCache {
   private static final long HEDGE_DELAY_MILLIS = 200;
 
   /**
+   * A response has 40 bytes per partition. Both delays grow by 1 ms for each such count of
+   * partitions, so that large responses occupy neither the event loop nor the nodes.
+   */
+  private static final int PARTITIONS_PER_MILLISECOND = 200;
+
+  /**
    * Refreshes rotate over this many nodes, because one may have stale routes. All of them may, so
    * one more is added after each such number of refreshes without a pause.
    */
@@ -48,6 +54,7 @@ final class MetadataCache {
   final @Nullable ChannelSecurity security;
 
   final ClusterIdentity identity = new ClusterIdentity();
+  final RouteSnapshots routeSnapshots = new RouteSnapshots();
 
   private final EventLoop eventLoop;
   private final ConnectionPool connections;
@@ -58,7 +65,6 @@ final class MetadataCache {
   private final Map<String, TopicVersion> topicVersions = new HashMap<>();
   private final Set<String> trackedTopics = new LinkedHashSet<>();
   private volatile List<Broker> listedBrokers = List.of();
-  private volatile Partition.@Nullable Route[] routeSnapshot = {};
   private CompletableFuture<Response> nextResponse = new CompletableFuture<>();
   private boolean refreshRunning;
   private int refreshCount;
@@ -109,22 +115,6 @@ final class MetadataCache {
         : requireNonNull(getPartitions(topic)).subList(0, version.partitionCount());
   }
 
-  /** Returns immutable routes by partition ID. That of {@code partition} is the current one. */
-  Partition.@Nullable Route[] getRouteSnapshot(Partition partition) {
-    Partition.@Nullable Route[] routes = routeSnapshot;
-    if (partition.id >= routes.length || partition.hasRouteChanged(routes[partition.id])) {
-      List<Partition> partitions =
-          partitionsByTopic.values().stream().flatMap(List::stream).toList();
-      routes =
-          new Partition.Route[partitions.stream().mapToInt(known -> known.id + 1).max().orElse(0)];
-      for (Partition known : partitions) {
-        routes[known.id] = known.getRoute();
-      }
-      routeSnapshot = routes;
-    }
-    return routes;
-  }
-
   Broker registerBroker(int nodeId, String host, int port) {
     Broker broker = brokersById.computeIfAbsent(nodeId, _ -> new Broker(host, port));
     broker.setAddress(host, port);
@@ -169,8 +159,14 @@ final class MetadataCache {
     result.whenComplete(
         (_, _) ->
             eventLoop.schedule(
-                this::allowNextRefresh, MIN_REFRESH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+                this::allowNextRefresh,
+                extendDelayMillis(MIN_REFRESH_INTERVAL_MILLIS),
+                TimeUnit.MILLISECONDS));
     sendMetadataRequest(result);
+  }
+
+  private long extendDelayMillis(long delayMillis) {
+    return delayMillis + partitionCount / PARTITIONS_PER_MILLISECOND;
   }
 
   private void allowNextRefresh() {
@@ -207,7 +203,7 @@ final class MetadataCache {
             sendMetadataRequest(result);
           }
         },
-        HEDGE_DELAY_MILLIS,
+        extendDelayMillis(HEDGE_DELAY_MILLIS),
         TimeUnit.MILLISECONDS);
   }
 
@@ -256,7 +252,6 @@ final class MetadataCache {
         }
       }
     }
-    routeSnapshot = new Partition.Route[0];
     return topicErrors;
   }
 
@@ -271,8 +266,10 @@ final class MetadataCache {
     topicVersions.put(
         topic.name(),
         new TopicVersion(topic.topicId(), Math.max(knownCount, topic.partitions().size())));
+    routeSnapshots.extendTable(partitionCount + topic.partitions().size() - partitions.size());
     while (partitions.size() < topic.partitions().size()) {
-      partitions.add(new Partition(topic.name(), partitions.size(), partitionCount++));
+      partitions.add(
+          new Partition(topic.name(), partitions.size(), partitionCount++, routeSnapshots));
     }
     partitions.forEach(partition -> partition.setTopicId(topic.topicId()));
     for (MetadataResponseData.MetadataResponsePartition partition : topic.partitions()) {

@@ -10,6 +10,7 @@ public final class Partition {
 
   private final String topic;
   private final int index;
+  private final RouteSnapshots snapshots;
 
   /** Unique within the client. */
   final int id;
@@ -18,7 +19,8 @@ public final class Partition {
   private volatile @Nullable Route route;
   private volatile Uuid topicId = Uuid.ZERO_UUID;
 
-  Partition(String topic, int index, int id) {
+  Partition(String topic, int index, int id, RouteSnapshots snapshots) {
+    this.snapshots = snapshots;
     this.topic = topic;
     this.index = index;
     this.id = id;
@@ -49,7 +51,7 @@ public final class Partition {
     if (current == null
         || leaderEpoch > current.leaderEpoch
         || (leaderEpoch == current.leaderEpoch && !leader.equals(current.leader))) {
-      route = new Route(leader, leaderEpoch);
+      setRoute(new Route(leader, leaderEpoch));
     }
   }
 
@@ -62,8 +64,14 @@ public final class Partition {
   synchronized void setTopicId(Uuid newTopicId) {
     if (!newTopicId.equals(topicId)) {
       topicId = newTopicId;
-      route = null;
+      setRoute(null);
     }
+  }
+
+  /** Records it first, so that a snapshot is never older than {@link #getRoute}. */
+  private void setRoute(@Nullable Route newRoute) {
+    snapshots.recordRoute(id, newRoute);
+    route = newRoute;
   }
 
   @Override

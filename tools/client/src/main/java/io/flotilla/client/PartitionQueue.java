@@ -186,7 +186,7 @@ final class PartitionQueue {
   }
 
   private void recoverFromFailure(String reason) {
-    producer.routes.refreshRoutes(partition);
+    producer.routes.refreshRoutes();
     if (producerExpired && window.stream().allMatch(ProduceBatch::isRefused)) {
       dissolveRefusedBatches();
       startNextEpoch();
@@ -205,7 +205,7 @@ final class PartitionQueue {
 
   private void resumeSending() {
     if (failureReason != null) {
-      producer.routes.refreshRoutes(partition);
+      producer.routes.refreshRoutes();
       failExpiredAppends(failureReason);
     }
     retryScheduled = false;

@@ -20,8 +20,8 @@ final class ProducerRoutes {
     if (shared) {
       return partition.getRoute();
     }
-    if (partition.id >= snapshot.length) {
-      refreshRoutes(partition);
+    if (partition.id >= snapshot.length || snapshot[partition.id] == null) {
+      refreshRoutes();
     }
     return snapshot[partition.id];
   }
@@ -33,9 +33,9 @@ final class ProducerRoutes {
   }
 
   /** Takes the client's routes of all partitions, as a Metadata response would bring them. */
-  void refreshRoutes(Partition failedPartition) {
+  void refreshRoutes() {
     if (!shared) {
-      snapshot = metadata.getRouteSnapshot(failedPartition);
+      snapshot = metadata.routeSnapshots.getSnapshot();
     }
   }
 }
