@@ -60,3 +60,8 @@ the tunnel's.
 **At 400,000 appends/s,** all 97,750,004 appends were acknowledged, but **the season did not finish.** The
 median was 17 to 27 ms and the p99 0.7 to 2.4 s, and some tail readers fell 210 s behind. The growth stalled appends
 for up to 6.7 s, and the busiest group's learner [was never promoted](performance-goals.md#the-season-at-400000-appendss).
+
+## After the fixes of the stalls
+
+**Question,** written before the run. Runs on one machine with stalling links found five causes of stalls in a migration. Were those the fleet's, and what does the new stall report attribute the rest to?
+One machine cannot show that, for the reasons above, and the cluster is the same.

@@ -9,3 +9,31 @@ It finished, and its 124,107 acknowledged appends were verified. But the generat
 1,100 such processes would need about 300 GB of memory.
 
 **Smallest cluster.** As for release 0.1, so that the figures compare: 110 machines with ten nodes each, 8 generators for 117,000 connections, and a driver, all with 4 vCPUs.
+
+## First runs
+
+The build was that of "Publish the secure season at 400,000 appends/s on 182 machines", with the commands of docs/development/measurements.md and no TLS.
+
+**The first run did not reach the resize.** The driver waited for 1,098 nodes in the state `up`, and 52 were `degraded`. Those marks were right: on one such machine the host had taken 42% of the CPU time.
+The cold generators also needed 70 s to reach their rate, against a warm-up of 25 s. The second run had 130 s, and a driver that accepts degraded nodes.
+
+**The second run finished,** and its 5,123,155 acknowledged appends were verified. One append timed out, and was stored.
+
+| Phase | p50, ms | p99 of the worst 10 s, ms | Longest stall, ms | Generators' send delay, p99, ms | Slowest `status`, s | New leaders of the catalog |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady | 8.3 | 60 | 302 | 7 | 0.6 | 1 |
+| 100 nodes join, and 9,680 partitions move | 11 | 10,486 | 30,000 | 2,277 | 8.5 | 9 |
+| Grown | 7.7 | 41 | 275 | 4 | 0.2 | 0 |
+| 110 nodes are cut off, with the catalog's leader | 14 | 1,409 | 3,076 | 1,188 | 1.9 | 1 |
+
+The network alone had a p99 of 16 ms from one machine. The causes, as far as the logs and the code show them:
+
+- **Elections.** The node thread was not the cause: after the start, no task of two voters took over 0.3 s, and four of the third's did. The catalog's machines were at 3.3 of 4 cores, half a core in each of two tunnel processes, and one had retransmitted 22,000 segments.
+  The data group on the same three nodes had elections in the same seconds. So the pauses are the machines', and a timeout of 0.3 s is too short for a node that serves 1,100 others.
+  The catalog's timeouts now grow with the node count. Rejected: longer timeouts at every size, which delay each repair in small clusters; and a cap on joins, because there were elections without any.
+- **The resize.** The stalls began with the moves, not with the joins, and the generators were late themselves. For each moved partition, their client built a copy of all 100,000 routes from streams.
+  It also asked a further node for the 4 MB of Metadata every 200 ms until one had answered, and began the next refresh 25 ms later. A copy is now one array copy, and both delays grow with the partition count.
+  The first of these changes only the generator, and the second the client library. Neither is a gain of the servers.
+- **The plan** took over 3 s, the driver's timeout, so the driver requested it five times.
+
+**Question for a third run,** written before it: do these changes end the elections and the stalls? Only the same machines have those pauses.

@@ -9,6 +9,8 @@ from harness.support import check_condition, log_event, wait_until
 from fleet_run import files, report, routes, security, servers
 
 TIMEOUT_SECONDS = 600
+# A plan for 100,000 partitions takes seconds, and each repeated request starts another.
+PLAN_TIMEOUT_SECONDS = 10
 # The generators poll the phases twice per second.
 PHASE_DELAY_SECONDS = 1
 
@@ -33,11 +35,13 @@ class Driver:
             self.record_figures(
                 status_seconds=max(phase.get("status_seconds", 0), time.monotonic() - start_time),
                 catalog_leader=status["catalog"]["leader"],
+                first_catalog_term=phase.get("first_catalog_term", status["catalog"]["term"]),
+                last_catalog_term=status["catalog"]["term"],
             )
         return status
 
-    def list_nodes(self, state):
-        return [node for node in self.get_status()["nodes"] if node["state"] == state]
+    def list_nodes(self, *states):
+        return [node for node in self.get_status()["nodes"] if node["state"] in states]
 
     def wait_until(self, description, get_result):
         log_event(f"waiting until {description}")
@@ -58,9 +62,9 @@ class Driver:
 
     def run_operation(self, spec):
         start_time = time.monotonic()
-        self.admin.execute_request("POST", "/v1/operations", {"spec": spec, "dry_run": True})
+        self.admin.execute_request("POST", "/v1/operations", {"spec": spec, "dry_run": True}, PLAN_TIMEOUT_SECONDS)
         plan_seconds = time.monotonic() - start_time
-        operation_id = self.admin.submit_operation(spec)
+        operation_id = self.admin.submit_operation(spec, PLAN_TIMEOUT_SECONDS)
 
         def find_result():
             self.get_status()
@@ -96,7 +100,8 @@ class Driver:
         group_count = self.arguments.groups + self.arguments.added_groups
         old_group_ids = {group["id"] for group in self.get_status()["groups"]}
         self.begin_phase("grow")
-        self.wait_until(f"{3 * group_count} nodes are up", lambda: len(self.list_nodes("up")) >= 3 * group_count)
+        node_count = 3 * group_count
+        self.wait_until(f"{node_count} nodes run", lambda: len(self.list_nodes("up", "degraded")) >= node_count)
         self.run_operation({"type": "resize", "groups": group_count})
         new_groups = [group for group in self.get_status()["groups"] if group["id"] not in old_group_ids]
         return [node_id for group in new_groups for node_id in group["voters"]]

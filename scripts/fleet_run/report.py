@@ -83,6 +83,7 @@ def print_phases(arguments, phases):
             "MB": operation.get("bytes_total", 0) // 10**6,
             "plan s": phase.get("plan_seconds"),
             "status s": phase["status_seconds"],
+            "catalog terms": phase["last_catalog_term"] - phase["first_catalog_term"],
             "appends/s per used core": round(summary["rate"] / sum(cores for _, cores in node_cores)),
             "catalog leader cores": dict(node_cores).get(str(phase["catalog_leader"])),
             "node cores": format_distribution(node_cores),

@@ -15,12 +15,14 @@ class RequestRefused(TestFailure):
     """The request conflicts with the state of the cluster, such as a missing quorum."""
 
 
-def send_request(address, method, path, body=None, tls_context=None):
+def send_request(
+    address, method, path, body=None, tls_context=None, timeout_seconds=REQUEST_TIMEOUT_SECONDS
+):
     """Returns the HTTP status and the document, or (503, None) if address does not answer."""
     connection = (
-        http.client.HTTPSConnection(address, timeout=REQUEST_TIMEOUT_SECONDS, context=tls_context)
+        http.client.HTTPSConnection(address, timeout=timeout_seconds, context=tls_context)
         if tls_context
-        else http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)
+        else http.client.HTTPConnection(address, timeout=timeout_seconds)
     )
     try:
         connection.request(method, path, None if body is None else json.dumps(body))
@@ -39,13 +41,15 @@ class AdminClient:
         self._timeout_seconds = timeout_seconds
         self._address_index = 0
 
-    def execute_request(self, method, path, body=None):
+    def execute_request(self, method, path, body=None, attempt_seconds=REQUEST_TIMEOUT_SECONDS):
         """Retries until the catalog answers, so the result is never a stale status."""
         deadline = time.monotonic() + self._timeout_seconds
         while time.monotonic() < deadline:
             addresses = self._list_addresses()
             address = addresses[self._address_index % len(addresses)]
-            http_status, document = send_request(address, method, path, body, self._tls_context)
+            http_status, document = send_request(
+                address, method, path, body, self._tls_context, attempt_seconds
+            )
             if http_status == 409:
                 raise RequestRefused(document["message"])
             if http_status != 503 and not document.get("stale"):
@@ -63,9 +67,9 @@ class AdminClient:
     def get_operation(self, operation_id):
         return self.execute_request("GET", f"/v1/operations/{operation_id}")
 
-    def submit_operation(self, spec):
+    def submit_operation(self, spec, attempt_seconds=REQUEST_TIMEOUT_SECONDS):
         body = {"spec": spec, "request_id": str(uuid.uuid4())}
-        return self.execute_request("POST", "/v1/operations", body)["operation_id"]
+        return self.execute_request("POST", "/v1/operations", body, attempt_seconds)["operation_id"]
 
     def wait_for_operation(self, operation_id, timeout_seconds):
         def find_result():
