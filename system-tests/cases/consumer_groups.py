@@ -3,11 +3,11 @@
 import collections
 import time
 
-from harness import wire
+from harness import network, wire
 from harness.drivers import start_java
 from harness.librdkafka import GroupMember, RecordingProducer, create_consumer
 from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
-from harness.support import poll_until, start_thread, wait_until
+from harness.support import check_condition, poll_until, start_thread, wait_until
 
 
 @mark_slow
@@ -158,3 +158,33 @@ def test_restart_of_static_leader(cluster):
     start_member(restarted_name)
     time.sleep(12)
     check_equal([name for name, member in members.items() if member.events], [restarted_name])
+
+
+@mark_slow
+@mark_expected_failure
+def test_coordinator_without_history(cluster):
+    """The source of a move dies before the offsets are copied, or after that in a control run."""
+
+    def move_offsets(node_id):
+        spec = {"partitions": wire.OFFSETS_PARTITIONS, "to_group": group_ids[node_id]}
+        return cluster.submit_operation(type="move", **spec)
+
+    def list_unavailable_groups():
+        with wire.KafkaConnection(cluster.nodes[3], 30) as connection:
+            return [name for name in names if not connection.commit_offsets(name, "auth", 1)]
+
+    cluster.initialize(3, 3, replication_factor=1)
+    cluster.create_topic("auth", 4000)
+    group_ids = {group["voters"][0]: group["id"] for group in cluster.get_status()["groups"]}
+    names = [f"group-{index}" for index in range(40)]
+    for name in names:
+        wire.create_consumer_group(cluster, name, "auth", 4000)
+    cluster.wait_for_operation(move_offsets(2), 60)
+    network.cap_link(2, 10_000 if cluster.is_control else 1)
+    operation_id = move_offsets(3)
+    cluster.wait_for_operation(operation_id, 60 if cluster.is_control else 8)
+    owner_ids = {entry["group"] for entry in cluster.list_partitions("__consumer_offsets")}
+    check_condition(owner_ids == {group_ids[3]}, f"The handoff is incomplete: {owner_ids=}")
+    cluster.kill_nodes([2])
+    poll_until(lambda: not list_unavailable_groups(), 30, 1)
+    check_equal(list_unavailable_groups(), [])

@@ -15,9 +15,9 @@ def cut_off_pair(cluster):
         cluster.cut_links([4, 5])
 
 
-def send_with_kafkajs(node, partition):
+def send_with_kafkajs(node, *partitions):
     """Returns the acknowledged values."""
-    kafkajs = start_kafkajs("kafkajs_send.js", node.get_address("kafka"), "auth", partition)
+    kafkajs = start_kafkajs("kafkajs_send.js", node.get_address("kafka"), "auth", *partitions)
     kafkajs.read_line()
     kafkajs.write_line()
     return [b"kafkajs"] if kafkajs.read_line().startswith("success") else []
@@ -94,6 +94,16 @@ def test_routes_of_spare_node_without_catalog(cluster):
         cluster.cut_links([4, 5, 7])
     time.sleep(10)
     check_equal(send_with_kafkajs(cluster.nodes[7], partition), [b"kafkajs"])
+
+
+@mark_slow
+@mark_expected_failure
+def test_kafkajs_call_for_both_sides(cluster):
+    """Each side has the majority of one of the topic's two owners. kafkajs reaches all nodes."""
+    cluster.create_separate_partition()
+    cut_off_pair(cluster)
+    time.sleep(10)
+    check_equal(send_with_kafkajs(cluster.nodes[4], 0, 1), [b"kafkajs"])
 
 
 @mark_slow

@@ -8,7 +8,7 @@ import time
 
 from cases import block_snapshots, rollbacks
 from harness import network, wire
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_expected_failure, mark_slow
 from harness.support import check_condition, log_event, poll_until, wait_until
 
 # 40 MB, so that a checkpoint writes the records to a segment file.
@@ -156,6 +156,26 @@ def test_read_during_move(cluster):
     wrong_count = wire.count_lost_values(returned, expected | moved)
     log_event(f"returned_count={len(returned)}")
     check_equal(f"{wrong_count=}", "wrong_count=0")
+
+
+@mark_slow
+@mark_expected_failure
+def test_export_of_deleted_topic(cluster):
+    """The topic is deleted while node 1, which has the first history, is down."""
+
+    def append_batch(prefix):
+        values = wire.create_values(prefix, 50)
+        check_condition(wire.append_values(cluster, 0, values, 40, QUORUM_IDS[prefix]), prefix)
+
+    def count_exported_values():
+        paths = cluster.nodes[1].data_directory.glob("diverged/**/*")
+        return sum(path.read_bytes().count(b"first-") for path in paths if path.is_file())
+
+    create_two_histories(cluster, append_batch)
+    cluster.run_command("topic delete auth --yes")
+    cluster.add_nodes([1])
+    poll_until(lambda: not count_exported_values(), 60, 1)
+    check_equal(f"exported_count={count_exported_values()}", "exported_count=0")
 
 
 @mark_slow

@@ -2,13 +2,16 @@
 
 import time
 
-from harness import network
+from harness import network, releases
 from harness.bench import NO_READERS, Bench
-from harness.promise import check_promise, mark_slow
+from harness.promise import check_promise, mark_expected_failure, mark_slow
 
 
-def check_replacement(cluster, rate, sync_delay_ms=0, pause_seconds=0):
+def check_replacement(cluster, rate, sync_delay_ms=0, pause_seconds=0, is_upgrade_pending=False):
+    if is_upgrade_pending:
+        releases.select_previous_release(cluster, [1, 2, 3])
     cluster.initialize(3, 1)
+    releases.upgrade_nodes(cluster, [1, 2, 3] if is_upgrade_pending else [])
     cluster.add_nodes([4])
     flags = f"--partitions 48 --zipf 0 --clients 20 --record-size 2000 --warmup 3s {NO_READERS}"
     bench = Bench(cluster, "load", f"{flags} --rate {rate}").wait_for_steady_phase()
@@ -43,6 +46,13 @@ def check_replacement(cluster, rate, sync_delay_ms=0, pause_seconds=0):
 @mark_slow
 def test_busy_link(cluster):
     check_replacement(cluster, 2400)
+
+
+@mark_slow
+@mark_expected_failure
+def test_busy_link_in_pending_upgrade(cluster):
+    """A control run starts with this release, so that followers relay the log to the learner."""
+    check_replacement(cluster, 2400, is_upgrade_pending=not cluster.is_control)
 
 
 @mark_slow

@@ -8,6 +8,7 @@
 **Fix.** Such a node already [asks the topics' owners](../0.2/partition-count-of-cut-off-pair.md) before it answers. It now prefers the leaders that have answered.
 Naming itself was not built: an isolated node closes the connection at each request of kafkajs, because it can refuse the next Metadata.
 
-**Limit.** kafkajs uses one node at a time, so it reaches the partitions of one side, even if it can connect to both.
+**Limit.** kafkajs uses one node at a time, so it reaches the partitions of one side, even if it can connect to both. Showing it the real leaders meanwhile would split its calls
+again, and lose records. `cut_off_nodes.kafkajs_call_for_both_sides` is expected to fail.
 
 **Tests.** `ClientProfileTest.isolatedNodeNamesLeaderThatHasAnsweredIt`, and the case `cut_off_nodes.routes_of_spare_node_without_catalog`, which is no longer expected to fail.
