@@ -7,7 +7,7 @@ import time
 from confluent_kafka.admin import AdminClient, NewPartitions
 
 from harness import users
-from harness.promise import check_equal, mark_expected_failure, mark_slow
+from harness.promise import check_equal, mark_slow
 from harness.support import log_event
 
 REQUEST_COUNT = 48
@@ -57,7 +57,6 @@ def test_pipelined_extensions(cluster):
 
 
 @mark_slow
-@mark_expected_failure
 def test_pipelined_extensions_beside_dead_node(cluster):
     cluster.initialize(4, 1)
     cluster.kill_nodes([4])

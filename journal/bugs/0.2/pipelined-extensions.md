@@ -1,6 +1,6 @@
 # Extensions on one connection run in series
 
-Since 0.4 [only while a node does not answer](../0.4/outages-of-plain-use.md#extensions-in-series). **Found by** a model-made comparison with release 0.2, which does not have it.
+[Fixed in 0.4](../0.4/extensions-beside-silent-nodes.md). **Found by** a model-made comparison with release 0.2, which does not have it.
 
 **Symptom.** Of 25 concurrent `create_partitions` calls of one librdkafka client, the later ones failed with `REQUEST_TIMED_OUT`.
 
@@ -10,4 +10,4 @@ for 30 s counts as given up.
 **Rejected.** An earlier answer brings back the outdated partition count, and a longer queue lets abandoned requests run. Starting the next request during the
 2 s needs a second stage of completion between the catalog's client and the connection, which was not built.
 
-**Test.** `concurrent_changes.pipelined_extensions_beside_dead_node`, an expected failure. Its control run names all topics in one request, and holds.
+**Test.** `concurrent_changes.pipelined_extensions_beside_dead_node` was an expected failure. Its control run names all topics in one request, and holds.

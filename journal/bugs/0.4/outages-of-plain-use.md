@@ -36,7 +36,7 @@ Their lookups exceed the node's rate, so many time out and reconnect. The answer
 
 ## Extensions in series
 An extension was answered after 2 s, in which a node that has just been cut off stops trusting its view. That wait has no purpose once every node has confirmed the new count, so it ends then.
-Retired nodes count, because they can still answer Metadata. 25 concurrent calls of one client succeed, where the later ones had timed out. While a node does not answer, they [still take 2 s each](../0.2/pipelined-extensions.md).
+Retired nodes count, because they can still answer Metadata. 25 concurrent calls of one client succeed, where the later ones had timed out. While a node did not answer, they took 2 s each until [a later fix](extensions-beside-silent-nodes.md).
 
 ## Not fixed
 **kafka-python whose only address is a cut-off node.** The node must name the other nodes, withhold the partition count, and cause another refresh. By the sources of 2.0.2 and 2.3, no response does all three for a consumer without a group:

@@ -79,7 +79,7 @@ public final class AdminClient implements TopicService {
     this.scheduler = scheduler;
     this.upgrades = new UpgradeClient(cluster, messenger);
     this.topics = new TopicClient(cluster, scheduler);
-    this.barrier = new TopologyBarrier(cluster, messenger, scheduler);
+    this.barrier = TopologyBarrier.start(cluster, messenger, scheduler);
     this.topicNames = new TopicNameResolver(cluster, scheduler, topics, messenger.getLocalNodeId());
     this.catalogSurvivors = new KnownSurvivors();
     this.sender = RequestSender.LOCAL;

@@ -9,18 +9,22 @@ import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until no node gives producers the partition counts of an earlier topology. Nodes that are
  * cut off with the majority of any group keep giving those of all topics, so every such majority
- * must include a node with the new topology.
+ * must include a node with the new topology. The views of the other nodes must have expired, which
+ * needs no wait if those have long called no node that confirms.
  *
  * <p>A callback gets an empty list, or at the deadline the IDs of the nodes that have not
  * confirmed.
@@ -33,6 +37,9 @@ final class TopologyBarrier {
   /** Exceeds the time after which cut-off nodes without any group's majority count as isolated. */
   private static final long ISOLATION_NANOS = SECONDS.toNanos(5);
 
+  /** A node is cut off at most one heartbeat interval after its last call. */
+  private static final long SILENCE_NANOS = ISOLATION_NANOS + SECONDS.toNanos(1);
+
   /** What a call waits for. The confirmations of all nodes end each call. */
   private enum Condition {
     MAJORITIES,
@@ -40,15 +47,55 @@ final class TopologyBarrier {
     ALL_NODES
   }
 
+  /**
+   * @param callerIds the nodes that have called within {@link #SILENCE_NANOS}, or null if unknown
+   */
+  private record Progress(long topologyVersion, @Nullable List<Integer> callerIds) {}
+
+  private static final Endpoint<Endpoint.Empty, Progress> PROGRESS =
+      Endpoint.create("topology-progress", Lane.CONTROL, Endpoint.Empty.class, Progress.class);
+
   private final Cluster cluster;
   private final Messenger messenger;
   private final Scheduler scheduler;
+  private final long startNanos;
   private long confirmedVersion = -1;
 
-  TopologyBarrier(Cluster cluster, Messenger messenger, Scheduler scheduler) {
+  private TopologyBarrier(Cluster cluster, Messenger messenger, Scheduler scheduler) {
     this.cluster = cluster;
     this.messenger = messenger;
     this.scheduler = scheduler;
+    startNanos = scheduler.getNanoTime();
+  }
+
+  static TopologyBarrier start(Cluster cluster, Messenger messenger, Scheduler scheduler) {
+    var barrier = new TopologyBarrier(cluster, messenger, scheduler);
+    messenger.serve(PROGRESS, (_, _, responder) -> responder.accept(barrier.getLocalProgress()));
+    return barrier;
+  }
+
+  /** An earlier process can have answered calls of which this one does not know. */
+  private Progress getLocalProgress() {
+    return new Progress(
+        cluster.getServedTopologyVersion(),
+        scheduler.getNanoTime() - startNanos >= SILENCE_NANOS
+            ? messenger.listCallerIds(SILENCE_NANOS)
+            : null);
+  }
+
+  private void fetchProgress(int nodeId, Messenger.Callback<Progress> callback) {
+    if (messenger.getFormatVersion() >= 4) {
+      messenger.call(nodeId, PROGRESS, new Endpoint.Empty(), CALL_TIMEOUT_NANOS, callback);
+      return;
+    }
+    messenger.call(
+        nodeId,
+        Recovery.INSPECT,
+        new Recovery.InspectReplica(Topology.CATALOG_GROUP_ID),
+        CALL_TIMEOUT_NANOS,
+        inspection ->
+            callback.handleResponse(
+                inspection == null ? null : new Progress(inspection.topologyVersion(), null)));
   }
 
   /** Waits until enough nodes answer for {@link #waitForVersion} to succeed. */
@@ -88,6 +135,8 @@ final class TopologyBarrier {
     private final Consumer<List<Integer>> callback;
     private final Set<Integer> queriedNodeIds = new HashSet<>();
     private final Set<Integer> confirmedNodeIds = new HashSet<>();
+    private final Set<Integer> callerIds = new HashSet<>();
+    private boolean callersKnown = true;
     private long lastConfirmationNanos = scheduler.getNanoTime();
 
     Call(long version, Condition condition, long deadlineNanos, Consumer<List<Integer>> callback) {
@@ -112,8 +161,10 @@ final class TopologyBarrier {
                 nowNanos - lastConfirmationNanos >= getExpiryNanos(missingNodeIds.size());
             case ALL_NODES -> false;
           };
+      boolean longSilent = callersKnown && missingNodeIds.stream().noneMatch(callerIds::contains);
       if (missingNodeIds.isEmpty()
-          || (delayElapsed && topology.groups().stream().noneMatch(this::hasUnconfirmedMajority))) {
+          || ((delayElapsed || longSilent)
+              && topology.groups().stream().noneMatch(this::hasUnconfirmedMajority))) {
         callback.accept(List.of());
       } else if (nowNanos - deadlineNanos >= 0) {
         callback.accept(missingNodeIds);
@@ -142,14 +193,16 @@ final class TopologyBarrier {
       if (!queriedNodeIds.add(nodeId)) {
         return;
       }
-      messenger.call(
+      fetchProgress(
           nodeId,
-          Recovery.INSPECT,
-          new Recovery.InspectReplica(Topology.CATALOG_GROUP_ID),
-          CALL_TIMEOUT_NANOS,
-          inspection -> {
-            if (inspection != null && inspection.topologyVersion() >= version) {
+          progress -> {
+            if (progress != null && progress.topologyVersion() >= version) {
               confirmedNodeIds.add(nodeId);
+              if (progress.callerIds() == null) {
+                callersKnown = false;
+              } else {
+                callerIds.addAll(progress.callerIds());
+              }
               lastConfirmationNanos = scheduler.getNanoTime();
             } else {
               scheduler.schedule(RETRY_INTERVAL_NANOS, () -> queriedNodeIds.remove(nodeId));

@@ -215,6 +215,11 @@ public final class Cluster {
     topologies.waitForVersion(version, timeoutNanos, callback);
   }
 
+  /** Returns the version that other nodes are told, which can lag behind {@link #getTopology}. */
+  public long getServedTopologyVersion() {
+    return topologies.getEncoded().version();
+  }
+
   /**
    * Like {@link #waitForTopology}, until a restart would find the present topology or a later one.
    */

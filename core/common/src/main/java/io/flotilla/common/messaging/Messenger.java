@@ -88,6 +88,7 @@ public final class Messenger implements Transport.Listener {
   private final Int2ObjectMap<String> addresses = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2LongMap lastResponseNanos = new Int2LongOpenHashMap();
+  private final Int2LongMap lastCallNanos = new Int2LongOpenHashMap();
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
   private final Set<String> outdatedAddresses = new HashSet<>();
@@ -207,6 +208,16 @@ public final class Messenger implements Transport.Listener {
         || scheduler.getNanoTime() - lastResponseNanos.get(nodeId) >= durationNanos;
   }
 
+  /** Returns the IDs of the nodes whose calls have arrived in the last {@code durationNanos}. */
+  public List<Integer> listCallerIds(long durationNanos) {
+    long nowNanos = scheduler.getNanoTime();
+    return lastCallNanos.int2LongEntrySet().stream()
+        .filter(entry -> nowNanos - entry.getLongValue() < durationNanos)
+        .map(Int2LongMap.Entry::getIntKey)
+        .sorted()
+        .toList();
+  }
+
   /** Sends a one-way message, or drops it if the address of {@code nodeId} is unknown. */
   public <Q> void send(int nodeId, Endpoint<Q, ?> endpoint, Q message) {
     String address = addresses.get(nodeId);
@@ -292,6 +303,8 @@ public final class Messenger implements Transport.Listener {
       addresses.putIfAbsent(senderNodeId, senderAddress);
       if (callId < 0) {
         lastResponseNanos.put(senderNodeId, scheduler.getNanoTime());
+      } else if (callId > 0) {
+        lastCallNanos.put(senderNodeId, scheduler.getNanoTime());
       }
       raiseFormatVersion(Codec.peekVersion(source));
     }

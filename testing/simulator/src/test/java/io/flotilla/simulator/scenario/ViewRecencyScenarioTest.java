@@ -64,6 +64,33 @@ class ViewRecencyScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void extensionDoesNotWaitForNodesThatWereCutOffLongBefore() {
+    List<SimulatedNode> nodes =
+        List.of(cluster.waitForLeader(SOURCE), cluster.waitForLeader(DESTINATION));
+    cutOffNodes(nodes);
+    cluster.runFor(ofSeconds(6));
+    CompletableFuture<AdminResponse> response = startExtension();
+
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(response).isCompletedWithValueMatching(AdminResponse.TopicList.class::isInstance);
+    assertThat(nodes)
+        .allMatch(node -> node.findNode().getClusterView().getConnectivity().isolated());
+    cluster.getNetwork().heal();
+  }
+
+  @Test
+  void extensionWaitsForNodeThatWasCutOffJustBefore() {
+    SimulatedNode node = cluster.listVoters(DESTINATION).getLast();
+    cluster.runFor(ofSeconds(6));
+    cluster.isolateNode(node);
+
+    assertThat(cluster.waitForResult(startExtension())).isInstanceOf(AdminResponse.TopicList.class);
+
+    assertThat(isViewRecent(node)).isFalse();
+  }
+
+  @Test
   void extensionIsNotAppliedWhileMajorityOfAnyGroupIsCutOff() {
     cutOffNodes(cluster.listVoters(DESTINATION).subList(0, 2));
 
