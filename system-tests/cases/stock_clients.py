@@ -6,7 +6,7 @@ from confluent_kafka import KafkaException
 
 from harness.drivers import Driver, build_go_program, start_java, start_python
 from harness.librdkafka import RecordingProducer, create_producer
-from harness.promise import check_equal, check_promise, mark_expected_failure, mark_slow
+from harness.promise import check_equal, check_promise, mark_slow
 
 
 @mark_slow
@@ -125,7 +125,7 @@ def test_recreation_at_former_leader_of_idle_partition(cluster):
     check_recreation_at_former_leader(cluster, appends_after_move=False)
 
 
-@mark_expected_failure
+@mark_slow
 def test_return_of_recreated_topic_to_former_leader(cluster):
     """The producer learns of the new topic in group 2, which then moves to group 1. In a control,
     it is in group 1 from the start."""
@@ -134,6 +134,21 @@ def test_return_of_recreated_topic_to_former_leader(cluster):
     cluster.create_topic("auth")
     move_partition(cluster, 1 if cluster.is_control else 2)
     producer.list_topics("auth", 30)
+    move_partition(cluster, 1)
+    time.sleep(25)  # Until then, the leader of group 2 forwards the batch and refuses nothing.
+    check_producer_continues(producer)
+
+
+def test_second_recreation_at_former_leader(cluster):
+    """The producer learns of a topic in group 2, which is recreated too. A control does not."""
+    producer = create_producer_of_first_group(cluster)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
+    move_partition(cluster, 2)
+    if not cluster.is_control:
+        producer.list_topics("auth", 30)
+    cluster.run_command("topic delete auth --yes")
+    cluster.create_topic("auth")
     move_partition(cluster, 1)
     check_producer_continues(producer)
 

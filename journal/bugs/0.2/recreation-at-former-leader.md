@@ -11,7 +11,7 @@ the batch, which makes `UNKNOWN_PRODUCER_ID` fatal. An earlier directed test mis
 
 **Cost.** In the other cases one batch fails after 5 s, and the producer continues. A connection tracks at most 1,024 partitions.
 
-**Limit.** It still stops if it has learned of a leader that the topic had between two recreations, or before a move of the new
+**Limit** ([removed in 0.4](../0.4/return-of-a-recreated-topic.md)). It still stops if it has learned of a leader that the topic had between two recreations, or before a move of the new
 topic, and has not raised its epoch since. `stock_clients.return_of_recreated_topic_to_former_leader` shows the latter, and is expected to fail.
 A node does not know a partition's earlier leaders, and without `UNKNOWN_PRODUCER_ID` every recreation would fail a batch of each producer.
 

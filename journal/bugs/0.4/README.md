@@ -8,6 +8,7 @@
 - [An isolated spare node sent kafkajs to the other side](kafkajs-sent-across-a-partition.md)
 - [Each new controller returned the leadership to an outgoing voter](leadership-loop-of-the-catalog.md)
 - [A node with an empty disk stopped librdkafka permanently](metadata-without-brokers.md)
+- [Extensions waited for nodes that had long been off](extensions-beside-silent-nodes.md)
 - [A node did not start from files of both sides of a rollback](mixed-directory-copy.md)
 - [Outages that took only plain use or one fault](outages-of-plain-use.md)
 - [A queued move undid a later move of the same partition](overtaken-queued-move.md)
@@ -16,9 +17,11 @@
 - [A recovery deleted the last copy of released history](released-history-on-an-outdated-replica.md)
 - [A retry without sequences can follow a later batch](reordered-retry-without-sequences.md)
 - [Moves kept a learner from catching up](replacement-during-moves.md)
+- [A recreated topic that returned to its former leader stopped librdkafka](return-of-a-recreated-topic.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
 - [Three scenarios depended on their schedule](schedule-dependent-scenarios.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
 - [librdkafka kept timing out after an outage](timeout-cycle-of-librdkafka.md)
+- [Each new topic encoded all grants twice on every node](topics-after-many-grants.md)
 - [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)
 - [Four wrong reports around recoveries](wrong-reports-around-recoveries.md)

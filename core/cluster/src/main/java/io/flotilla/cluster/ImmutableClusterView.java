@@ -54,7 +54,8 @@ final class ImmutableClusterView implements ClusterView {
       IntSet brokerNodeIds,
       @Nullable AccessPolicy accessPolicy,
       Int2ObjectMap<List<Integer>> votersByGroup,
-      int replicationFactor) {}
+      int replicationFactor,
+      int nextPartitionId) {}
 
   static final ImmutableClusterView EMPTY =
       new ImmutableClusterView(
@@ -203,6 +204,16 @@ final class ImmutableClusterView implements ClusterView {
   }
 
   @Override
+  public boolean hasChangedLeader(int partitionId) {
+    return routes.hasChangedLeader(partitionId);
+  }
+
+  @Override
+  public int getNextPartitionId() {
+    return layout.nextPartitionId;
+  }
+
+  @Override
   public List<Integer> getVoterNodeIds(int groupId) {
     return layout.votersByGroup.getOrDefault(groupId, List.of());
   }
@@ -255,7 +266,8 @@ final class ImmutableClusterView implements ClusterView {
         brokerNodeIds,
         accessPolicy,
         votersByGroup,
-        computeReplicationFactor(topology));
+        computeReplicationFactor(topology),
+        topology.nextPartitionId());
   }
 
   /** Until the first data groups exist, the catalog's voter count is a lower bound of theirs. */

@@ -37,6 +37,19 @@ class RouteTableTest {
   }
 
   @Test
+  void changeOfLeaderIsRememberedAfterItsReturn() {
+    table.mergeRoutes(List.of(new Route(0, 1, 1, 1), new Route(1, 1, 1, 1)));
+    ClusterView earlierView = table.getView();
+
+    table.mergeRoutes(List.of(new Route(0, 2, 1, 2), new Route(1, 2, 1, 1)));
+    table.mergeRoutes(List.of(new Route(0, 3, 1, 1)));
+
+    assertThat(earlierView.hasChangedLeader(0)).isFalse();
+    assertThat(table.getView().hasChangedLeader(0)).isTrue();
+    assertThat(table.getView().hasChangedLeader(1)).isFalse();
+  }
+
+  @Test
   void retiredNodeIsBrokerOnlyWhileRouteNamesIt() {
     table.setTopology(7, createTopology(List.of(2, 1), List.of(2)));
     assertThat(table.getView().getBrokers())

@@ -103,6 +103,17 @@ final class InMemoryCluster implements TopicService {
       return routes.get(partitionId);
     }
 
+    /** Each move raises the epoch, which begins at 1. */
+    @Override
+    public boolean hasChangedLeader(int partitionId) {
+      return routes.get(partitionId).leaderEpoch() > 1;
+    }
+
+    @Override
+    public int getNextPartitionId() {
+      return routes.size();
+    }
+
     @Override
     public List<Integer> getVoterNodeIds(int groupId) {
       return brokers.stream().map(Broker::nodeId).toList();

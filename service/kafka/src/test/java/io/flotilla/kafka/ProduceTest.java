@@ -342,6 +342,32 @@ class ProduceTest {
     assertThat(getError(client.appendBatch("recreated", 0, batch))).isEqualTo(expectedError);
   }
 
+  /** The client can have sent the batch to node 2, which has redirected it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void librdkafkaGetsNoUnknownProducerIdIfRecreatedTopicHadAnotherLeader(boolean recreatesTwice)
+      throws IOException {
+    cluster.createTopic("recreated", 1);
+    RawClient client = servers.connectClient();
+    client.call(
+        new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+        3,
+        ApiVersionsResponseData.class);
+    assertThat(getError(client.appendBatch("recreated", 0, createIdempotentBatch(7, 0))))
+        .isEqualTo(Errors.NONE);
+    int partitionId = cluster.createTopic("recreated", 1).partitionIds()[0];
+    cluster.moveLeader(partitionId, 2);
+    if (recreatesTwice) {
+      cluster.createTopic("recreated", 1);
+    } else {
+      cluster.moveLeader(partitionId, 1);
+      cluster.runOnNodeThread(cluster::publishView);
+    }
+
+    assertThat(getError(client.appendBatch("recreated", 0, createIdempotentBatch(7, 1))))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
   @Test
   void responsesKeepRequestOrderWhenAppendsCompleteInReverse() throws IOException {
     cluster.holdAppends = true;

@@ -41,6 +41,12 @@ public interface ClusterView {
   /** Returns null if no leader is known. */
   @Nullable Route findRoute(int partitionId);
 
+  /** Returns whether this node has known more than one leader of the partition. */
+  boolean hasChangedLeader(int partitionId);
+
+  /** Returns the ID of the next partition that will be created. IDs are consecutive. */
+  int getNextPartitionId();
+
   /** Returns the node IDs of the voters of {@code groupId}, or an empty list. */
   List<Integer> getVoterNodeIds(int groupId);
 

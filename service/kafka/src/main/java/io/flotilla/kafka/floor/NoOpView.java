@@ -40,6 +40,17 @@ record NoOpView(List<Broker> brokers, Map<String, Topic> topics, AccessPolicy po
   }
 
   @Override
+  public boolean hasChangedLeader(int partitionId) {
+    return false;
+  }
+
+  /** Only the errors of appends depend on it, and no append fails. */
+  @Override
+  public int getNextPartitionId() {
+    return 0;
+  }
+
+  @Override
   public List<Integer> getVoterNodeIds(int groupId) {
     return List.of(groupId);
   }

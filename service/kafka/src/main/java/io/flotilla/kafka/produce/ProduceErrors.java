@@ -2,6 +2,7 @@ package io.flotilla.kafka.produce;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Route;
@@ -10,6 +11,7 @@ import io.flotilla.kafka.api.TopicLookup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ final class ProduceErrors {
     /** The route at the latest response, if that was an acknowledgment of the local leader. */
     @Nullable Route acknowledgedRoute;
 
+    /** {@link ClusterView#getNextPartitionId} at the latest response. */
+    int nextPartitionId;
+
     /** The first sequence of the latest batch, if that has had a retriable error. */
     int failedSequence = NO_SEQUENCE;
 
@@ -69,23 +74,21 @@ final class ProduceErrors {
     }
   }
 
-  /** Returns the route of a partition if the local node leads it. */
-  interface LocalRoutes {
-    @Nullable Route findRoute(int partitionId);
-  }
-
   private final ClientProfile profile;
   private final long gapTimeoutNanos;
-  private final LocalRoutes localRoutes;
+  private final Supplier<ClusterView> views;
+  private final int localNodeId;
   private final Map<Key, History> histories = new HashMap<>();
 
   /** Whether kafkajs without idempotence has sent several records in one request. */
   private boolean multipleRecordsSeen;
 
-  ProduceErrors(ClientProfile profile, long gapTimeoutNanos, LocalRoutes localRoutes) {
+  ProduceErrors(
+      ClientProfile profile, long gapTimeoutNanos, Supplier<ClusterView> views, int localNodeId) {
     this.profile = profile;
     this.gapTimeoutNanos = gapTimeoutNanos;
-    this.localRoutes = localRoutes;
+    this.views = views;
+    this.localNodeId = localNodeId;
   }
 
   /** With {@code deferringRefusals}, a permanent refusal is reported only at the batch's retry. */
@@ -188,17 +191,13 @@ final class ProduceErrors {
   /**
    * Handles a gap that no retry closes, such as that in a recreated topic. UNKNOWN_PRODUCER_ID
    * makes librdkafka send the batch again in a new epoch, but stops it if that batch has failed
-   * before, even with a redirect from another node. That is excluded while the route of the latest
-   * acknowledgment holds. A deleted partition keeps its route.
+   * before, even with a redirect from another node.
    */
   private void replaceFatalError(PartitionAppend append, History history) {
-    Route route = history.acknowledgedRoute;
-    history.acknowledgedRoute =
-        append.hasError() ? null : localRoutes.findRoute(append.partitionId);
-    boolean firstAttempt =
-        append.hasError()
-            && route != null
-            && route.equals(localRoutes.findRoute(route.partitionId()));
+    ClusterView view = views.get();
+    boolean firstAttempt = append.hasError() && hasKeptLeader(append, history, view);
+    history.acknowledgedRoute = append.hasError() ? null : findLocalRoute(view, append.partitionId);
+    history.nextPartitionId = view.getNextPartitionId();
     boolean gap = append.outcome == LogError.SEQUENCE_GAP;
     if (append.outcome == LogError.POSSIBLE_DUPLICATE
         || (append.outcome == LogError.UNKNOWN_PRODUCER && !firstAttempt)) {
@@ -209,6 +208,26 @@ final class ProduceErrors {
       // The client fails this batch, and continues in a new epoch.
       append.error = Errors.UNKNOWN_SERVER_ERROR;
     }
+  }
+
+  /**
+   * Returns whether the client can have known no other leader since the latest acknowledgment. A
+   * deleted partition keeps its route. Its successor must be in the first topic that was created
+   * since, because another one can have had the same name.
+   */
+  private boolean hasKeptLeader(PartitionAppend append, History history, ClusterView view) {
+    Route route = history.acknowledgedRoute;
+    return route != null
+        && route.equals(view.findRoute(route.partitionId()))
+        && (append.partitionId == route.partitionId()
+            || (append.partitionId == history.nextPartitionId + append.partitionIndex
+                && findLocalRoute(view, append.partitionId) != null
+                && !view.hasChangedLeader(append.partitionId)));
+  }
+
+  private @Nullable Route findLocalRoute(ClusterView view, int partitionId) {
+    Route route = view.findRoute(partitionId);
+    return route != null && route.leaderNodeId() == localNodeId ? route : null;
   }
 
   /** Takes the appends of a forwarded request before their validation. */

@@ -3,7 +3,6 @@ package io.flotilla.kafka.produce;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.RecordParser;
-import io.flotilla.common.log.Route;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.Permission;
 import io.flotilla.kafka.api.ApiHandler;
@@ -18,7 +17,6 @@ import io.flotilla.kafka.batch.BatchRules;
 import io.flotilla.kafka.network.Connection;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Produce, for one connection. Appends reach the log service in the order in which a connection
@@ -47,12 +45,11 @@ public final class ProduceHandler implements ApiHandler {
     this.validator = validator;
     this.recordParser = recordParser;
     errors =
-        new ProduceErrors(profile, limits.sequenceGapTimeout().toNanos(), this::findLocalRoute);
-  }
-
-  private @Nullable Route findLocalRoute(int partitionId) {
-    Route route = backend.getView().findRoute(partitionId);
-    return route != null && route.leaderNodeId() == backend.localNodeId() ? route : null;
+        new ProduceErrors(
+            profile,
+            limits.sequenceGapTimeout().toNanos(),
+            backend.clusterViews(),
+            backend.localNodeId());
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ProduceErrorsTest {
   private final ClientProfile profile = new ClientProfile();
   private final ProduceErrors errors =
-      new ProduceErrors(profile, /* gapTimeoutNanos= */ 100, _ -> null);
+      new ProduceErrors(profile, /* gapTimeoutNanos= */ 100, () -> null, /* localNodeId= */ 1);
 
   @Test
   void gapIsPermanentAfterTheTimeout() {
