@@ -92,7 +92,8 @@ final class DuplicateFilter {
     if (partition.needsProducerSearch(producerId)) {
       return true;
     }
-    if (RecordBatches.getBaseSequence(batch, 0) != 0) {
+    if (RecordBatches.getBaseSequence(batch, 0) != 0
+        || (!io.flotilla.schema.Experiment.isEnabled("oldfil") && RecordBatches.getProducerEpoch(batch, 0) == 0 && messenger.getFormatVersion() >= 4)) {
       return false;
     }
     ProducerWindow window = partition.getProducerWindow(producerId);

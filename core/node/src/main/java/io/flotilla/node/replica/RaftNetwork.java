@@ -71,7 +71,7 @@ public final class RaftNetwork {
         (control ? controlByNode : replicationByNode)
             .computeIfAbsent(nodeId, _ -> new ArrayList<>());
     envelopes.add(envelope);
-    if (!control && envelopes.size() == MAX_REPLICATION_ENVELOPES) {
+    if (!control && envelopes.size() >= (io.flotilla.schema.Experiment.isEnabled("env") ? 1 : MAX_REPLICATION_ENVELOPES)) {
       messenger.send(
           nodeId,
           REPLICATION,

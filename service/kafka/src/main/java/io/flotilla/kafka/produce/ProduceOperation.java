@@ -73,8 +73,12 @@ final class ProduceOperation extends PipelinedResponse {
     }
   }
 
-  /** Submits the appends that have no error. Called on the node thread. */
-  void submitAppends() {
+  /** Has the node thread submit the appends that have no error. */
+  void submitToNodeThread() {
+    client.connection.submitToNodeThread(io.flotilla.schema.Experiment.isEnabled("oldlam") ? this::submitAppends : new Submission());
+  }
+
+  private void submitAppends() {
     // Callbacks can run inside append(), so the loop itself counts as pending.
     pendingAppendCount = 1;
     PartitionService service = client.policy.selectService(mode);
@@ -91,7 +95,7 @@ final class ProduceOperation extends PipelinedResponse {
   /** Called on the node thread. */
   void finishAppend() {
     if (--pendingAppendCount == 0) {
-      client.connection.submitFromNodeThread(this::completeResponse);
+      client.connection.submitFromNodeThread(io.flotilla.schema.Experiment.isEnabled("oldlam") ? this::completeResponse : new Completion());
     }
   }
 
@@ -153,5 +157,21 @@ final class ProduceOperation extends PipelinedResponse {
       errors.failSplitCall(timedOut.appends);
     }
     ProduceCodec.writeResponse(timedOut, backend.clusterViews(), output);
+  }
+
+  /** Not a lambda, whose allocation is a native call under the server's compiler flags. */
+  private final class Submission implements Runnable {
+    @Override
+    public void run() {
+      submitAppends();
+    }
+  }
+
+  /** Not a lambda, like {@link Submission}. */
+  private final class Completion implements Runnable {
+    @Override
+    public void run() {
+      completeResponse();
+    }
   }
 }

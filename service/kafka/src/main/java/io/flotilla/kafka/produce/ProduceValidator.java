@@ -37,7 +37,7 @@ public final class ProduceValidator {
     Connection connection = operation.client.connection;
     int validatedCount = validateInline(operation);
     if (validatedCount == operation.appends.size()) {
-      connection.submitToNodeThread(operation::submitAppends);
+      operation.submitToNodeThread();
     } else {
       connection.suspendProcessing();
       validationExecutor.execute(() -> validateInBackground(operation, validatedCount));
@@ -89,7 +89,7 @@ public final class ProduceValidator {
     }
     connection.submitFromOtherThread(
         () -> {
-          connection.submitToNodeThread(operation::submitAppends);
+          operation.submitToNodeThread();
           connection.resumeProcessing();
         });
   }

@@ -54,7 +54,7 @@ final class FrameQueue {
   }
 
   ByteBuf takeChunk(ByteBufAllocator allocator) {
-    int capacity = (int) Math.min(queuedBytes, CHUNK_BYTES);
+    int capacity = (int) Math.min(queuedBytes, io.flotilla.schema.Experiment.isEnabled("oldbuf") ? CHUNK_BYTES : 16384);
     ByteBuf chunk = allocator.directBuffer(capacity, capacity);
     while (!frames.isEmpty() && chunk.isWritable(framePosition == NOT_STARTED ? HEADER_BYTES : 1)) {
       byte[] frame = frames.element();
