@@ -308,29 +308,10 @@ public final class GroupState {
         groupId, partitions, moveTable, store, term, clockMillis, listener);
   }
 
-  private int prefetchedRowCount;
-
-  private void prefetchRows(byte[] payload) {
-    ByteBuffer source = ByteBuffer.wrap(payload);
-    int rowCount = 0;
-    for (int position = AppendCommand.HEADER_BYTES; position < payload.length; ) {
-      OwnedPartition partition = partitions.get(source.getInt(position));
-      position += Integer.BYTES;
-      if (partition != null && partition.hasProducer(RecordBatches.getProducerId(payload, position))) {
-        rowCount++;
-      }
-      position += RecordBatches.getSizeBytes(payload, position);
-    }
-    prefetchedRowCount += rowCount;
-  }
-
   private void applyAppends(byte[] payload, long term, GroupListener listener) {
     ByteBuffer source = ByteBuffer.wrap(payload).position(1);
     advanceClock(source.getLong());
     AppendContext context = new AppendContext(term, clockMillis, source.getInt(), store, listener);
-    if (io.flotilla.schema.Experiment.isEnabled("pre")) {
-      prefetchRows(payload);
-    }
     for (int batchIndex = 0; source.hasRemaining(); batchIndex++) {
       OwnedPartition partition = partitions.get(source.getInt());
       int sizeBytes = RecordBatches.getSizeBytes(payload, source.position());

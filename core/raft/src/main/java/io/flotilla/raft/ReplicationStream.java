@@ -230,7 +230,7 @@ final class ReplicationStream {
 
   private long findMessageEnd() {
     RaftLog log = context.log();
-    long maxBytes = Math.min(io.flotilla.schema.Experiment.isEnabled("msg") ? 300000 : context.options().maxMessageBytes(), getWindowBytes());
+    long maxBytes = Math.min(context.options().maxMessageBytes(), getWindowBytes());
     if (log.countBytes(sentIndex, log.getLastIndex()) <= maxBytes) {
       return log.getLastIndex();
     }

@@ -92,15 +92,17 @@ final class DuplicateFilter {
     if (partition.needsProducerSearch(producerId)) {
       return true;
     }
-    if (RecordBatches.getBaseSequence(batch, 0) != 0
-        || (!io.flotilla.schema.Experiment.isEnabled("oldfil") && RecordBatches.getProducerEpoch(batch, 0) == 0 && messenger.getFormatVersion() >= 4)) {
+    if (RecordBatches.getBaseSequence(batch, 0) != 0) {
+      return false;
+    }
+    // Before format version 4, a proposed retry is stored if an expiry precedes it in the log.
+    boolean checksRetries = messenger.getFormatVersion() < 4;
+    if (!checksRetries && !beginsEpoch(batch, /* formerEpoch= */ 0)) {
       return false;
     }
     ProducerWindow window = partition.getProducerWindow(producerId);
-    // Before format version 4, a proposed retry is stored if an expiry precedes it in the log.
     return beginsEpoch(batch, Math.max(0, window.getEpoch()))
-        || (messenger.getFormatVersion() < 4
-            && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
+        || (checksRetries && window.hasUsedSequence(ProducerWindow.Batch.readHeader(batch, 0)));
   }
 
   private static boolean beginsEpoch(byte[] batch, int formerEpoch) {

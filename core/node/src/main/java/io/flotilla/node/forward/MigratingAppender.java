@@ -1,6 +1,5 @@
 package io.flotilla.node.forward;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flotilla.common.log.LogError;
@@ -34,13 +33,7 @@ final class MigratingAppender {
   private final MigratingClient client;
   private final GapRetrier gaps;
 
-  /**
-   * Oldest first. Their partitions have no {@link OpenAppends}, which an append does not need if it
-   * succeeds before all later ones. That saves the node thread two updates of a hash table.
-   */
-  private final ArrayDeque<UntrackedAppend> untrackedAppends = new ArrayDeque<>(2);
-
-  /** By partition ID. Has only the partitions with tracked open appends. */
+  /** By partition ID. Has only the partitions with open appends. */
   private final Int2ObjectMap<OpenAppends> partitions = new Int2ObjectOpenHashMap<>(2);
 
   /** Not null during the delay after a switch to this node. */
@@ -96,57 +89,12 @@ final class MigratingAppender {
   }
 
   private void routeAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
-    if (ClientAppend.isIdempotent(batch)
-        && !io.flotilla.schema.Experiment.isEnabled("oldmig")
-        && (partitions.isEmpty() || !partitions.containsKey(partitionId))
-        && migration.handovers().findHandoverNanos(partitionId) == null) {
-      var append = new UntrackedAppend(partitionId, batch, callback);
-      untrackedAppends.add(append);
-      context.appends().append(partitionId, batch, append);
-    } else {
-      trackAllAppends();
-      getOrCreateOpenAppends(partitionId, batch).addAppend(batch, callback);
-    }
-  }
-
-  private OpenAppends getOrCreateOpenAppends(int partitionId, byte[] batch) {
     OpenAppends open = partitions.get(partitionId);
     if (open == null) {
       open = new OpenAppends(partitionId, batch);
       partitions.put(partitionId, open);
     }
-    return open;
-  }
-
-  private void trackAllAppends() {
-    while (!untrackedAppends.isEmpty()) {
-      UntrackedAppend append = untrackedAppends.remove();
-      append.trackedAppend =
-          getOrCreateOpenAppends(append.partitionId, append.batch).trackSubmittedAppend(append);
-    }
-  }
-
-  private final class UntrackedAppend extends ClientAppend {
-    /** Takes the outcome once this append has left {@link #untrackedAppends} without one. */
-    @Nullable ClientAppend trackedAppend;
-
-    UntrackedAppend(int partitionId, byte[] batch, LogService.AppendCallback callback) {
-      super(partitionId, batch, callback);
-    }
-
-    @Override
-    public void completeAppend(
-        LogError error, long baseOffset, long startOffset, @Nullable Route route) {
-      if (error == LogError.NONE && equals(untrackedAppends.peek())) {
-        untrackedAppends.remove();
-        callback.completeAppend(error, baseOffset, startOffset, route);
-        return;
-      }
-      if (trackedAppend == null) {
-        trackAllAppends();
-      }
-      requireNonNull(trackedAppend).completeAppend(error, baseOffset, startOffset, route);
-    }
+    open.addAppend(batch, callback);
   }
 
   /**
@@ -186,12 +134,6 @@ final class MigratingAppender {
         }
         context.appends().append(partitionId, batch, append);
       }
-    }
-
-    /** Returns the callback for the outcome of {@code append}, which the local leader has. */
-    ClientAppend trackSubmittedAppend(UntrackedAppend append) {
-      localCount++;
-      return new LocalAppend(nextIndex++, append.batch, append.callback);
     }
 
     private boolean isHandedOver() {

@@ -5,6 +5,7 @@ import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
 import io.flotilla.node.context.DiskSpaceMonitor;
 import io.flotilla.node.rollback.StartRegistration;
+import io.flotilla.raft.Entry;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.RaftMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -24,8 +25,14 @@ public final class RaftNetwork {
   private static final Endpoint<Frame, Endpoint.Empty> REPLICATION =
       Endpoint.createOneWay("raft-replication", Lane.REPLICATION, Frame.class);
 
-  /** Keeps a frame of the largest append requests below the transport's limit. */
+  /** Keeps a frame of append requests far below the transport's limit. */
   private static final int MAX_REPLICATION_ENVELOPES = 8;
+
+  /**
+   * A message of this size ends its frame, which then stays in the CPU's cache from its encoding to
+   * the socket, and reaches the follower sooner (journal/experiments/saturated-group.md).
+   */
+  private static final int LARGE_MESSAGE_BYTES = 64 << 10;
 
   public record Envelope(
       int groupId, Member sender, long recipientReplicaId, RaftMessage message) {}
@@ -71,7 +78,7 @@ public final class RaftNetwork {
         (control ? controlByNode : replicationByNode)
             .computeIfAbsent(nodeId, _ -> new ArrayList<>());
     envelopes.add(envelope);
-    if (!control && envelopes.size() >= (io.flotilla.schema.Experiment.isEnabled("env") ? 1 : MAX_REPLICATION_ENVELOPES)) {
+    if (!control && (envelopes.size() == MAX_REPLICATION_ENVELOPES || isLarge(envelope.message))) {
       messenger.send(
           nodeId,
           REPLICATION,
@@ -82,6 +89,16 @@ public final class RaftNetwork {
   public void sendFrames() {
     sendFrames(controlByNode, CONTROL);
     sendFrames(replicationByNode, REPLICATION);
+  }
+
+  private static boolean isLarge(RaftMessage message) {
+    long sizeBytes = 0;
+    if (message instanceof RaftMessage.AppendRequest request) {
+      for (Entry entry : request.entries()) {
+        sizeBytes += entry.getSizeBytes();
+      }
+    }
+    return sizeBytes >= LARGE_MESSAGE_BYTES;
   }
 
   private void receiveFrame(int nodeId, Frame frame) {

@@ -114,7 +114,7 @@ final class AppendWindow {
   }
 
   long getTargetDelayNanos() {
-    return (shared && !io.flotilla.schema.Experiment.isEnabled("noshare") ? MIN_SHARED_DELAY_NANOS : MILLISECONDS.toNanos(io.flotilla.schema.Experiment.getValue("target", 25)))
+    return (shared ? MIN_SHARED_DELAY_NANOS : MIN_TARGET_DELAY_NANOS)
         + BASE_LATENCY_FACTOR * Math.max(baseLatencyNanos, syncLatencyNanos);
   }
 
@@ -183,7 +183,6 @@ final class AppendWindow {
   }
 
   private long getSizeBytes() {
-    if (io.flotilla.schema.Experiment.isEnabled("nowin")) { return 1L << 40; }
     return Math.max(minSizeBytes, probing ? 0 : (long) (bytesPerNano * getTargetDelayNanos()));
   }
 
@@ -235,7 +234,6 @@ final class AppendWindow {
       probing = true;
       baseConfirmationNanos = nowNanos;
     }
-    if (io.flotilla.schema.Experiment.isEnabled("log")) { System.err.println("WIN size=" + getSizeBytes() / 2000 + " shared=" + shared + " probing=" + probing + " base=" + baseLatencyNanos / 1000 + " sync=" + syncLatencyNanos / 1000 + " min=" + intervalMinLatencyNanos / 1000 + " clients=" + pendingClientCount + " rate=" + (long) (rate * 500000)); }
     intervalStartNanos = nowNanos;
     intervalBytes = 0;
     intervalOverlapBytes = 0;

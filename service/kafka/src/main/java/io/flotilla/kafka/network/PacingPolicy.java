@@ -51,6 +51,6 @@ final class PacingPolicy implements BurstPacer.Policy {
 
   @Override
   public boolean isPaced(long nowNanos) {
-    return nowNanos - pacingEndNanos < 0 && !io.flotilla.schema.Experiment.isEnabled("nopace");
+    return nowNanos - pacingEndNanos < 0;
   }
 }

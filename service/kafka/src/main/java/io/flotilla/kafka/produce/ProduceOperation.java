@@ -75,7 +75,7 @@ final class ProduceOperation extends PipelinedResponse {
 
   /** Has the node thread submit the appends that have no error. */
   void submitToNodeThread() {
-    client.connection.submitToNodeThread(io.flotilla.schema.Experiment.isEnabled("oldlam") ? this::submitAppends : new Submission());
+    client.connection.submitToNodeThread(new Submission());
   }
 
   private void submitAppends() {
@@ -95,7 +95,7 @@ final class ProduceOperation extends PipelinedResponse {
   /** Called on the node thread. */
   void finishAppend() {
     if (--pendingAppendCount == 0) {
-      client.connection.submitFromNodeThread(io.flotilla.schema.Experiment.isEnabled("oldlam") ? this::completeResponse : new Completion());
+      client.connection.submitFromNodeThread(new Completion());
     }
   }
 

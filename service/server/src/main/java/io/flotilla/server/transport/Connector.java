@@ -128,14 +128,15 @@ final class Connector {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) options.connectTimeout().toMillis())
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(FrameQueue.CHUNK_BYTES, 2 * FrameQueue.CHUNK_BYTES))
+                new WriteBufferWaterMark(
+                    OutboundConnection.WRITE_BYTES, 2 * OutboundConnection.WRITE_BYTES))
             // Without it, exponential retransmission backoff outlasts a partition by minutes.
             .option(
                 EpollChannelOption.TCP_USER_TIMEOUT,
                 (int) options.acknowledgmentTimeout().toMillis());
     if (lane == Lane.BULK) {
       // Limits unsent data in the kernel. A small SO_SNDBUF would also limit the data in flight.
-      bootstrap.option(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) FrameQueue.CHUNK_BYTES);
+      bootstrap.option(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) OutboundConnection.WRITE_BYTES);
     }
     return bootstrap;
   }

@@ -12,7 +12,12 @@ import java.util.zip.CRC32C;
  */
 final class FrameQueue {
   static final int HEADER_BYTES = 8;
-  static final int CHUNK_BYTES = 128 << 10;
+
+  /**
+   * Netty's allocator has size classes up to about this size. For a larger buffer it can scan all
+   * its cached memory, which took a tenth of a saturated leader's node thread.
+   */
+  static final int CHUNK_BYTES = 16 << 10;
 
   private static final int NOT_STARTED = -1;
 
@@ -54,7 +59,7 @@ final class FrameQueue {
   }
 
   ByteBuf takeChunk(ByteBufAllocator allocator) {
-    int capacity = (int) Math.min(queuedBytes, io.flotilla.schema.Experiment.isEnabled("oldbuf") ? CHUNK_BYTES : 16384);
+    int capacity = (int) Math.min(queuedBytes, CHUNK_BYTES);
     ByteBuf chunk = allocator.directBuffer(capacity, capacity);
     while (!frames.isEmpty() && chunk.isWritable(framePosition == NOT_STARTED ? HEADER_BYTES : 1)) {
       byte[] frame = frames.element();

@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class OutboundConnection implements Connector.Callback {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundConnection.class);
 
+  /** Frames of this total size are written at once, instead of after the current burst. */
+  static final int WRITE_BYTES = 128 << 10;
+
   /**
    * A lost connection is reopened at once, because a refusal proves that the peer's process is
    * dead. An exiting process can still accept and then reset a connection, so this is tried more
@@ -65,7 +68,7 @@ final class OutboundConnection implements Connector.Callback {
     queue.addFrame(frame);
     if (state == State.DISCONNECTED) {
       connectOnDemand();
-    } else if (queue.getQueuedBytes() >= FrameQueue.CHUNK_BYTES) {
+    } else if (queue.getQueuedBytes() >= WRITE_BYTES) {
       writeQueue();
     } else {
       scheduleFlush();
