@@ -18,7 +18,7 @@ Now a burst below 64 KiB waits in `AppendQueue` while the previous entry is neit
 **Groups of one node.** Each replica flushed the WAL when it registered for its write's completion. So the first group of a burst could start an fsync alone, and the others waited for two. Now the burst flushes once.
 
 **Rejected: one follower gets its entries late.** It saves a third of the fsyncs and frames. But a commit then needs two particular disks instead of any two of three, until the leader notices the delay, and the follower that lags cannot win an election.
-The commit "Add switches for the collection of appends, read rounds and slow fsyncs" has it.
+The code of this measurement was not kept. The commit "Add switches for the alternatives of pacing" has an earlier version of the switch.
 
 **Cost in availability.** If the disks of a follower majority stall in the middle of steady writes, the reads of that moment wait up to 15 ms: 5 ms and one Raft tick.
 With a slow disk of the leader, an append can wait for the commit of the previous entry, so for two round trips instead of one.

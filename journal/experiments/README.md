@@ -9,6 +9,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The CPU time of an append, and the alternatives of pacing](cost-of-an-append.md)
 - [The cost of the extra hop](cost-of-forwarding.md)
 - [Where the CPU time of a paced append goes](cost-per-commit.md)
+- [Why one saturated group took fewer appends than in 0.3](saturated-group.md)
 - [Delays of the load generator](delays-of-the-load-generator.md)
 - [Garbage collector](garbage-collector.md)
 - [Reading history beside appends](history-reads.md)

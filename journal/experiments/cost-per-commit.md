@@ -1,7 +1,7 @@
 # Where the CPU time of a paced append goes
 
 [The earlier study](cost-of-an-append.md) ended at about 220 µs per append. This one looked for single large costs, and found none that is free to remove. [The decision](../decisions/shared-commits.md) has what was kept.
-The commit "Add switches for the collection of appends, read rounds and slow fsyncs" has the variants, and its successors have `scripts/pacing/run`.
+The code of the variants and of their measuring script was not kept. The commit "Add switches for the alternatives of pacing" has earlier versions of both.
 All runs were verified unless marked. CPU is that of all nodes, without the JIT threads.
 
 ## Profile
@@ -95,5 +95,5 @@ The fifth row is a regression of the saturated rate. Six more runs of that load 
 | 0.3 | 293,000 | 23.4 |
 | 0.4 | 215,000 | 25.2 |
 
-So one overloaded group takes about 28% fewer appends, and neither those changes nor the compiler flags are the cause. The cause was not isolated, and it is open. The append window is a suspect:
-it can shrink to its lowest size every 5 s in order to measure the base latency, and the p50 of 0.4 was far below its p99 in these runs.
+So one overloaded group takes about 28% fewer appends, and neither those changes nor the compiler flags are the cause. The append window was suspected, because
+it can shrink to its lowest size every 5 s in order to measure the base latency, and the p50 of 0.4 was far below its p99 in these runs. [The cause](saturated-group.md) was another.
