@@ -19,6 +19,7 @@
 - [Moves kept a learner from catching up](replacement-during-moves.md)
 - [A recreated topic that returned to its former leader stopped librdkafka](return-of-a-recreated-topic.md)
 - [Sarama failed records while its metadata node was cut off](sarama-at-cut-off-node.md)
+- [A negative append rate stopped a node during a recovery](negative-append-rate.md)
 - [Three scenarios depended on their schedule](schedule-dependent-scenarios.md)
 - [Three faults that appeared when this release's changes met](small-faults-of-integration.md)
 - [librdkafka kept timing out after an outage](timeout-cycle-of-librdkafka.md)

@@ -279,8 +279,8 @@ public final class OwnedPartition {
 
   /** Returns the number of records from {@code offset} on. Gaps do not count. */
   public long countRecordsFrom(long offset) {
-    if (offset == endOffset || hasActiveRecordsBelow(offset + 1)) {
-      return endOffset - offset;
+    if (offset >= endOffset || hasActiveRecordsBelow(offset + 1)) {
+      return Math.max(0, endOffset - offset);
     }
     return listSegmentRanges().stream()
         .mapToLong(range -> Math.max(0, range.endOffset() - Math.max(offset, range.startOffset())))

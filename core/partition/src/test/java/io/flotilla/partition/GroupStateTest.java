@@ -131,6 +131,14 @@ class GroupStateTest {
     assertThat(first.append(0)).isEqualTo(new Outcome(LogError.NONE, 0));
   }
 
+  /** The end offset of an ownership that a recovery has dropped can exceed that of the next one. */
+  @Test
+  void countsNoRecordsBeyondTheEndOffset() {
+    assertThat(first.getPartition().countRecordsFrom(0)).isOne();
+    assertThat(first.getPartition().countRecordsFrom(1)).isZero();
+    assertThat(first.getPartition().countRecordsFrom(1_000_000_000_000L)).isZero();
+  }
+
   @Test
   void incompleteCaptureIgnoresLaterEntries() {
     Seal seal = prepareMove(first, second, 2);
