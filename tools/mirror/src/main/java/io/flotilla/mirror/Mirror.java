@@ -30,6 +30,7 @@ public final class Mirror {
   private static final Duration TOPIC_INTERVAL = Duration.ofSeconds(2);
   private static final Duration OFFSET_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final long MAX_DISCOVERY_MILLIS = 2 * TOPIC_INTERVAL.toMillis();
   private static final long REPORT_INTERVAL_MILLIS = 200;
 
   private interface Task {
@@ -42,6 +43,7 @@ public final class Mirror {
   private final TopicMirror topics;
   private final OffsetMirror offsets;
   private final CopierPool copiers;
+  private final CompletionTime topicsCompletionTime = new CompletionTime();
   private final LongAdder copiedBytes = new LongAdder();
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -111,7 +113,15 @@ public final class Mirror {
   private void followTopics(boolean once) throws InterruptedException {
     try (SourceConnection connection = source.openConnection()) {
       waitForSource(connection);
-      ProblemLog.Step step = () -> topics.mirrorTopics(source.readTopics(connection, topicNames));
+      ProblemLog.Step step =
+          () -> {
+            long stepStartNanos = System.nanoTime();
+            boolean complete = topics.mirrorTopics(source.readTopics(connection, topicNames));
+            if (complete) {
+              topicsCompletionTime.setTime(stepStartNanos);
+            }
+            return complete;
+          };
       repeatUntilComplete(step);
       if (topics.isFenced()) {
         throw new MirrorException(
@@ -218,10 +228,15 @@ public final class Mirror {
   private MirrorReport createReport() {
     List<MirroredPartition> partitions = topics.listPartitions();
     MirroredPartition slowest = null;
-    long lagMillis = 0;
+    // A topic that the mirror fails to add counts once its regular discovery is overdue.
+    Long topicsAgeMillis = topicsCompletionTime.findAgeMillis();
+    Long lagMillis =
+        topicsAgeMillis == null || topicsAgeMillis > MAX_DISCOVERY_MILLIS
+            ? topicsAgeMillis
+            : Long.valueOf(0);
     for (MirroredPartition partition : partitions) {
-      long partitionLagMillis = partition.getLagMillis();
-      if (partitionLagMillis >= lagMillis) {
+      Long partitionLagMillis = partition.findLagMillis();
+      if (lagMillis != null && (partitionLagMillis == null || partitionLagMillis >= lagMillis)) {
         slowest = partition;
         lagMillis = partitionLagMillis;
       }
@@ -236,7 +251,7 @@ public final class Mirror {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         partitions.stream().mapToLong(MirroredPartition::getOffsetLag).sum(),
         lagMillis,
-        offsets.getLagMillis(),
+        offsets.findLagMillis(),
         slowest == null ? null : slowest.getName(),
         problems.findRecentProblem());
   }

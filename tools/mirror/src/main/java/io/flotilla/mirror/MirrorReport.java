@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
  * The state of a mirror.
  *
  * @param lagOffsets the offsets that the source had beyond the target's, when it last answered
- * @param lagMs the target has all that the source had this long ago. During the first copy, it is
- *     the time since the start
- * @param committedOffsetsLagMs the age of the mirrored offsets of the consumer groups
+ * @param lagMs the target has all that the source had this long ago. Null until this run has caught
+ *     up once
+ * @param committedOffsetsLagMs the age of the mirrored offsets of the consumer groups, or likewise
+ *     null
  * @param slowestPartition the partition with {@code lagMs}
  * @param problem why the mirror has retried lately
  */
@@ -19,7 +20,7 @@ public record MirrorReport(
     long copiedBytes,
     long durationMs,
     long lagOffsets,
-    long lagMs,
-    long committedOffsetsLagMs,
+    @Nullable Long lagMs,
+    @Nullable Long committedOffsetsLagMs,
     @Nullable String slowestPartition,
     @Nullable String problem) {}

@@ -3,7 +3,6 @@ package io.flotilla.mirror;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.Topic;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,7 @@ final class MirroredPartition {
 
   private long sourceEndOffset = -1;
 
-  /** The target has all that the source had at this time. */
-  private long completeAtNanos = System.nanoTime();
+  private final CompletionTime completionTime = new CompletionTime();
 
   /** An end offset of the source that the target has not reached, and its time. */
   private long pendingEndOffset = -1;
@@ -77,10 +75,12 @@ final class MirroredPartition {
     endOffset = Math.max(endOffset, newEndOffset);
     sourceEndOffset = newSourceEndOffset;
     if (endOffset >= sourceEndOffset) {
-      completeAtNanos = requestNanos;
+      completionTime.setTime(requestNanos);
       pendingEndOffset = -1;
     } else if (endOffset >= pendingEndOffset) {
-      completeAtNanos = pendingEndOffset < 0 ? completeAtNanos : pendingNanos;
+      if (pendingEndOffset >= 0) {
+        completionTime.setTime(pendingNanos);
+      }
       pendingEndOffset = sourceEndOffset;
       pendingNanos = requestNanos;
     }
@@ -94,7 +94,7 @@ final class MirroredPartition {
     return Math.max(0, sourceEndOffset - endOffset);
   }
 
-  synchronized long getLagMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - completeAtNanos);
+  @Nullable Long findLagMillis() {
+    return completionTime.findAgeMillis();
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the consumer groups of the target the committed offsets of the source. Each write expects
@@ -39,7 +40,7 @@ final class OffsetMirror {
 
   private int[] coordinatorPartitionIds = {};
   private long renewedAtNanos = System.nanoTime();
-  private volatile long completeAtNanos = System.nanoTime();
+  private final CompletionTime completionTime = new CompletionTime();
   private volatile int groupCount;
 
   OffsetMirror(SourceCluster source, ClusterClient target, ProblemLog problems) {
@@ -54,8 +55,8 @@ final class OffsetMirror {
   }
 
   /** Returns the age of the mirrored offsets. Thread-safe. */
-  long getLagMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - completeAtNanos);
+  @Nullable Long findLagMillis() {
+    return completionTime.findAgeMillis();
   }
 
   /** Returns whether the target has all offsets that the source had at the start of this call. */
@@ -103,7 +104,9 @@ final class OffsetMirror {
     }
     groupCount = mirroredCount;
     renewedAtNanos = renewing ? startNanos : renewedAtNanos;
-    completeAtNanos = complete ? startNanos : completeAtNanos;
+    if (complete) {
+      completionTime.setTime(startNanos);
+    }
     return complete;
   }
 

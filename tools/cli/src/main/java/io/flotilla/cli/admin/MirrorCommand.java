@@ -179,13 +179,17 @@ public final class MirrorCommand implements Callable<Integer> {
     }
   }
 
+  private static String formatAge(@Nullable Long ageMillis) {
+    return ageMillis == null ? "not caught up yet" : Formats.formatMillis(ageMillis);
+  }
+
   private static String formatLag(MirrorReport report) {
     return "Lag: %d offsets, %s (%s); committed offsets: %s. %d partitions, %d consumer groups, %s copied at %s/s.%s"
         .formatted(
             report.lagOffsets(),
-            Formats.formatMillis(report.lagMs()),
+            formatAge(report.lagMs()),
             requireNonNullElse(report.slowestPartition(), "no partition"),
-            Formats.formatMillis(report.committedOffsetsLagMs()),
+            formatAge(report.committedOffsetsLagMs()),
             report.partitionCount(),
             report.consumerGroupCount(),
             Formats.formatBytes(report.copiedBytes()),
