@@ -80,6 +80,7 @@ Each entry has the problem, the options with their measurements, and what failed
 ## Backups, old disks and recovery
 
 - [Back up partitions, not directories](backup-and-restore.md)
+- [Backups in S3, and one every 5 seconds](backups-in-object-storage.md)
 - [Recovering a group that has lost its majority](group-recovery.md)
 - [A recovery never reuses an offset](offsets-after-recovery.md)
 - [One rule after a reboot](one-rule-after-a-reboot.md)

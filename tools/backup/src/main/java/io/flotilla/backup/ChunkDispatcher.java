@@ -20,31 +20,43 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Reads the packs of a restore once, and passes each chunk to the worker of its partition. */
+/**
+ * Reads the packs of a restore, and passes each chunk to the worker of its partition. Partitions
+ * that fill a worker alone have a second reader. They take longest, and a backup ends with them, so
+ * one reader would leave them waiting at first, and running alone at the end.
+ */
 final class ChunkDispatcher {
+  /** For each reader. */
   private static final int MAX_QUEUED_BYTES =
-      (int) Math.min(Runtime.getRuntime().maxMemory() / 4, 256 << 20);
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 8, 256 << 20);
 
   /** The memory of a queued chunk, without its batches. */
   private static final int CHUNK_OVERHEAD_BYTES = 256;
 
+  /** The workers that one reader supplies. */
+  private static final class Lane {
+    final List<Worker> workers = new ArrayList<>();
+    final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+  }
+
   /** An empty element ends {@code queue}. */
-  private record Worker(PartitionImporter importer, BlockingQueue<Optional<ChunkData>> queue) {}
+  private record Worker(
+      Lane lane, PartitionImporter importer, BlockingQueue<Optional<ChunkData>> queue) {}
 
   private record Route(PartitionRestore partition, Worker worker) {}
 
-  private final List<Worker> workers = new ArrayList<>();
+  private final Map<Boolean, Lane> lanesByExclusiveness = new HashMap<>();
   private final Map<PartitionKey, Route> routes = new HashMap<>();
-  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
   private final AtomicLong copiedBytes = new AtomicLong();
   private final AtomicLong skippedBytes = new AtomicLong();
 
   /** The partitions of {@code assignments} know their end offsets. */
   ChunkDispatcher(ClusterClient cluster, List<List<PartitionRestore>> assignments) {
     for (List<PartitionRestore> assigned : assignments) {
+      Lane lane = lanesByExclusiveness.computeIfAbsent(assigned.size() == 1, _ -> new Lane());
       var worker =
-          new Worker(new PartitionImporter(cluster, assigned), new LinkedBlockingQueue<>());
-      workers.add(worker);
+          new Worker(lane, new PartitionImporter(cluster, assigned), new LinkedBlockingQueue<>());
+      lane.workers.add(worker);
       assigned.forEach(
           partition -> routes.put(partition.getSavedKey(), new Route(partition, worker)));
     }
@@ -55,8 +67,10 @@ final class ChunkDispatcher {
       BackupReader reader, List<Pack> packs, long totalBytes, ProgressListener progress)
       throws IOException, InterruptedException {
     List<Workers.Task> tasks = new ArrayList<>();
-    tasks.add(() -> dispatchChunks(reader, packs));
-    workers.forEach(worker -> tasks.add(() -> importChunks(worker)));
+    for (Lane lane : lanesByExclusiveness.values()) {
+      tasks.add(() -> dispatchChunks(reader, packs, lane));
+      lane.workers.forEach(worker -> tasks.add(() -> importChunks(worker)));
+    }
     Workers.runTasks(
         tasks,
         () ->
@@ -65,21 +79,21 @@ final class ChunkDispatcher {
     return copiedBytes.get();
   }
 
-  private void dispatchChunks(BackupReader reader, List<Pack> packs)
+  private void dispatchChunks(BackupReader reader, List<Pack> packs, Lane lane)
       throws IOException, InterruptedException {
-    try (var scanner = new ChunkScanner(reader, packs, this::selectChunk)) {
+    try (var scanner = new ChunkScanner(reader, packs, chunk -> selectChunk(chunk, lane))) {
       for (ChunkData data = scanner.takeNext(); data != null; data = scanner.takeNext()) {
-        freeBytes.acquire(getQueuedBytes(data));
+        lane.freeBytes.acquire(getQueuedBytes(data));
         getRoute(data).worker.queue.add(Optional.of(data));
       }
     }
-    workers.forEach(worker -> worker.queue.add(Optional.empty()));
+    lane.workers.forEach(worker -> worker.queue.add(Optional.empty()));
   }
 
-  /** Returns whether {@code chunk} must be imported, and counts it if it already is. */
-  private boolean selectChunk(Chunk chunk) {
+  /** Returns whether {@code lane} must import {@code chunk}, and counts it if it already is. */
+  private boolean selectChunk(Chunk chunk, Lane lane) {
     Route route = routes.get(chunk.partition());
-    if (route == null || route.partition.isExpired(chunk)) {
+    if (route == null || route.worker.lane != lane || route.partition.isExpired(chunk)) {
       return false;
     }
     if (route.partition.hasImported(chunk)) {
@@ -92,9 +106,9 @@ final class ChunkDispatcher {
   private void importChunks(Worker worker) throws BackupException, InterruptedException {
     for (var next = worker.queue.take(); next.isPresent(); next = worker.queue.take()) {
       ChunkData data = next.get();
-      freeBytes.release(getQueuedBytes(data));
+      worker.lane.freeBytes.release(getQueuedBytes(data));
       // A concurrent restore of the same backup can have imported it since its selection.
-      if (selectChunk(data.chunk())) {
+      if (selectChunk(data.chunk(), worker.lane)) {
         worker.importer.addImport(
             getRoute(data).partition.createImport(data.chunk(), data.batches()));
         copiedBytes.addAndGet(data.batches().length);
