@@ -31,5 +31,6 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The secure season at 400,000 appends/s on separate machines](secure-season-on-a-fleet.md)
 - [1,000 real nodes that grow by 100 and lose a tenth](thousand-nodes.md)
 - [Surges and floods, before and after the append window and the clients' shares](surges-and-floods.md)
+- [What a simulated seed costs](cost-of-a-seed.md)
 - [Trade-offs of the WAL](wal-trade-offs.md)
 - [Where the slow appends of a season wait](where-slow-appends-wait.md)
