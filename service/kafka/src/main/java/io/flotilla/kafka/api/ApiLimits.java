@@ -6,7 +6,8 @@ import java.time.Duration;
  * Bounds on the work that a request can cause.
  *
  * @param maxControlRequestBytes for every API but Produce; parsing multiplies a request's size
- * @param maxFetchBytes the most batch bytes in one Fetch response, apart from its first batch
+ * @param maxFetchBytes the most batch bytes in one Fetch response, apart from its first batch. A
+ *     reader that is behind and has a long round trip gets a multiple of it
  * @param maxSessionPartitionCount the partitions of all fetch sessions together
  * @param sequenceGapTimeout how long a sequence gap is reported as a retriable error
  */

@@ -12,6 +12,7 @@ import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.api.TopicResolver;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.MemoryBudget;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +89,7 @@ public final class FetchHandler implements ApiHandler {
 
   public void close() {
     state.closeSession();
-    state.finishPoll(0);
+    state.finishPoll(0, () -> 0);
   }
 
   private void handleFullFetch(Request request, FetchRequestData fetch, TopicLookup lookup) {
@@ -284,6 +285,13 @@ public final class FetchHandler implements ApiHandler {
             .schedule(connection::resumeProcessing, pauseMillis, TimeUnit.MILLISECONDS);
   }
 
+  private static long getRoundTripNanos(Request request) {
+    return request.getConnection().getChannel() instanceof EpollSocketChannel socket
+            && socket.isActive()
+        ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
+        : 0;
+  }
+
   private void sendResults(
       Request request,
       FetchSession session,
@@ -298,7 +306,7 @@ public final class FetchHandler implements ApiHandler {
       }
     }
 
-    state.finishPoll(response.getBatchBytes());
+    state.finishPoll(response.getBatchBytes(), () -> getRoundTripNanos(request));
     if (session.getSessionId() == FetchSession.NO_SESSION_ID) {
       state.deferredPartitionId = session.findDeferredPartitionId(results);
       state.closeSession();

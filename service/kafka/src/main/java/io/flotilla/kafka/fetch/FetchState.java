@@ -6,22 +6,12 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.kafka.api.TopicLookup;
 import io.flotilla.kafka.network.MemoryBudget;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The fetch session of one connection, and the size of its next response.
- *
- * <p>Clients ask for up to 50 MB and mostly wait for a few hundred bytes, so reserving what they
- * ask for would exhaust the response budget. Instead the allowance follows the size of the recent
- * responses: it stays at the minimum for a tail reader and grows quickly for a history reader.
- */
+/** The fetch session of one connection, and the memory of its next response. */
 public final class FetchState {
-  /** Granted without a reservation. */
-  private static final int MIN_ALLOWANCE_BYTES = 128 * 1024;
-
-  private static final int GROWTH_FACTOR = 4;
-
   /**
    * Read first by the next full request, so that a client without a session starves no partition.
    */
@@ -36,17 +26,17 @@ public final class FetchState {
   boolean caughtUp;
 
   private final Supplier<MemoryBudget> responseBudgets;
-  private final int maxFetchBytes;
+  private final FetchAllowance allowance;
   private @Nullable FetchSession session;
-  private int allowanceBytes = MIN_ALLOWANCE_BYTES;
   private MemoryBudget responseBudget;
   private long reservedBytes;
   private boolean longPolling;
+  private long pollStartNanos;
 
   public FetchState(Supplier<MemoryBudget> responseBudgets, int maxFetchBytes) {
     this.responseBudgets = responseBudgets;
     responseBudget = responseBudgets.get();
-    this.maxFetchBytes = maxFetchBytes;
+    allowance = new FetchAllowance(maxFetchBytes);
   }
 
   @Nullable FetchSession getSession() {
@@ -72,13 +62,15 @@ public final class FetchState {
   /** Reserves memory for a poll, and returns its byte limit. */
   int startPoll(int requestedBytes, int maxWaitMillis) {
     longPolling = maxWaitMillis > 0;
+    pollStartNanos = System.nanoTime();
     responseBudget = responseBudgets.get();
-    int desiredBytes = Math.clamp(requestedBytes, 0, Math.min(allowanceBytes, maxFetchBytes));
+    int desiredBytes = Math.clamp(requestedBytes, 0, allowance.getBytes());
     // Half of what is left at most, so that waiting polls alone never exhaust the budget.
     reservedBytes =
-        Math.clamp(desiredBytes - MIN_ALLOWANCE_BYTES, 0L, responseBudget.getAvailableBytes() / 2);
+        Math.clamp(
+            desiredBytes - FetchAllowance.MIN_BYTES, 0L, responseBudget.getAvailableBytes() / 2);
     responseBudget.charge(reservedBytes);
-    return (int) Math.min(desiredBytes, MIN_ALLOWANCE_BYTES + reservedBytes);
+    return (int) Math.min(desiredBytes, FetchAllowance.MIN_BYTES + reservedBytes);
   }
 
   /**
@@ -91,7 +83,7 @@ public final class FetchState {
       byte[] batches = result.batches();
       sizeBytes += batches.length;
       if (result.error() != LogError.NONE
-          || sizeBytes >= Math.min(maxBytes, MIN_ALLOWANCE_BYTES) / 2
+          || sizeBytes >= Math.min(maxBytes, FetchAllowance.MIN_BYTES) / 2
           || (batches.length > 0 && getEndOffset(batches) < result.endOffset())) {
         return false;
       }
@@ -107,11 +99,11 @@ public final class FetchState {
     return RecordBatches.getEndOffset(batches, position);
   }
 
-  void finishPoll(long returnedBytes) {
+  void finishPoll(long returnedBytes, LongSupplier roundTripNanos) {
     longPolling = false;
     responseBudget.release(reservedBytes);
     reservedBytes = 0;
-    long targetBytes = Math.max(GROWTH_FACTOR * returnedBytes, allowanceBytes / 2);
-    allowanceBytes = (int) Math.max(MIN_ALLOWANCE_BYTES, Math.min(targetBytes, maxFetchBytes));
+    allowance.recordResponse(
+        returnedBytes, () -> System.nanoTime() - pollStartNanos + roundTripNanos.getAsLong());
   }
 }
