@@ -10,6 +10,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [The cost of the extra hop](cost-of-forwarding.md)
 - [Where the CPU time of a paced append goes](cost-per-commit.md)
 - [Why one saturated group took fewer appends than in 0.3](saturated-group.md)
+- [A second search for CPU time in the paced load](tick-interval.md)
 - [Delays of the load generator](delays-of-the-load-generator.md)
 - [Garbage collector](garbage-collector.md)
 - [Reading history beside appends](history-reads.md)

@@ -53,5 +53,7 @@ Fresh clusters in turn, two each, with three windows of 3 s:
 | 0.4 before | 168, 167, 175; 181, 145, 154 | 4.2 to 4.9 | 6.5 to 8.5 |
 | 0.4 after | 180, 212, 192; 193, 197, 194 | 3.4 to 4.0 | 5.9 to 8.4 |
 
+With TLS and records of 100 kB at 150 MB/s, the small buffers cost nothing that a run resolves: 1,406 to 1,531 µs per append, against 1,428 to 1,492.
+
 The client event loops still cost twice as much in an overload, probably because the window admits one request per turn, so that a connection's pipelined requests no longer share a `recv` and a `send`.
 By these figures, two loops would limit a node about as much as its node thread does, and four do not.
