@@ -4,7 +4,7 @@
 **That guess was wrong.** The limit is the leader's node thread in both releases, and 0.4 spent a quarter more time there per append.
 
 **Method.** Three nodes on tmpfs, one group, no TLS, 1,000 clients that offer 300,000 appends/s to 4,000 partitions. The nodes and the generator share 8 CPUs of a busy virtual machine,
-so the rates are low, and the figure to compare is the CPU time of the leader's node thread per append. That thread was running or runnable for 98% of the time. The runs were not verified.
+so the rates are low, and the figure to compare is the CPU time of the leader's node thread per append. That thread was running or runnable for 98% of the time. The runs were not verified, unless stated.
 
 ## Profile
 
@@ -52,6 +52,8 @@ Fresh clusters in turn, two each, with three windows of 3 s:
 | 0.3 | 188, 190, 196; 215, 211, 196 | 3.5 to 3.9 | 3.0 to 3.4 |
 | 0.4 before | 168, 167, 175; 181, 145, 154 | 4.2 to 4.9 | 6.5 to 8.5 |
 | 0.4 after | 180, 212, 192; 193, 197, 194 | 3.4 to 4.0 | 5.9 to 8.4 |
+
+One verified run each of `scripts/compare reference:300000 --nodes 3 --groups 1` on those CPUs had 223,000 appends/s at 17.0 µs of server CPU on 0.3, and 221,000 at 14.8 afterwards.
 
 With TLS and records of 100 kB at 150 MB/s, the small buffers cost nothing that a run resolves: 1,406 to 1,531 µs per append, against 1,428 to 1,492.
 
