@@ -14,13 +14,16 @@ from release.promises.scenario import Scenario
 
 @mark_slow
 def test_recorded_run(cluster, create_arguments):
-    arguments = create_arguments(seed=1)
+    arguments = create_arguments(seed=1, s3=0)
     logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
     logging.getLogger("kafka").disabled = True
     history_directory = arguments.directory / "history"
     history_directory.mkdir()
     with Recorder(history_directory, "driver") as recorder:
-        Scenario(cluster, history_directory, recorder, arguments.seed).run_scenario()
+        scenario = Scenario(
+            cluster, history_directory, recorder, arguments.seed, bool(arguments.s3)
+        )
+        scenario.run_scenario()
     gc.disable()  # The history has millions of objects and no reference cycles.
     history = History(load_events(history_directory, EVENT_TYPES))
     log_longest_latencies(history)

@@ -163,7 +163,7 @@ PROMISES = [
     ("mirror-lag", "the target has all that the reported lag implies", check_reported_lag),
     ("mirror-writes", "the target refuses appends until its promotion", None),
     ("mirror-command", "the mirror exits only after the promotion, with 0", None),
-    ("backup-command", "a backup verifies, and an interrupted restore continues", None),
+    ("backup-command", "a backup verifies, and --follow and a restore continue", None),
     *(
         (f"{source}-{name}", f"the {source} {statement}", partial(check, source))
         for source in (MIRROR, BACKUP)

@@ -2,9 +2,12 @@
 
 import contextlib
 import json
+import os
 import random
+import signal
 import subprocess
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from confluent_kafka import OFFSET_INVALID, KafkaException, Producer, TopicPartition
@@ -13,7 +16,8 @@ from confluent_kafka.admin import AdminClient
 from group_clients import SUBSCRIBER_GROUP, create_group_consumer
 from group_protocol import ACTIVE_GROUPS, IDLE_GROUPS
 from harness.case_cluster import CaseCluster
-from harness.support import log_event, start_thread, wait_until
+from harness.s3_server import BUCKET, S3Server, select_base_port
+from harness.support import log_event, poll_until, start_thread, wait_until
 from history import NO_OFFSET, PARTITION_COUNT, TOPIC, Recorder, compute_digest
 from release.promises.clients import (
     APPLICATION_USER,
@@ -107,7 +111,7 @@ class BackupSeries:
         self.target = cluster.directory / "nodes" / "backup"
         self.start_times: dict[int, float] = {}  # By the number of the backup.
 
-    def add_backup(self) -> None:
+    def add_backups(self) -> None:
         time.sleep(self._generator.uniform(1, 10))
         is_killed = self._generator.randrange(3) == 0
         timeout_seconds = self._generator.uniform(1, 3) if is_killed else 120
@@ -115,6 +119,54 @@ class BackupSeries:
         result = self._cluster.try_command(f"backup {self.target} --json", "", timeout_seconds)
         if result.returncode == 0:
             self.start_times[json.loads(result.stdout)["number"]] = start_time
+
+
+class FollowedBackups:
+    """Kills and restarts `backup --follow` to an S3 server, which is paused and killed too."""
+
+    def __init__(self, cluster: CaseCluster, generator: random.Random, recorder: Recorder) -> None:
+        self._cluster = cluster
+        self._generator = generator
+        self._recorder = recorder
+        directory = cluster.directory / "nodes" / "s3"
+        directory.parent.mkdir(exist_ok=True)
+        self._server = S3Server(os.environ["SEAWEEDFS_PATH"], directory, select_base_port())
+        cluster.before_kill.enter_context(self._server).create_bucket()
+        self.target = f"s3://{BUCKET}/promises"
+        self.start_times: dict[int, float] = {}  # By the number of the backup.
+
+    def add_backups(self) -> None:
+        with (self._cluster.directory / "backup.log").open("a") as log:
+            command_line = f"backup {self.target} --follow --json --interval 1s"
+            process = self._cluster.start_command(command_line, stderr=log)
+        # Only a command that has begun to follow promises to wait through an outage.
+        if not (first_line := process.stdout.readline()):
+            return
+        self._record_reports([first_line])
+        reader = start_thread(self._record_reports, process.stdout)
+        time.sleep(self._generator.uniform(1, 10))
+        if self._generator.randrange(2):
+            log_event("pause the S3 server")
+            self._server.signal_server(signal.SIGSTOP)
+            time.sleep(self._generator.uniform(1, 5))
+            self._server.signal_server(signal.SIGCONT)
+        else:
+            log_event("kill the S3 server")
+            self._server.kill_server()
+            self._server.start_server()
+        backup_count = len(self.start_times)
+        has_continued = poll_until(lambda: len(self.start_times) > backup_count + 1, 100)
+        time.sleep(self._generator.uniform(0, 10))
+        description = f"--follow: {has_continued=} exit_status={process.poll()}"
+        is_expected = has_continued and process.returncode is None
+        self._recorder.record_check("backup-command", is_expected, description)
+        process.kill()
+        reader.join()
+
+    def _record_reports(self, lines: Iterable[str]) -> None:
+        for report in map(json.loads, lines):
+            age_seconds = time.time() - report["complete_until_ms"] / 1000
+            self.start_times[report["number"]] = time.monotonic() - age_seconds
 
 
 class CopyScanner:

@@ -20,7 +20,7 @@ from release.promises.clients import (
     scan_compacted_partition,
     try_append,
 )
-from release.promises.copies import BackupSeries, CopyScanner, MirrorProcess
+from release.promises.copies import BackupSeries, CopyScanner, FollowedBackups, MirrorProcess
 from release.promises.events import (
     BACKUP,
     COMPACTED_PARTITIONS,
@@ -59,7 +59,7 @@ COMPACTION_SETTINGS = {
 
 class Scenario:
     def __init__(
-        self, cluster: CaseCluster, directory: Path, recorder: Recorder, seed: int
+        self, cluster: CaseCluster, directory: Path, recorder: Recorder, seed: int, uses_s3: bool
     ) -> None:
         self._cluster = cluster
         self._directory = directory
@@ -69,7 +69,12 @@ class Scenario:
         self._spare_ids = list(SPARE_NODE_IDS)
         cluster.enable_tls(max(RESTORED_NODE_IDS))
         self._faults = NodeFaults(cluster, recorder, self._create_generator("faults"))
-        self._backups = BackupSeries(cluster, self._create_generator("backups"))
+        generator = self._create_generator("backups")
+        self._backups = (
+            FollowedBackups(cluster, generator, recorder)
+            if uses_s3
+            else BackupSeries(cluster, generator)
+        )
 
     def run_scenario(self) -> None:
         self._set_up_primary()
@@ -205,7 +210,7 @@ class Scenario:
         tasks = [
             RepeatingTask("standby faults", inject_standby_fault),
             RepeatingTask("mirror probe", mirror.probe_target),
-            RepeatingTask("backups", self._backups.add_backup),
+            RepeatingTask("backups", self._backups.add_backups),
         ]
         kinds = ["replace_node"] * len(self._spare_ids) + ["rebalance"] + ["resize"] * 4
         kinds += ["move"] * (len(FAULTS) - len(kinds))
