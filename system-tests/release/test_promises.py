@@ -4,7 +4,7 @@ import gc
 import logging
 
 from checker import History, check_history
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_slow, mark_timed
 from history import Recorder, load_events
 from main import log_longest_latencies, print_verdicts
 from release.promises.checks import PROMISES
@@ -13,6 +13,7 @@ from release.promises.scenario import Scenario
 
 
 @mark_slow
+@mark_timed
 def test_recorded_run(cluster, create_arguments):
     arguments = create_arguments(seed=1, s3=0)
     logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
