@@ -1,6 +1,7 @@
 """The phases of a run: operations, faults, a promotion, a reboot and a restore."""
 
 import contextlib
+import itertools
 import random
 import time
 from collections.abc import Iterator
@@ -199,10 +200,11 @@ class Scenario:
         """Each fault hits an operation, while backups run and the standby has its own faults."""
         generator = self._create_generator("standby")
         standby_faults = NodeFaults(standby, self._recorder, generator)
+        round_indexes = itertools.count()
 
         def inject_standby_fault() -> None:
             time.sleep(generator.uniform(5, 15))
-            if generator.randrange(3) == 0:
+            if next(round_indexes) % 3 == 0:
                 mirror.restart_process()
             getattr(standby_faults, generator.choice(STANDBY_FAULTS))()
             standby_faults.wait_for_redundancy()
