@@ -52,7 +52,7 @@ def test_busy_link(cluster):
 @mark_expected_failure
 def test_busy_link_in_pending_upgrade(cluster):
     """A control run starts with this release, so that followers relay the log to the learner."""
-    check_replacement(cluster, 2400, is_upgrade_pending=not cluster.is_control)
+    check_replacement(cluster, 2700, is_upgrade_pending=not cluster.is_control)
 
 
 @mark_slow

@@ -6,6 +6,7 @@
 That thread had about two thirds of the CPU time of a node, in stack samples with C1 only.
 
 **Fix.** An unchanged policy keeps its digest. One run then created 2,810 topics, at a load average of about 110 on 32 CPUs, and beside builds on the same 8 CPUs.
+Without those builds, at a load average of about 65, one run created all 3,000 in 213 s.
 
 **Not built.** The file still has the compressed policy in every version. A separate part needs a new format of that file. Encoding only for the file would keep it off the path of a
 creation, but a join would then encode on the node thread, or get an older topology.
