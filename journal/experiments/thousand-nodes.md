@@ -37,3 +37,49 @@ The network alone had a p99 of 16 ms from one machine. The causes, as far as the
 - **The plan** took over 3 s, the driver's timeout, so the driver requested it five times.
 
 **Question for a third run,** written before it: do these changes end the elections and the stalls? Only the same machines have those pauses.
+
+## Third run
+
+The build was that of "Say that a mirror waits for a cluster only after its start", on another set of machines. It also had that day's changes to client migration. All 4,693,336 acknowledged appends were verified.
+The generators did not send 2,899 appends in the warm-up, because they were over 30 s behind. The network alone had a p99 of 17 ms.
+
+| Phase | p50, ms | p99 of the worst 10 s, ms | Longest stall, ms | Generators' send delay, p99, ms | Slowest `status`, s | New leaders of the catalog |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady | 6.2 | 47 | 264 | 6 | 0.2 | 0 |
+| 100 nodes join, and 9,653 partitions move | 9.7 | 6,914 | 19,789 | 2,802 | 3.1 | 0 |
+| Grown | 5.7 | 47 | 335 | 3 | 0.1 | 0 |
+| 110 nodes are cut off, with the catalog's leader | 8.2 | 2,736 | 8,015 | 1,966 | 6.4 | 1 |
+
+- **The elections are gone:** the term stayed 2 from the start until the failure, where it had reached 22. The plan took 1.7 s.
+- **The stalls are not, so the guess about the client's routes was wrong or incomplete.** The send delay is as high as before. On the generator that I read, the slowest append during the joins alone took 0.7 s, and the seconds began with the moves.
+  The longest stalls were at new leaders, of which three or four start cold on one machine of 4 vCPUs beside their followers. What delays the generators was not profiled.
+- **The failure was worse than in the second run** (8.0 s against 3.1 s). Its slowest appends were those of the busiest partition, at the node of a catalog voter. `init` puts the first data group on the catalog's three nodes,
+  so that group elects among the nodes that are then busiest. Not built: to use those nodes last, which only gathers them in the last group when all nodes are needed; the rule would have to be at most one catalog voter per group.
+- **`status`** through a surviving voter took up to 1.7 s, with stale answers. The driver's 6.4 s is the wait for an answer that is not stale, which the longer election timeout has lengthened from 1.9 s.
+
+## Release 0.1
+
+Ten nodes with heaps of 768 MiB on each of 100 machines, 333 groups, 100,000 partitions in one topic, 320
+clients, 20,000 appends/s with Zipf 0.8, and one tail reader. Ten machines were added. In a second load on that
+cluster, 11 of its 110 machines were cut off at once, with 63 groups' leaders and the catalog's leader. The build had the
+changes of c17ad12; its exact commit was not recorded.
+
+| Figure | Measured |
+| --- | --- |
+| Steady p50 / p99 | 9.5 / 51 ms |
+| New leaders of data groups after the failure | 0.9 s |
+| Their routes, from the first node to all 990 | 0.9 s (other route changes: up to 1.2 s) |
+| Longest stall in the failure | 1.9 s |
+| CPU of the catalog's leader, mean of a phase | 0.5 cores |
+| `status`: steady, while nodes join, and after the failure | 0.14 s, 12 s and 5.9 s |
+| Plan of the growth, by dry run (commit 2582efc) | 1.6 s |
+| 100 nodes join under load | About 80 s, with stalls of up to 10 s |
+| Resize to 366 groups, without load | 30 s of handoff, and 41 s in all |
+
+The times of leaders and routes come from 53 affected partitions of a small topic, polled on every node ten
+times per second. The catalog needed seven terms to settle after the failure.
+
+While routes or members change continually, the catalog's members send small updates to
+all nodes up to 20 times per second. That overloaded their machines' tunnels, and the catalog's term rose from
+9 to 25 during the growth ([journal](../decisions/route-distribution.md)). A Metadata response for this
+topic has 4 MB, so spread that many partitions over topics that each client uses few of.
