@@ -57,6 +57,14 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
   [diverged-replicas](../decisions/diverged-replicas.md), [group-recovery](../decisions/group-recovery.md) and [formats](../decisions/formats.md). Only 1.4% of the
   seeds recover the catalog, and none rolls back a majority.
 
+## Release 0.4
+
+| Seeds | State | Cause |
+| --- | --- | --- |
+| 100464, 202430 | Simulator corrected | [The operator never confirmed a node after a flipped bit](../bugs/0.4/released-history-on-an-outdated-replica.md#two-seeds-that-made-no-progress) |
+| 402571 | Fixed | [A negative append rate stopped a node](../bugs/0.4/negative-append-rate.md) |
+| 404143 | Check corrected | Two batches without a producer ID had different records and the same CRC, which the checkers took for a duplicate. `BatchId` now has their last 8 bytes too |
+
 ## Release 0.3
 
 | Commit | First seed | Seeds | Failed |

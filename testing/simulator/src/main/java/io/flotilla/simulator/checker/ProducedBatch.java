@@ -99,7 +99,7 @@ public record ProducedBatch(
   }
 
   BatchId getId() {
-    return new BatchId(partitionId, producerId, baseSequence, RecordBatches.getCrc(bytes, 0));
+    return BatchId.parseBatch(partitionId, bytes);
   }
 
   /**

@@ -40,10 +40,6 @@ public record StoredBatch(int partitionId, byte[] bytes) {
   }
 
   BatchId getId() {
-    return new BatchId(
-        partitionId,
-        RecordBatches.getProducerId(bytes, 0),
-        RecordBatches.getBaseSequence(bytes, 0),
-        RecordBatches.getCrc(bytes, 0));
+    return BatchId.parseBatch(partitionId, bytes);
   }
 }

@@ -6,7 +6,9 @@ import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Route;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,26 @@ final class CheckersTest {
     acknowledgeBatch(reuseChecker, first, 0);
     assertThatThrownBy(() -> acknowledgeBatch(reuseChecker, second, first.recordCount() - 1))
         .hasMessageStartingWith("Offset is reused");
+  }
+
+  @Test
+  void batchesWithEqualCrcsAreNoDuplicate() {
+    Map<Integer, ProducedBatch> batchesByCrc = new HashMap<>();
+    ProducedBatch earlier;
+    ProducedBatch later;
+    do {
+      later = ProducedBatch.create(PARTITION_ID, RecordBatches.NO_PRODUCER_ID, -1, 0, random);
+      earlier = batchesByCrc.put(RecordBatches.getCrc(later.bytes(), 0), later);
+    } while (earlier == null);
+    var checker = new ForwardingKeepsOrder();
+    checker.recordBatch(this, earlier);
+    checker.recordBatch(this, later);
+    acknowledgeBatch(checker, earlier, 0);
+    acknowledgeBatch(checker, later, 10);
+
+    List<StoredBatch> duplicate = List.of(storeBatch(later, 20, 1));
+    assertThatThrownBy(() -> checker.checkFinalLog(PARTITION_ID, 0, duplicate))
+        .hasMessageStartingWith("Forwarded append is stored twice");
   }
 
   @Test
