@@ -39,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -223,6 +224,11 @@ public final class KafkaServer implements AutoCloseable {
                     ranking.rankClients(futures.stream().flatMap(future -> future.join().stream())),
                 validationExecutor)
             .thenAcceptAsync(callback, backend.nodeThread());
+  }
+
+  /** {@code roundTripNanos} is the mean round trip of replication, and is called on any thread. */
+  public void setPeerRoundTripSource(LongSupplier roundTripNanos) {
+    groups.forEach(group -> group.setPeerRoundTripSource(roundTripNanos));
   }
 
   /** Closes all connections and stops the threads. Call it before the node thread stops. */

@@ -149,6 +149,7 @@ public final class Server implements AutoCloseable {
       tls.setPolicySource(() -> node.getClusterView().findAccessPolicy());
     }
     KafkaServer kafkaServer = addComponent(startKafkaServer(tls, nodeThread, node));
+    kafkaServer.setPeerRoundTripSource(transport::getRoundTripNanos);
     nodeThread.execute(() -> node.getAdminClient().serveClientSurveys(kafkaServer::rankClients));
     components.add(
         AdminServer.start(

@@ -35,6 +35,9 @@ final class AppendWindow {
   /** A hung disk does not delay appends, which commit on the followers. */
   private static final long MAX_SYNC_LATENCY_NANOS = MILLISECONDS.toNanos(400);
 
+  /** The queue of a saturated link counts as round trip, and grows with the window. */
+  private static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(100);
+
   private static final long NO_LATENCY = Long.MAX_VALUE;
 
   /** A client with at most this much in progress never waits. */
@@ -83,6 +86,7 @@ final class AppendWindow {
 
   private long baseConfirmationNanos;
   private long syncLatencyNanos;
+  private long roundTripNanos;
 
   /** Whether the window has its lowest size, in order to measure the base latency again. */
   private boolean probing;
@@ -115,7 +119,7 @@ final class AppendWindow {
 
   long getTargetDelayNanos() {
     return (shared ? MIN_SHARED_DELAY_NANOS : MIN_TARGET_DELAY_NANOS)
-        + BASE_LATENCY_FACTOR * Math.max(baseLatencyNanos, syncLatencyNanos);
+        + BASE_LATENCY_FACTOR * Math.max(baseLatencyNanos, syncLatencyNanos + roundTripNanos);
   }
 
   /** Called when a request has passed those of another client, which are waiting. */
@@ -131,6 +135,15 @@ final class AppendWindow {
    */
   void setSyncLatency(long latencyNanos) {
     syncLatencyNanos = Math.min(2 * latencyNanos, MAX_SYNC_LATENCY_NANOS);
+  }
+
+  /**
+   * Takes the mean round trip to the followers. With jitter it is far above the base, and a window
+   * for the base would admit less than the offered load, although no resource is busy. A forwarded
+   * append needs two round trips.
+   */
+  void setRoundTrip(long latencyNanos) {
+    roundTripNanos = 2 * Math.min(latencyNanos, MAX_ROUND_TRIP_NANOS);
   }
 
   void changeReceivingBytes(long bytes) {

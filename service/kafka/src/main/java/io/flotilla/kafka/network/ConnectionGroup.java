@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -64,6 +65,7 @@ public final class ConnectionGroup {
   private final Runnable serviceTask = this::serviceConnections;
   private boolean serviceScheduled;
   private boolean appendTurnsScheduled;
+  private volatile LongSupplier peerRoundTripNanos = () -> 0;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   /** The group gets one of {@code groupCount} equal shares of each budget. */
@@ -131,6 +133,11 @@ public final class ConnectionGroup {
     }
   }
 
+  /** Callable from any thread. {@code roundTripNanos} is called on the event loop. */
+  public void setPeerRoundTripSource(LongSupplier roundTripNanos) {
+    peerRoundTripNanos = roundTripNanos;
+  }
+
   private void runAppendTurns() {
     appendTurnsScheduled = false;
     appendWaiters.runWaiters(appendWindow::tryStartTurn, _ -> true);
@@ -139,6 +146,7 @@ public final class ConnectionGroup {
   private void runTick() {
     accounts.runTick();
     appendWindow.setSyncLatency(pacer.getSyncLatencyNanos());
+    appendWindow.setRoundTrip(peerRoundTripNanos.getAsLong());
     appendWindow.checkProgress(System.nanoTime());
     scheduleAppendTurns();
     closeStalledConnections();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,24 @@ class AppendWindowTest {
   @ParameterizedTest
   @CsvSource({"300, 3", "100, 12", "600, 3"})
   void loadBelowTheCapacityOfANoisyDiskDoesNotWait(int maxSyncMillis, int requestsPerMillisecond) {
+    assertThat(
+            measureMeanWaitMillis(
+                maxSyncMillis, requestsPerMillisecond, AppendWindow::setSyncLatency))
+        .isLessThan(maxSyncMillis / 20);
+  }
+
+  @Test
+  void loadBelowTheCapacityOfAJitteryLinkDoesNotWait() {
+    assertThat(measureMeanWaitMillis(100, 18, AppendWindow::setRoundTrip)).isLessThan(10);
+    assertThat(measureMeanWaitMillis(100, 18, (_, _) -> {}))
+        .as("without the round trip")
+        .isGreaterThan(100);
+  }
+
+  /** {@code meanSetter} passes the mean duration of an fsync or a round trip to the window. */
+  private long measureMeanWaitMillis(
+      int maxSyncMillis, int requestsPerMillisecond, ObjLongConsumer<AppendWindow> meanSetter) {
+    nowNanos = 0;
     var noisyWindow = new AppendWindow(1 << 20, 0);
     var random = new Random(1);
     List<AppendWindow.Ticket> syncing = new ArrayList<>();
@@ -73,7 +92,7 @@ class AppendWindowTest {
         meanSyncNanos += ((syncEnd - step) * MILLISECOND_NANOS - meanSyncNanos) / 8;
       }
       if (step % 100 == 0) {
-        noisyWindow.setSyncLatency(meanSyncNanos);
+        meanSetter.accept(noisyWindow, meanSyncNanos);
         noisyWindow.checkProgress(nowNanos);
       }
       waitingCount += requestsPerMillisecond;
@@ -82,7 +101,7 @@ class AppendWindowTest {
       }
       waitedMillis += step < 20_000 ? 0 : waitingCount;
     }
-    assertThat(waitedMillis / (100_000L * requestsPerMillisecond)).isLessThan(maxSyncMillis / 20);
+    return waitedMillis / (100_000L * requestsPerMillisecond);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.flotilla.server.runtime.NodeThread;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.ProtocolException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,11 @@ final class OutboundConnection implements Connector.Callback {
 
   /** What all connections of an event loop share. */
   record Context(
-      NodeThread nodeThread, TransportOptions options, Connector connector, byte[] handshake) {}
+      NodeThread nodeThread,
+      TransportOptions options,
+      Connector connector,
+      byte[] handshake,
+      RoundTripMeter roundTrips) {}
 
   private enum State {
     DISCONNECTED,
@@ -47,6 +52,7 @@ final class OutboundConnection implements Connector.Callback {
   private State state = State.DISCONNECTED;
   private @Nullable Channel channel;
   private long connectNanos;
+  private long sampledIntervalIndex;
   private int remainingProbeCount;
   private boolean flushScheduled;
   private boolean used;
@@ -188,6 +194,21 @@ final class OutboundConnection implements Connector.Callback {
       var _ = channel.write(queue.takeChunk(channel.alloc()), channel.voidPromise());
     }
     channel.flush();
+    if (lane == Lane.REPLICATION) {
+      sampleRoundTrip();
+    }
+  }
+
+  private void sampleRoundTrip() {
+    long intervalIndex = RoundTripMeter.getIntervalIndex(context.nodeThread().getNanoTime());
+    if (intervalIndex != sampledIntervalIndex
+        && channel instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      sampledIntervalIndex = intervalIndex;
+      context
+          .roundTrips()
+          .recordSample(intervalIndex, TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt()));
+    }
   }
 
   private final class OutboundHandler extends ConnectionHandler {

@@ -38,6 +38,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
   private final HostResolver resolver;
   private final OutboundConnections connections;
   private final OutboundConnections bulkConnections;
+  private final RoundTripMeter roundTrips = new RoundTripMeter();
   private @Nullable Listener listener;
 
   private PeerTransport(
@@ -54,12 +55,13 @@ public final class PeerTransport implements Transport, AutoCloseable {
     var connector = new Connector(nodeThread, tls, options, resolver::resolveHost);
     connections =
         new OutboundConnections(
-            new OutboundConnection.Context(nodeThread, options, connector, handshake),
+            new OutboundConnection.Context(nodeThread, options, connector, handshake, roundTrips),
             this::reportRefusal);
     var bulkConnector = new Connector(bulkThread, tls, options, this::resolveBulkHost);
     bulkConnections =
         new OutboundConnections(
-            new OutboundConnection.Context(bulkThread, options, bulkConnector, handshake),
+            new OutboundConnection.Context(
+                bulkThread, options, bulkConnector, handshake, roundTrips),
             address -> nodeThread.execute(() -> reportRefusal(address)));
   }
 
@@ -117,6 +119,11 @@ public final class PeerTransport implements Transport, AutoCloseable {
   /** Returns the number of frames that met a full queue. Called on the node thread. */
   public long getDroppedFrameCount() {
     return connections.getDroppedFrameCount() + bulkConnections.getDroppedFrameCount();
+  }
+
+  /** See {@link RoundTripMeter}. Callable from any thread. */
+  public long getRoundTripNanos() {
+    return roundTrips.getAverageNanos();
   }
 
   /** Stops the bulk thread and the resolver threads. Call it after the node thread has stopped. */
