@@ -65,3 +65,22 @@ for up to 6.7 s, and the busiest group's learner [was never promoted](performanc
 
 **Question,** written before the run. Runs on one machine with stalling links found five causes of stalls in a migration. Were those the fleet's, and what does the new stall report attribute the rest to?
 One machine cannot show that, for the reasons above, and the cluster is the same.
+
+**Result: it verified (84,544,892 appends), and was worse.** The build was that of "Record the run of 1,000 nodes, and report the catalog's terms in a fleet". The hosts took 60 to 80 of the 932 cores.
+The network alone had a p99 of 13 ms on the median generator, and up to 82 ms; the probe did not end on two.
+
+| phase | s | appends/s | p50 ms | p99 ms | worst 10 s p99 | max ms | errors | send delay p99 ms | tail p99 ms | handoff ms | operation ms | MB | plan s | status s | catalog terms | appends/s per used core | catalog leader cores | node cores | server machine cores | generator cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 16 | 386462 | 12.73 | 157.69 | 171.01 | 643.04 | 0 | 29.70 | 35651.58 | None | None | 0 | None | 0.04 | 0 | 6733 | 0.21 | 0.25 / 1.14 | 0.57 / 2.92 | 1.68 / 2.05 |
+| grow | 32 | 394138 | 14.40 | 309.25 | 1335.30 | 3700.23 | 0 | 104.96 | 27918.33 | 6858 | 30440 | 4270 | 0.16 | 0.07 | 0 | 3825 | 0.70 | 0.41 / 1.41 | 0.88 / 2.87 | 2.04 / 2.37 |
+| grown | 16 | 389402 | 11.26 | 117.25 | 143.36 | 685.97 | 0 | 22.02 | 26607.62 | None | None | 0 | None | 0.06 | 0 | 5003 | 0.37 | 0.31 / 1.05 | 0.75 / 2.77 | 1.89 / 2.22 |
+| failure | 16 | 386976 | 11.90 | 216.06 | 301.06 | 6498.57 | 0 | 17.41 | 34865.15 | None | None | 0 | None | 0.06 | 0 | 4953 | 0.40 | 0.30 / 1.06 | 0.73 / 2.79 | 1.96 / 2.27 |
+| replace | 16 | 387977 | 10.94 | 156.67 | 179.20 | 5994.03 | 0 | 9.66 | 36962.30 | 23 | 10036 | 485 | 0.03 | 0.04 | 0 | 4865 | 0.34 | 0.32 / 1.26 | 0.79 / 2.90 | 1.97 / 2.30 |
+| retire-catalog | 16 | 388208 | 10.18 | 149.50 | 164.86 | 672.00 | 0 | 7.46 | 44040.19 | 28 | 5912 | 471 | 0.04 | 0.06 | 1 | 4968 | 0.55 | 0.31 / 1.14 | 0.77 / 2.79 | 1.93 / 2.34 |
+| shrink | 40 | 394742 | 17.28 | 712.70 | 2179.07 | 7952.09 | 0 | 6.82 | 44040.19 | 8026 | 38121 | 10469 | 0.20 | 0.11 | 2 | 4938 | 0.55 | 0.32 / 1.11 | 0.76 / 2.80 | 1.84 / 2.13 |
+| shrunk | 16 | 386016 | 14.91 | 212.99 | 207.87 | 1150.14 | 0 | 7.93 | 22937.60 | None | None | 0 | None | 0.06 | 0 | 6678 | 0.40 | 0.22 / 1.12 | 0.54 / 2.79 | 1.87 / 2.26 |
+
+Most slow appends only waited for a response from a few busy leaders, without a reconnection or an election. The exception was a new leader that 5,000 TLS clients reached at once, in 4 to 6 s.
+Runs on one machine then found two causes in the server: the append window throttled a busy leader whose links had jitter, and a Fetch response of at most 896 KiB kept the tail readers of the busiest partition behind.
+
+**Question for a further run,** written before it: do those two fixes remove the stalls and the readers' lag at the full rate? The jitter of one machine's links was a guess at the fleet's.
