@@ -9,8 +9,16 @@ from unittest import mock
 import pytest
 
 from cases.backups import check_refusal, load_cluster
+from cases.mirrors import create_standby
 from harness.backups import finish_command, get_target, replace_cluster, start_paused_command
-from harness.promise import check_equal, check_promise, mark_ci, mark_slow, mark_timed
+from harness.promise import (
+    check_equal,
+    check_promise,
+    mark_ci,
+    mark_expected_failure,
+    mark_slow,
+    mark_timed,
+)
 from harness.s3_server import BUCKET, S3Server, select_base_port
 from harness.support import check_condition, log_event, start_thread, wait_until
 
@@ -189,3 +197,38 @@ def test_idle_follow_adds_no_objects_or_connections(cluster):
         backup.count_descriptors() < 150, "under 150 descriptors", backup.count_descriptors()
     )
     check_equal({report["number"] for report in backup.reports}, {1})
+
+
+@mark_expected_failure
+def test_prefix_with_dot_segment(cluster, server):
+    load_cluster(cluster, 100)
+    target = TARGET if cluster.is_control else f"s3://{BUCKET}/./{PREFIX}"
+    is_refused = cluster.try_command(f"backup {target}").returncode != 0
+    result = cluster.try_command(f"backup verify {target}")
+    check_promise(is_refused or not result.returncode, "a refusal or a backup", result.stderr)
+
+
+@mark_expected_failure
+def test_follow_after_deleted_pack(cluster, server):
+    producer = load_cluster(cluster, 100)
+    backup = FollowingBackup(cluster, TARGET, "--interval 1s")
+    backup.wait_for_backup()
+    if not cluster.is_control:
+        server.call_server("DELETE", FIRST_PACK_KEY)
+    producer.append_records(100)
+    backup.wait_for_backup()
+    result = cluster.try_command(f"backup verify {TARGET}")
+    check_promise(not result.returncode, "an intact backup after a report", result.stderr)
+
+
+@mark_expected_failure
+def test_interrupted_restore_before_later_backup(cluster, server):
+    load_cluster(cluster, 1000, 100_000)
+    cluster.run_command(f"backup {TARGET}")
+    standby = create_standby(cluster)
+    command_line = f"restore {TARGET}"
+    start_paused_command(standby, command_line, lambda: standby.count_records("auth")).kill()
+    if not cluster.is_control:
+        cluster.run_command(f"backup {TARGET}")
+    result = standby.try_command(command_line)
+    check_promise(not result.returncode, "the restore continues", result.stderr)

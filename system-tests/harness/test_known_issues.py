@@ -7,7 +7,7 @@ from harness.support import ROOT_DIRECTORY
 
 MARKED_TEST = re.compile(r"^@mark_expected_failure\n(?:@.*\n)*def test_(\w+)", re.MULTILINE)
 # A name without a module has the module of its predecessor.
-CASE_PATTERN = re.compile(r"`([a-z_]*)\.([\w*]+)`(?! fails at times)")
+CASE_PATTERN = re.compile(r"`([a-z0-9_]*)\.([\w*]+)`(?! fails at times)")
 
 
 def list_marked_cases():
