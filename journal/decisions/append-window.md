@@ -25,6 +25,7 @@ so heartbeats waited for it, and so did the followers' answers. The refusal in `
   reproduced such a backlog: each fast fsync reset the base, and the window fell to its minimum. In six variants the mean latency was 123, 343, 352, 673, 49 and 3,257 ms, against 115, 216, 245, 394, 24 and 74 ms without a window.
   The first fix took the mean of the unqueued requests ("Base the append window on the mean unloaded latency"). It matched the model without a window, but all four real surges then failed, one with 16 elections.
   The likely cause is that a request that starts in an empty window ends with the burst behind it, so the mean includes the queue. The WAL's own latency does not. With the WAL's mean as the bound, the model's latency was still up to 28% higher than without a window; with twice the mean it is within 3 ms. [On real processes](../bugs/0.4/degraded-busy-leader.md#the-other-surges-on-the-final-window), its surges held.
+- **Twice the mean round trip to the followers adds to that bound,** because [jittery links](../experiments/stalls-on-jittery-links.md) shrank the window in the same way.
 - **A request stops counting when a later one succeeds.** Otherwise a group in an election fills the window for the healthy ones. If nothing succeeds for an interval, the window reopens.
 - **A large request is admitted before it is read,** so that the link carries no request that will be dropped. It counts for half the target delay, because 100 senders that each need a second would otherwise fill the window.
 - **FIFO fails when the queue is longer than the clients' timeout,** since every request that is served is already given up. So a request that has waited for half of its timeout is refused, with those pipelined behind it.

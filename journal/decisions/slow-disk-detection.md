@@ -27,6 +27,9 @@ follower reported 101 ms once and then 0 for 12 s: it had fallen behind, dropped
 never detected, and a degraded node was declared healthy. Now the last sample stands while a leader reports the node as
 responsive but behind.
 
+The maximum was too sensitive for a busy node: one write of 25 ms among the hundreds of an interval counted as a slow disk, and a fleet had about five such episodes in a season.
+The report now has the mean in which each write is weighted by its duration. A throttled disk spends most of its time in its slow writes, so it still counts.
+
 ## Evidence
 
 `MaintenanceScenarioTest`, in simulated time: a slow leader is degraded and replaced within 7 s; a disk that alternates

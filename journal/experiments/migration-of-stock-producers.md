@@ -31,3 +31,18 @@ On real processes, a seal took 8 to 156 ms until its activation, in one run of t
 - Each doubling of the descriptor table blocks a process with several threads for 28 to 31 ms in the call that opens the descriptor. A new leader crosses four of them with 3,000 clients.
 - The first copy of history links its classes and lambdas on the node thread, for 15 to 25 ms, just when the next batch of partitions is sealed.
 - An activation unpacks and indexes the producer state, for up to 18 ms. The batches had up to 16 partitions and 256 KiB of it.
+
+## A hint cancels the refresh of librdkafka
+
+`scripts/stock-season` showed a p99 of 100 ms and stalls of 500 ms when a node left. The server assumed that a redirected client refreshes all its routes. By librdkafka's source, an error sets a flag of the topic that
+starts a refresh, and applying the hint clears that flag. So each partition needed its own error and backoff, and the node, which counted the client as told, left earlier. If it lost power, the
+remaining partitions stalled (`migrations.librdkafka_leaves_with_all_partitions`). An idempotent producer's redirect in a migration now has no hint. One without idempotence keeps it, because a refresh can reorder its records.
+
+`--rate 2000 --clients 20 --phase-seconds 6`, with the C1 compiler only and data in memory, on 8 CPUs of a busy machine. One verified run each, p99 / maximum in ms:
+
+| librdkafka | Replacement | Stop | Worst 10 s |
+| --- | --- | --- | --- |
+| With the hint | 101 / 544 | 95 / 133 | 89 / 623 |
+| Without | 8.2 / 124 | 15 / 122 | 15 / 124 |
+
+The one backoff remains. Closing an idle connection would cause a refresh without it, and was not built.
