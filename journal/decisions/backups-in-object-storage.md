@@ -60,6 +60,17 @@ To see the last one without the noise, the client restored into a fake cluster t
 So the single reader, which S3 needed, first made a restore slower. With these partitions, 500 MB/s needs commits of 896 KiB within 18 ms. More needs several imports of a partition
 in flight, which was not built: a node suspends a connection during such a request, and two connections can reorder them.
 
+No gain of the whole restore is proven. Alternating runs of the former and the new command with 1 GB, in seconds, on the saturated cores:
+
+| Run | Before | After |
+| --- | --- | --- |
+| Restore into one warm cluster | 17.6, 11.8, 11.3, 9.6 | 10.1, 9.9, 8.7, 9.1 |
+| Restore into a new cluster of each build | 7.6, 10.3, 8.5 | 12.1, 11.7 |
+| Backup | 3.2, 2.9, 3.6 | 3.0, 3.4, 3.7 |
+| Verification, which now copies each chunk out of its range | 1.0, 1.3, 1.3 | 1.5, 1.7, 1.8 |
+
+A first backup of 10 MB to S3 took 11 s. That was SeaweedFS, whose second write after a start took `curl` 19 s too, so `scripts/backup-speed` now waits for it.
+
 ## Checks
 
 The cases `s3_backups` run SeaweedFS 4.18, and pause, kill and restart it. They also run three backups at once. AWS itself, TLS to S3, credentials from a role, missing credentials

@@ -41,3 +41,9 @@ The lag at 400,000 offered records/s stayed below 0.4 s after the first 5 s. Tha
 
 A profile of 1 GB in 10 kB records, on an overloaded machine, took 7.5 s. The command used 8 s of CPU, and paused 1.1 s in 98 young collections, because its fetches outlive
 a young generation of 64 MB. Each target node's node thread used 2 s. Two ideas are untried: a larger young generation, and a fetch that overlaps the previous import.
+
+## Later fixes
+
+- A restarted mirror counted its lag from its own start, and reported 0 to 4 s while it was up to 32 s behind. The target does not store when it was last complete, so the lag is now null until a run has caught up once.
+- `--once` retried the offsets of a group with an ID above 255 characters until its timeout. The target serves no such group, so it is skipped with a warning. Shortening the ID could join two groups.
+- CreatePartitions could add partitions that the source lacks. The catalog now refuses that until the promotion.

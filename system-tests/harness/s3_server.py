@@ -81,8 +81,12 @@ class S3Server:
 
     def create_bucket(self) -> None:
         wait_until("the bucket exists", lambda: self._send_request("PUT").returncode == 0, 120)
+        self.wait_for_write()
+
+    def wait_for_write(self) -> None:
+        """A new server delays its second write by about 20 s, until it has created its volumes."""
         wait_until(
-            "the server stores objects",
+            "the server stores an object",
             lambda: self._send_request("PUT", "ready", bytes(1 << 20)).returncode == 0,
             120,
         )
