@@ -64,6 +64,7 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 | 100464, 202430 | Simulator corrected | [The operator never confirmed a node after a flipped bit](../bugs/0.4/released-history-on-an-outdated-replica.md#two-seeds-that-made-no-progress) |
 | 402571 | Fixed | [A negative append rate stopped a node](../bugs/0.4/negative-append-rate.md) |
 | 404143 | Check corrected | Two batches without a producer ID had different records and the same CRC, which the checkers took for a duplicate. `BatchId` now has their last 8 bytes too |
+| 405909 | Open | An append took over 2 s without faults. The workload had dropped all expired producers, so the first batch of a producer with a lower ID needed a search of the whole log. A move ended that search after 957 ms, and the next leader began it again |
 
 ## Release 0.3
 

@@ -157,6 +157,27 @@ final class ExpiredProducerTest extends ScenarioBase {
         .isEqualTo(LogError.NONE);
   }
 
+  /** Expected failure: the search for a producer without batches reads the whole log. */
+  @Test
+  void firstBatchOfNewProducerWaitsForSearchOfWholeLog() {
+    ScenarioClient other = selectClients(cluster.createTopic("other", 3), SOURCE).getFirst();
+    other.appendFillerBatches(4000);
+    long issuedLaterId = 2 * GroupState.PRODUCER_ID_STRIDE;
+    assertThat(tryAppend(other, createFirstBatch(other, issuedLaterId))).isEqualTo(LogError.NONE);
+    expireProducers(other, NO_ENTRIES);
+    cluster.runFor(ScenarioCluster.CHECKPOINT_DURATION);
+    setSourceIoLatency(ofMillis(60));
+
+    ProducedBatch first = createFirstBatch(other, issuedLaterId / 2);
+    var result = other.sendAppend(other.findLeader(), first);
+    cluster.runFor(MAX_PAUSE);
+
+    ExpectedFailure.abortIfPromiseHeld(result.isDone());
+    setSourceIoLatency(ofMillis(1));
+    cluster.runFor(ofSeconds(60));
+    assertThat(tryAppend(other, first)).isEqualTo(LogError.NONE);
+  }
+
   @Test
   void entryOutlivesTheRetentionOfItsBatches() {
     ScenarioClient expiring = cluster.createTopic("expiring", 1).getFirst();
