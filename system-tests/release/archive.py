@@ -11,7 +11,7 @@ from harness.support import check_condition, log_event
 from .installation import ADMIN_PORT_OFFSET, PEER_PORT_OFFSET, Installation
 
 ROOT = Path(__file__).resolve().parents[2]
-BASE_PORT = 24000
+BASE_PORT = 26000
 REQUIRED_PROGRAMS = ("bash", "readlink", "setsid")
 
 

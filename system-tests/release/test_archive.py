@@ -5,6 +5,7 @@ during a resize. Needs chromium and promtool on PATH.
 """
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from harness.promise import mark_ci
+from harness.s3_server import BUCKET, S3Server, select_base_port
 from harness.support import ROOT_DIRECTORY, check_condition, wait_until
 from release import status_page
 from release.archive import format_configuration, install_archive
@@ -122,3 +124,34 @@ def test_archive(create_arguments):
         check_configured_node(installation, root, browser)
         with serve_large_cluster() as url:
             status_page.check_large_cluster(browser, url)
+
+
+def check_s3_backup(installation):
+    """The runtime has only the modules that jdeps has found, and the AWS SDK uses reflection."""
+    target = f"s3://{BUCKET}/archive"
+    installation.cluster.start_cluster(
+        node_count=3, group_count=1, base_port=installation.base_port
+    )
+    installation.run_command("topic create audit.log")
+    installation.run_command("append audit.log", RECORDS)
+    server_directory = installation.directory / "s3"
+    with S3Server(os.environ["SEAWEEDFS_PATH"], server_directory, select_base_port()) as server:
+        server.create_bucket()
+        installation.launcher.environment |= {
+            name: value for name, value in os.environ.items() if name.startswith("AWS_")
+        }
+        installation.run_command(f"backup {target}")
+        installation.run_command("topic delete audit.log --yes")
+        installation.run_command(f"restore {target} --topic audit.log")
+    records = installation.run_command("read audit.log")
+    check_condition(records == RECORDS, f"Unexpected records: {records}")
+
+
+def test_demo_and_s3_backup(create_arguments):
+    with install_archive(create_arguments(archive="")) as (installation, _):
+        for flags in ("", "--secure"):
+            # The demo exits with 1 if its verification fails.
+            installation.run_command(
+                f"demo --nodes 4 --rate 200 --clients 8 --partitions 50 --phase-duration 2s {flags}"
+            )
+        check_s3_backup(installation)

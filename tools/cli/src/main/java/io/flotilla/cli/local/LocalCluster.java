@@ -28,7 +28,7 @@ public final class LocalCluster {
 
   /** Ctrl-C reaches only the caller, which then ends the nodes. */
   private static final List<String> ATTACHED_PREFIX =
-      List.of("sh", "-c", "trap '' INT; exec \"$@\"", "sh");
+      List.of("bash", "-c", "trap '' INT; exec \"$@\"", "bash");
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final String SETTINGS_FILE_NAME = "cluster.json";
