@@ -75,3 +75,9 @@ A first backup of 10 MB to S3 took 11 s. That was SeaweedFS, whose second write 
 
 The cases `s3_backups` run SeaweedFS 4.18, and pause, kill and restart it. They also run three backups at once. AWS itself, TLS to S3, credentials from a role, missing credentials
 and a server that ignores `If-None-Match` are untested.
+
+## Objects that disappear under `--follow`
+
+The model-made check of the promises deleted a pack from the bucket, and a running `--follow` kept reporting complete backups. A lifecycle rule of a bucket would do the same.
+`TargetMonitor` now lists the target beside each run. A listing inside the run was not built: a day adds about 17,000 packs, or 17 pages, so a month's target would exceed the lag's goal.
+A run waits for the listing for at most a second, and a slower listing is followed by a pause of 20 times its excess. No large target was timed.

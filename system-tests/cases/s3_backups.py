@@ -199,7 +199,6 @@ def test_idle_follow_adds_no_objects_or_connections(cluster):
     check_equal({report["number"] for report in backup.reports}, {1})
 
 
-@mark_expected_failure
 def test_prefix_with_dot_segment(cluster, server):
     load_cluster(cluster, 100)
     target = TARGET if cluster.is_control else f"s3://{BUCKET}/./{PREFIX}"
@@ -208,17 +207,17 @@ def test_prefix_with_dot_segment(cluster, server):
     check_promise(is_refused or not result.returncode, "a refusal or a backup", result.stderr)
 
 
-@mark_expected_failure
 def test_follow_after_deleted_pack(cluster, server):
     producer = load_cluster(cluster, 100)
     backup = FollowingBackup(cluster, TARGET, "--interval 1s")
     backup.wait_for_backup()
-    if not cluster.is_control:
-        server.call_server("DELETE", FIRST_PACK_KEY)
+    server.call_server("DELETE", FIRST_PACK_KEY)
+    deletion_ms = time.time() * 1000
     producer.append_records(100)
-    backup.wait_for_backup()
-    result = cluster.try_command(f"backup verify {TARGET}")
-    check_promise(not result.returncode, "an intact backup after a report", result.stderr)
+    wait_until("the backup has failed", backup.process.poll, 60)
+    wait_until("the error names the pack", lambda: "000001 is missing" in str(backup.warnings), 10)
+    report = backup.reports[-1]
+    check_promise(report["complete_until_ms"] <= deletion_ms, "no later report", report)
 
 
 @mark_expected_failure

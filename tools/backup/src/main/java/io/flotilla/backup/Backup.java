@@ -1,6 +1,7 @@
 package io.flotilla.backup;
 
 import io.flotilla.backup.store.BackupManifest;
+import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.BackupWriter;
 import io.flotilla.backup.store.ObjectStore;
 import io.flotilla.common.backup.BackupRequest;
@@ -39,6 +40,7 @@ public final class Backup implements Closeable {
   private final ProgressListener progress;
   private final Set<UUID> deletedTopicIds = ConcurrentHashMap.newKeySet();
   private final PartitionFetcher fetcher;
+  private final TargetMonitor target;
   private final Closeable lock;
   private CopyMeter meter = new CopyMeter();
 
@@ -53,6 +55,7 @@ public final class Backup implements Closeable {
     this.store = store;
     this.progress = progress;
     fetcher = new PartitionFetcher(cluster, deletedTopicIds);
+    target = new TargetMonitor(new BackupReader(store));
     lock = store.beginWrites();
   }
 
@@ -68,6 +71,9 @@ public final class Backup implements Closeable {
     meter = new CopyMeter();
     deletedTopicIds.clear();
     long startedAtMillis = System.currentTimeMillis();
+    if (previous != null) {
+      target.startCheckIfDue(previous.manifest.number());
+    }
     BackupResponse.Catalog catalog = cluster.readCatalog();
     BackupWriter writer =
         previous == null ? new BackupWriter(store, catalog.clusterId()) : previous.writer;
@@ -98,6 +104,7 @@ public final class Backup implements Closeable {
             writer.listPacks(),
             writer.collectOtherTails(
                 partitions.stream().map(PartitionBackup::getKey).collect(Collectors.toSet())));
+    target.collectResult();
     if (previous != null && previous.manifest.hasStateOf(manifest)) {
       manifest = previous.manifest;
     } else {

@@ -77,6 +77,11 @@ public record BackupReader(ObjectStore store) {
         .tailMap(packs.isEmpty() ? 0 : packs.getLast().number(), /* inclusive= */ false);
   }
 
+  /** Checks, without reading a pack, that all objects of backup {@code number} exist. */
+  public void checkObjects(long number) throws IOException {
+    checkPackSizes(listPacks(readManifest(number)));
+  }
+
   void checkPackSizes(List<Pack> packs) throws IOException {
     Map<Long, Long> sizes = ObjectFormat.listSizes(store, Pack.DIRECTORY);
     for (Pack pack : packs) {

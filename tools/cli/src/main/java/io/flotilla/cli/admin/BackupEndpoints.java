@@ -28,6 +28,11 @@ final class BackupEndpoints {
     }
     Matcher url = S3_URL.matcher(target);
     if (url.matches()) {
+      if (("/" + url.group(2) + "/").matches("(?s).*/\\.\\.?/.*")) {
+        throw CommandException.createUsageError(
+            "The PREFIX of TARGET must have no segment '.' or '..', but TARGET is '%s'"
+                .formatted(target));
+      }
       return S3Store.openStore(url.group(1), url.group(2));
     }
     if (target.matches("(?i)([a-z][a-z0-9+.-]*://|s3:).*")) {
