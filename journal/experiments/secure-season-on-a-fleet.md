@@ -84,3 +84,23 @@ Most slow appends only waited for a response from a few busy leaders, without a 
 Runs on one machine then found two causes in the server: the append window throttled a busy leader whose links had jitter, and a Fetch response of at most 896 KiB kept the tail readers of the busiest partition behind.
 
 **Question for a further run,** written before it: do those two fixes remove the stalls and the readers' lag at the full rate? The jitter of one machine's links was a guess at the fleet's.
+
+**Result: the readers' lag is gone, the shrink is better, and stalls of seconds remain.** The build was that of "Record the fleet's season with the stall report", on a third set of machines. All 79,201,125 appends were verified.
+The probe of the network did not end within its timeout of 9 s. Each build ran once, so only the readers' gain, from tens of seconds to 0.2 s in the steady phase, clearly exceeds the differences between the sets of machines.
+
+| phase | s | appends/s | p50 ms | p99 ms | worst 10 s p99 | max ms | errors | send delay p99 ms | tail p99 ms | handoff ms | operation ms | MB | plan s | status s | catalog terms | appends/s per used core | catalog leader cores | node cores | server machine cores | generator cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 16 | 387095 | 12.41 | 103.94 | 116.73 | 503.22 | 0 | 7.29 | 199.68 | None | None | 0 | None | 0.03 | 0 | 6578 | 0.25 | 0.25 / 0.92 | 0.56 / 2.65 | 1.76 / 2.18 |
+| grow | 29 | 393085 | 14.14 | 237.57 | 444.42 | 3628.17 | 0 | 12.29 | 370.69 | 6894 | 27306 | 3723 | 0.19 | 0.07 | 0 | 3699 | 0.68 | 0.43 / 1.62 | 0.89 / 2.74 | 2.06 / 2.48 |
+| grown | 16 | 387200 | 9.92 | 74.24 | 74.75 | 259.51 | 0 | 8.16 | 120.32 | None | None | 0 | None | 0.05 | 0 | 4917 | 0.36 | 0.31 / 0.93 | 0.74 / 2.63 | 1.94 / 2.47 |
+| failure | 19 | 389641 | 10.88 | 157.69 | 276.48 | 6053.78 | 0 | 10.43 | 333.82 | None | None | 0 | None | 0.06 | 0 | 4994 | 0.32 | 0.31 / 0.92 | 0.78 / 2.52 | 1.94 / 2.38 |
+| replace | 16 | 388180 | 10.69 | 712.70 | 1089.54 | 10327.32 | 0 | 5.41 | 3915.78 | 21 | 9393 | 445 | 0.03 | 0.05 | 0 | 4818 | 0.41 | 0.32 / 1.63 | 0.79 / 3.01 | 1.99 / 2.46 |
+| retire-catalog | 16 | 384358 | 10.11 | 124.93 | 161.79 | 6289.74 | 0 | 7.52 | 258.05 | 29 | 5121 | 443 | 0.04 | 0.15 | 1 | 4758 | 0.94 | 0.31 / 1.47 | 0.77 / 2.76 | 2.00 / 2.29 |
+| shrink | 35 | 394015 | 15.55 | 165.89 | 226.30 | 1752.53 | 0 | 15.10 | 417.79 | 8172 | 33240 | 9884 | 0.35 | 0.17 | 2 | 4741 | 0.76 | 0.34 / 1.13 | 0.78 / 2.87 | 1.93 / 2.31 |
+| shrunk | 16 | 387334 | 14.21 | 84.99 | 94.21 | 392.67 | 0 | 5.92 | 182.27 | None | None | 0 | None | 0.06 | 0 | 6684 | 0.39 | 0.23 / 1.05 | 0.52 / 2.81 | 1.89 / 2.30 |
+
+- **Both stalls above 6 s were reconnections.** After the destroyed machine, and after clients had given up on a slow leader that was then marked `degraded`, the slowest appends got their connection to the new leader 5.4 to 5.6 s after the failure of the old one.
+  That is about 900 TLS and SCRAM handshakes per second on 4 vCPUs, beside the appends. Gradual migration cannot help a client that has lost its connection.
+  Not built: session tickets that are valid on every node, which would save the signature; and clients that connect to the followers in advance, which stock clients do not.
+- **The growth's 3.6 s** were responses of one new leader, after the connections were open. The cause is not known.
+- In the steady phase, three leaders had half of the slow appends. The busiest machine used 2.7 of 4 cores, and the hosts took up to 2.5 from one machine for a second.
