@@ -192,10 +192,11 @@ def test_lag_of_follow(cluster, server, uses_s3):
 def test_idle_follow_adds_no_objects_or_connections(cluster):
     load_cluster(cluster, 400)
     backup = FollowingBackup(cluster, get_target(cluster), "--interval 10ms")
-    wait_until("100 backups are complete", lambda: len(backup.reports) >= 100, 120)
-    check_promise(
-        backup.count_descriptors() < 150, "under 150 descriptors", backup.count_descriptors()
-    )
+    backup.wait_for_backup()
+    initial_count, report_count = backup.count_descriptors(), len(backup.reports) + 100
+    wait_until("100 more backups are complete", lambda: len(backup.reports) >= report_count, 120)
+    added_count = backup.count_descriptors() - initial_count
+    check_promise(added_count < 20, "under 20 further descriptors", added_count)
     check_equal({report["number"] for report in backup.reports}, {1})
 
 
