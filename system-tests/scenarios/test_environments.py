@@ -123,16 +123,28 @@ def verify_full_disk(node):
     verify_exhausted_reserve(node)
 
 
-def verify_exhausted_reserve(node):
+def start_creation_without_space(node, topic):
+    """Returns the command if its write waits, and None if the node has freed space for it."""
     node.process.send_signal(signal.SIGSTOP)
     (node.disk / "data/reserve").write_bytes(b"")
     node.fill_disk()
     node.process.send_signal(signal.SIGCONT)
-    topic = "created-without-reserve"
     creation = node.launcher.start_command("topic", "create", topic, "--partitions=1")
     message = "a write waits for space"
-    is_running = node.wait_while_running(message, lambda: message in node.log_path.read_text())
+    is_running = node.wait_while_running(
+        message, lambda: message in node.log_path.read_text() or creation.poll() == 0
+    )
     check_promise(is_running, "the node waits", f"exit_status={node.process.returncode}")
+    return creation if message in node.log_path.read_text() else None
+
+
+def verify_exhausted_reserve(node):
+    """The node can still be deleting the files of expired records, which frees space."""
+    for index in range(5):
+        topic = f"created-without-reserve-{index}"
+        if creation := start_creation_without_space(node, topic):
+            break
+    check_condition(creation, "No write has waited for space in 5 attempts")
     (node.disk / "filler").unlink()
     check_promise(creation.wait() == 0, "exit_status=0", f"exit_status={creation.returncode}")
     node.run_command(f"append {topic}:0", "resumed\n")
