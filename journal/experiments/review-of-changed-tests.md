@@ -28,7 +28,7 @@ All three passed unchanged at a load average of about 100.
 ## The last changes before release 0.4
 
 A model that wrote none of them read every change of an existing test, of the simulator and of its deliberate defects since "Keep the order of queued moves of one partition, and omit empty topic settings".
-No test was deleted, and none had to be restored.
+No test was deleted, and one got a check back.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -44,6 +44,9 @@ No test was deleted, and none had to be restored.
 | The simulator's `LossGate` | The operator may confirm a disk after its restart and full replication, also once losses are forbidden | No checker changed. More confirmations test more of the product, but a run that recovers only with one now passes |
 | The simulator's `BatchId` | Includes the last 8 bytes | A true duplicate still has an equal ID |
 | `test_recorded_run` | Gets its own CPUs; the mirror is killed in every third round instead of at random | The same bounds |
+| `test_environments.test_full_disk` | **Setup:** up to five attempts until a write waits for space | Weaker: a creation that succeeded on a full disk without being stored had ended in a timeout, and now passed. Every topic must now take an append after a kill. That the node had freed space is inferred, not shown |
+| `s3_backups.idle_follow_adds_no_objects_or_connections` | **Limit:** under 20 further descriptors in 100 runs, instead of under 150 in all | As strict for a leak. The descriptors of the first run, which depend on the CPU count, are not bounded |
+| `s3_backups.follow_after_deleted_pack`, `.prefix_with_dot_segment` | No expected failures | Stricter: the first needs an exit that names the pack, and no later report |
 | Seven defect patches | Follow moved code. One reads the wall clock instead of the steady one | The same defects. All 80 patches compile |
 | Two removed marks of expected failure, `AppendWindowTest`, `BackupTest`, mocks, package names | | No assertion changed |
 

@@ -140,14 +140,20 @@ def start_creation_without_space(node, topic):
 
 def verify_exhausted_reserve(node):
     """The node can still be deleting the files of expired records, which frees space."""
+    topics = []
     for index in range(5):
-        topic = f"created-without-reserve-{index}"
-        if creation := start_creation_without_space(node, topic):
+        topics.append(f"created-without-reserve-{index}")
+        if creation := start_creation_without_space(node, topics[-1]):
             break
     check_condition(creation, "No write has waited for space in 5 attempts")
     (node.disk / "filler").unlink()
     check_promise(creation.wait() == 0, "exit_status=0", f"exit_status={creation.returncode}")
-    node.run_command(f"append {topic}:0", "resumed\n")
+    node.run_command(f"append {topics[-1]}:0", "resumed\n")
+    # A creation that has succeeded at once must have been stored too.
+    node.kill_process()
+    node.start_process()
+    for topic in topics:
+        node.run_command(f"append {topic}:0", "restarted\n")
 
 
 @mark_ci
