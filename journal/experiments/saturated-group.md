@@ -59,3 +59,9 @@ With TLS and records of 100 kB at 150 MB/s, the small buffers cost nothing that 
 
 The client event loops still cost twice as much in an overload, probably because the window admits one request per turn, so that a connection's pipelined requests no longer share a `recv` and a `send`.
 By these figures, two loops would limit a node about as much as its node thread does, and four do not.
+
+## On an idle machine
+
+With 32 CPUs and [six verified runs each](../../docs/performance.md#one-overloaded-group), the median was 274,000 appends/s on 0.3 and 255,000 on db7c150a, a ratio of 0.93.
+That is within the range of 0.3 (230,000 to 296,000), but 0.3 reached 287,000 or more in three runs, and 0.4 in none. The median p99 was 0.85 s against 3.3 s.
+So the equal rates on 8 busy CPUs did not carry over. The cause of the remainder was not profiled.
