@@ -76,8 +76,13 @@ func (recordPrinter) ConsumeClaim(session sarama.ConsumerGroupSession, claim sar
 }
 
 func consumeRecords(servers []string, topic string) {
-	for {
+	for attempt := 0; ; attempt++ {
 		group, err := sarama.NewConsumerGroup(servers, topic, createConfig())
+		// A replacement can be created while all nodes are down.
+		if attempt > 0 && err == sarama.ErrOutOfBrokers {
+			log.Print(err)
+			continue
+		}
 		checkError(err)
 		// Consume returns after each rebalance.
 		for err == nil {
