@@ -26,3 +26,4 @@
 - [Each new topic encoded all grants twice on every node](topics-after-many-grants.md)
 - [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)
 - [Four wrong reports around recoveries](wrong-reports-around-recoveries.md)
+- [A slow learner was promoted after one report](promotion-after-one-slow-report.md)

@@ -36,6 +36,9 @@ final class MembershipReconciler {
   private final ReplacementScheduler scheduler;
   private final SlowDiskDetector slowDisks;
 
+  /** When the disk of each learner was last far slower than that of its outgoing voter. */
+  private final Map<Replacement, Long> lastSlowerNanos = new HashMap<>();
+
   /** Why the group's leader last refused each promotion. */
   private final Map<Replacement, String> refusals = new HashMap<>();
 
@@ -246,11 +249,21 @@ final class MembershipReconciler {
         && !nodes.getAbsences().isGivenUp(voter.nodeId(), context.state());
   }
 
-  /** A slow successor is still better than a voter that is down or behind. */
+  /**
+   * A slow successor is still better than a voter that is down or behind. A promotion is final, so
+   * one report in which the voter is slow too does not end the refusal.
+   */
   private boolean wouldSlowGroup(NodeMonitor.Leader leader, Replacement replacement) {
-    return leader.isResponsive(replacement.outgoing())
-        && leader.isCurrent(replacement.outgoing())
-        && slowDisks.isSlowerThan(replacement.incoming().nodeId(), replacement.outgoing().nodeId());
+    long nowNanos = context.scheduler().getNanoTime();
+    lastSlowerNanos
+        .values()
+        .removeIf(nanos -> nowNanos - nanos >= SlowDiskDetector.DETECTION_NANOS);
+    if (leader.isCurrent(replacement.outgoing())
+        && slowDisks.isSlowerThan(
+            replacement.incoming().nodeId(), replacement.outgoing().nodeId())) {
+      lastSlowerNanos.put(replacement, nowNanos);
+    }
+    return leader.isResponsive(replacement.outgoing()) && lastSlowerNanos.containsKey(replacement);
   }
 
   /**

@@ -21,7 +21,7 @@ final class SlowDiskDetector {
   /** Below this ratio to its peers, another leader would be little faster. */
   private static final int MIN_LATENCY_RATIO = 4;
 
-  private static final long DETECTION_NANOS = SECONDS.toNanos(3);
+  static final long DETECTION_NANOS = SECONDS.toNanos(3);
 
   /** Longer than a report interval, so that a single slow write does not delay a recovery. */
   private static final long RELAPSE_NANOS = SECONDS.toNanos(1);

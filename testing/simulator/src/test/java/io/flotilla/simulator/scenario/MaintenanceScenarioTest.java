@@ -44,7 +44,11 @@ class MaintenanceScenarioTest extends ScenarioBase {
             .orElseThrow();
     wal.setLatency(new Latency(30_000_000, 40_000_000));
     long operationId = cluster.submitReplacement(outgoing, learner);
-    cluster.runFor(ofSeconds(12));
+    cluster.runFor(ofSeconds(6));
+    setDiskLatency(outgoing, new Latency(20_000_000, 20_000_000));
+    cluster.runFor(ofSeconds(1));
+    setDiskLatency(outgoing, FAST_DISK);
+    cluster.runFor(ofSeconds(5));
     assertThat(cluster.getOperation(operationId).blockedReason()).contains("slow_disk_threshold");
     assertThat(cluster.listVoters(SOURCE)).contains(outgoing).doesNotContain(learner);
 
