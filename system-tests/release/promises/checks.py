@@ -145,8 +145,8 @@ def check_access(history: History) -> Results:
 
 
 AUDIT_PROMISE_NAMES = (
-    "P1 P2-dense P2-order P3 P4-owner P4-answer P5 availability idempotence producer-order refusal"
-    " integrity consumers error-codes membership operations recovery no-crash group-offsets"
+    "P1 P2-dense P2-order P3 P4-owner P4-answer P5 idempotence producer-order refusal"
+    " integrity consumers error-codes recovery no-crash group-offsets"
     " group-delivery faults"
 ).split()
 PROMISES = [
@@ -156,6 +156,9 @@ PROMISES = [
         "without failures, an operation delays an append by at most 2 s",
         check_move_pause,
     ),
+    ("availability", "a group with a majority serves", checker.check_majority_suffices),
+    ("membership", "no membership has four voters", None),
+    ("operations", "every accepted operation succeeds", None),
     ("keyed-offsets", "appends to a compacted topic get consecutive offsets", check_keyed_offsets),
     ("compaction", "a scan has each key's latest value", partial(check_keyed_scans, PRIMARY)),
     ("cleaner", "the cleaner has removed values and tombstones", check_cleaner_coverage),
