@@ -175,8 +175,9 @@ def test_operations(cluster):
 
 
 @mark_slow
-def test_faults_during_moves(cluster):
+def test_faults_during_moves(cluster, monkeypatch):
     """Each fault begins at a random time during a move."""
+    monkeypatch.setenv("EXPECTS_TOTAL_OUTAGE", "1")
 
     def run_scenario(topics):
         for fault in ("kill", "pause", "cut", "stop", "kill_all") * 2:

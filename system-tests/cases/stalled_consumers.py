@@ -67,8 +67,9 @@ class ConsumerSet:
 
 
 @mark_slow
-def test_staggered_restart(cluster):
+def test_staggered_restart(cluster, monkeypatch):
     """All nodes stop, and node 1 starts 8 s before the others. A control run stops none."""
+    monkeypatch.setenv("EXPECTS_TOTAL_OUTAGE", "1")
     consumers = ConsumerSet(cluster, CONSUMER_COUNTS)
     consumers.consume_first_records()
     if not cluster.is_control:

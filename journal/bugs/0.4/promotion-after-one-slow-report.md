@@ -7,4 +7,5 @@ The log does not show which of the two happened. One second of slow writes on th
 The refusal now ends only after 3 s without its reason, or when the outgoing voter does not answer. That delays a learner whose disk has recovered by 3 s.
 Not chosen: to require that the learner is `degraded`, which compares it with the voters of its groups, of which a learner has none.
 
-In the same run, `stalled_consumers.staggered_restart` failed because the test's Sarama program exited when it replaced its consumer while no node served. It now retries that.
+In the same run, `stalled_consumers.staggered_restart` failed because the test's Sarama program exited when it replaced its consumer while no node served. It now retries that, but only in the two cases
+that stop all nodes: a model that reviewed the change found that a retry everywhere would hide a Metadata outage in six others.

@@ -79,7 +79,7 @@ func consumeRecords(servers []string, topic string) {
 	for attempt := 0; ; attempt++ {
 		group, err := sarama.NewConsumerGroup(servers, topic, createConfig())
 		// A replacement can be created while all nodes are down.
-		if attempt > 0 && err == sarama.ErrOutOfBrokers {
+		if attempt > 0 && err == sarama.ErrOutOfBrokers && os.Getenv("EXPECTS_TOTAL_OUTAGE") != "" {
 			log.Print(err)
 			continue
 		}
