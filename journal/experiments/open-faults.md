@@ -59,12 +59,15 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 
 ## Release 0.4
 
+The 19,500 seeds from 401,000 to 420,499 ran once each, in batches on the latest commit, and 4 failed. Those from 411,500 on ran after the last feature.
+A batch from 400,000 was interrupted without a failure, and is not counted.
+
 | Seeds | State | Cause |
 | --- | --- | --- |
 | 100464, 202430 | Simulator corrected | [The operator never confirmed a node after a flipped bit](../bugs/0.4/released-history-on-an-outdated-replica.md#two-seeds-that-made-no-progress) |
 | 402571 | Fixed | [A negative append rate stopped a node](../bugs/0.4/negative-append-rate.md) |
 | 404143 | Check corrected | Two batches without a producer ID had different records and the same CRC, which the checkers took for a duplicate. `BatchId` now has their last 8 bytes too |
-| 405909 | Open | An append took over 2 s without faults. The workload had dropped all expired producers, so the first batch of a producer with a lower ID needed a search of the whole log. A move ended that search after 957 ms, and the next leader began it again |
+| 405909, 411277 | Open | An append took over 2 s without faults. The workload had dropped all expired producers, so the first batch of a producer with a lower ID needed a search of the whole log. A move ended that search after 0.9 s, and the next leader began it again |
 
 ## Release 0.3
 
