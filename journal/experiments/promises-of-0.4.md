@@ -8,7 +8,7 @@ system-tests/run release/test_promises.py --set seed=N --set s3=0|1 --directory=
 ```
 
 **No run lost an acknowledged append or commit, or returned a wrong record.** The mirror reported a wrong lag, which is fixed. The bound of 2 s
-broke in one run on a busy machine.
+broke in one run on a busy machine, and in the last run a librdkafka consumer stopped at a [false truncation](../bugs/0.4/false-truncation-in-librdkafka.md).
 
 ## Runs
 
@@ -26,6 +26,9 @@ A run has 16 operations (4 replacements), 12 faults of the primary cluster, a fi
 | 7 | a8644a0a | S3, `--follow` | 285,919 | 3,089,466 | 0.76 | All held |
 | 8 | 8f512105 | Directory | 291,442 | 2,918,161 | 0.44 | All held |
 | 9 | 141ac81f | S3, `--follow` | 272,429 | 2,675,354 | 0.31 | All held |
+
+Seed 10 ran with S3 on 1f08e493, after the last change of the product. 37 verdicts held, with 291,191 checks of acknowledged appends, and `consumers` had 2 violations.
+The default seed also passed on 33f1d5f7, as part of `.ci/run --full`.
 
 The counts exclude the compacted topic. An earlier start of seed 6 was stopped during its setup, to free the machine.
 
@@ -76,7 +79,7 @@ evaluated after that correction, and had larger records than the later runs. And
 | --- | --- |
 | An idempotent producer's appends are stored once and in order, also through forwarding and migration | Held for Java 4.4, librdkafka and kafkajs: `idempotence`, `producer-order` |
 | An append is not stored if its error says so; failures cause only retriable errors | Held: `refusal`, `error-codes` |
-| Consumers receive the log unchanged, without gaps or repeats | Held: `integrity`, `consumers`. kafkajs may repeat from its commit |
+| Consumers receive the log unchanged, without gaps or repeats | `integrity` held. `consumers` broke in seed 10, through librdkafka. kafkajs may repeat from its commit |
 | A commit survives failovers and moves, and fetches of it are linearizable; a group skips nothing | Held: `group-offsets`, `group-delivery` |
 | A compacted topic keeps each key's latest value, and a deleted key never returns | Held: `compaction`, in 167 scans or more per run. `cleaner` shows that values and tombstones were removed |
 | A group with a majority serves | Held: `availability`. Not checked for a long outage of the catalog |

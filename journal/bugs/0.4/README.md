@@ -27,3 +27,4 @@
 - [Topic commands failed at a node of 0.3](topic-commands-at-previous-release.md)
 - [Four wrong reports around recoveries](wrong-reports-around-recoveries.md)
 - [A slow learner was promoted after one report](promotion-after-one-slow-report.md)
+- [librdkafka reported a truncation that did not happen](false-truncation-in-librdkafka.md)
