@@ -139,13 +139,16 @@ def check_replacement_under_load(cluster, sync_delay_ms):
     producer = start_load(cluster, 20, node_count=4)
     # Without idempotence a producer has no limit of five unacknowledged batches.
     settings = FAILOVER_SETTINGS | {"enable.idempotence": False, "retries": 0, "linger.ms": 0}
-    RecordingProducer(cluster, "auth", range(4), settings=settings).start_load(200)
+    load = RecordingProducer(cluster, "auth", range(4), settings=settings).start_load(200)
     for node in cluster.nodes.values():
         node.delay_wal_syncs(5 if cluster.is_control else sync_delay_ms)
     time.sleep(5)
     command_line = f"node replace {cluster.get_leader().node_id} --with 4 --wait --yes"
     result = cluster.try_command(command_line, timeout_seconds=90)
     check_equal(f"exit_status={result.returncode}", "exit_status=0")
+    # The reader of the history ends only at a Fetch without records for each partition.
+    producer.stop_load()
+    load.stop_load()
     check_history(producer)
 
 
