@@ -22,6 +22,7 @@ Measurements, tuning attempts, test campaigns and reviews.
 - [What a planned operation costs stock producers](migration-of-stock-producers.md)
 - [The long tail of simulated faults](open-faults.md)
 - [The promises of 0.4, checked from outside](promises-of-0.4.md)
+- [The full suite before release 0.4](full-suite-of-0.4.md)
 - [An operator's trial](operator-trial.md)
 - [The figures of 0.1 against their goals](performance-goals.md)
 - [Replacing a member, and slow disks, under load](replacement-under-load.md)

@@ -59,7 +59,8 @@ All 23 failures from 2f8f0e7 on were faults of the product. Each cause has a dir
 
 ## Release 0.4
 
-The 19,500 seeds from 401,000 to 420,499 ran once each, in batches on the latest commit, and 4 failed. Those from 411,500 on ran after the last feature.
+27,738 seeds between 401,000 and 432,099 ran once each, in batches on the latest commit, and 5 failed. Those from 411,500 on ran after the last feature, and those from 422,000 on ran on the final code.
+The batches from 426,500 and 428,000 were interrupted after 485 and 1,753 seeds.
 A batch from 400,000 was interrupted without a failure, and is not counted.
 
 | Seeds | State | Cause |
@@ -68,6 +69,7 @@ A batch from 400,000 was interrupted without a failure, and is not counted.
 | 402571 | Fixed | [A negative append rate stopped a node](../bugs/0.4/negative-append-rate.md) |
 | 404143 | Check corrected | Two batches without a producer ID had different records and the same CRC, which the checkers took for a duplicate. `BatchId` now has their last 8 bytes too |
 | 405909, 411277 | Open | An append took over 2 s without faults. The workload had dropped all expired producers, so the first batch of a producer with a lower ID needed a search of the whole log. A move ended that search after 0.9 s, and the next leader began it again |
+| 429223 | Open | Compaction had not caught up when the time without faults ended. The cleaner was still advancing, by about 25 offsets in each pass of 0.65 s. The likely cause is the small key map of the simulated tuning, which was not confirmed |
 
 ## Release 0.3
 
