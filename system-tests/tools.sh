@@ -61,7 +61,7 @@ install_test_tools() {
   done
   # A test cannot install these, because its namespace has no route to a package registry.
   "$root/system-tests/audit/run" --help >/dev/null
-  for format_version in 1 2 3; do
+  for format_version in 1 2 3 4; do
     "$root/system-tests/compatibility/build-previous" $format_version >/dev/null
   done
 }

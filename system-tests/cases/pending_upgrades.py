@@ -117,7 +117,7 @@ def recover_groups(cluster, *groups):
     for group in groups:
         time.sleep(5)
         cluster.recover_group(group)
-    check_equal(f"format_version={cluster.get_status()['format_version']}", "format_version=4")
+    check_equal(f"format_version={cluster.get_status()['format_version']}", "format_version=5")
 
 
 @mark_slow

@@ -109,7 +109,7 @@ class DiskFaultInjector:
 
 
 @mark_slow
-@pytest.mark.parametrize(("node_count", "format_version"), [(3, 4), (6, 4), (3, 3)])
+@pytest.mark.parametrize(("node_count", "format_version"), [(3, 5), (6, 5), (3, 3)])
 def test_random_rounds(cluster, create_arguments, node_count, format_version):
     """At format 3, a node returns to release 0.3 and is upgraded again after each round."""
     injector = DiskFaultInjector(cluster, node_count, create_arguments(seed=1).seed + node_count)

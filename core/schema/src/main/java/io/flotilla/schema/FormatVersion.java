@@ -10,7 +10,7 @@ public final class FormatVersion {
    */
   public static final int MIN_RUNNING = 3;
 
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private FormatVersion() {}
 }

@@ -68,9 +68,11 @@ public final class ClusterRun {
     log = new SimulationLog(simulation, printer);
     random = simulation.getRandom();
     upgraded = random.nextInt(RUNS_PER_UPGRADE) == 0;
+    int earlierVersion =
+        FormatVersion.MIN_RUNNING
+            + Math.floorMod(seed, FormatVersion.LATEST - FormatVersion.MIN_RUNNING);
     cluster =
-        new SimulatedCluster(
-            simulation, log, upgraded ? FormatVersion.MIN_RUNNING : FormatVersion.LATEST);
+        new SimulatedCluster(simulation, log, upgraded ? earlierVersion : FormatVersion.LATEST);
     faultFree = random.nextInt(8) == 0;
     retention = drawRetention(random);
     checkers = new Checkers(cluster, faultFree, retention);

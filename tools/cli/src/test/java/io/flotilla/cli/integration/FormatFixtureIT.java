@@ -38,7 +38,7 @@ class FormatFixtureIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void opensFixture(int version) throws Exception {
     runTar("--extract", version);
     cluster.hideVolatileMarkers();
@@ -49,7 +49,7 @@ class FormatFixtureIT {
         .untilAsserted(() -> cluster.runJson("node confirm-disk 1 2 3 4 --yes"));
     start.assertExitCode(0);
     cluster.startCluster(NODE_IDS.size(), 2);
-    assertState(FormatVersion.MIN_RUNNING);
+    assertState(Math.max(version, FormatVersion.MIN_RUNNING));
     cluster.killNodes(List.of(4));
     cluster.runJson("upgrade finish --without-nodes 4 --yes");
     cluster.runLocal("start-node --node 4");

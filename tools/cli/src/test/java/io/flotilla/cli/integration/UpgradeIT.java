@@ -11,11 +11,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -73,9 +73,9 @@ class UpgradeIT {
     cluster.assertNoReplicaWasRebuilt();
   }
 
-  @Test
-  void upgradesNodeByNodeWithRollbacks() throws Exception {
-    int previousVersion = FormatVersion.MIN_RUNNING;
+  @ParameterizedTest(name = "previousVersion={0}")
+  @ValueSource(ints = {3, 4})
+  void upgradesNodeByNodeWithRollbacks(int previousVersion) throws Exception {
     String previousLauncher = buildRelease(previousVersion);
     cluster = new TestCluster(directory);
     cluster.setLauncher(previousLauncher);

@@ -1,0 +1,1 @@
+# Bugs examined for release 0.5
