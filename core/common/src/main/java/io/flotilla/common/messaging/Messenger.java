@@ -17,11 +17,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -48,6 +50,7 @@ public final class Messenger implements Transport.Listener {
   private static final int ENDPOINT_POSITION = 16;
   private static final int ANY_NODE = 0;
   private static final int MAX_LOGGED_ADDRESS_COUNT = 1000;
+  private static final long OVERSIZE_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Serves one endpoint. */
   public interface Handler<Q, R> {
@@ -57,7 +60,10 @@ public final class Messenger implements Transport.Listener {
 
   /** Receives the outcome of a call, exactly once and never before the call returns. */
   public interface Callback<R> {
-    /** {@code response} is null after a timeout or a refused connection: the outcome is unknown. */
+    /**
+     * {@code response} is null after a timeout, a refused connection, or a request or response
+     * above {@link Transport#MAX_FRAME_BYTES}: the outcome is unknown.
+     */
     void handleResponse(@Nullable R response);
   }
 
@@ -92,6 +98,7 @@ public final class Messenger implements Transport.Listener {
   private final List<IntConsumer> deadPeerListeners = new ArrayList<>();
   private final List<IntConsumer> formatVersionListeners = new ArrayList<>();
   private final Set<String> outdatedAddresses = new HashSet<>();
+  private final Set<String> oversizedEndpointNames = new HashSet<>();
   private final Set<String> anyVersionEndpointNames = new HashSet<>();
   private Predicate<String> addressFilter = _ -> true;
   private long clusterId = NO_CLUSTER;
@@ -450,8 +457,30 @@ public final class Messenger implements Transport.Listener {
           formatVersion);
     } else if (address.equals(localAddress)) {
       scheduler.execute(() -> handleFrame(localAddress, frame));
+    } else if (frame.length > Transport.MAX_FRAME_BYTES) {
+      refuseFrame(address, endpoint, callId, frame);
     } else {
       transport.send(address, endpoint.lane(), frame);
+    }
+  }
+
+  /** Drops a {@code frame} above the transport's limit, and fails its call at the caller. */
+  private void refuseFrame(String address, Endpoint<?, ?> endpoint, long callId, byte[] frame) {
+    if (oversizedEndpointNames.add(endpoint.name())) {
+      LOGGER.error(
+          "Dropped a frame above the size limit: endpoint={} address={} frameBytes={} maxFrameBytes={}",
+          endpoint.name(),
+          address,
+          frame.length,
+          Transport.MAX_FRAME_BYTES);
+      scheduler.schedule(
+          OVERSIZE_LOG_INTERVAL_NANOS, () -> oversizedEndpointNames.remove(endpoint.name()));
+    }
+    if (callId > 0) {
+      scheduler.execute(() -> failCall(callId));
+    } else if (callId < 0) {
+      // Every release fails a call whose response is truncated after its format version.
+      transport.send(address, endpoint.lane(), Arrays.copyOf(frame, HEADER_BYTES + Long.BYTES));
     }
   }
 }

@@ -22,7 +22,10 @@ public interface Transport {
     }
   }
 
-  /** Queues {@code frame}, or drops it if the queue is full. The caller must not modify it. */
+  /**
+   * Queues {@code frame}, which has at most {@link #MAX_FRAME_BYTES}, or drops it if the queue is
+   * full. The caller must not modify it.
+   */
   void send(String address, Lane lane, byte[] frame);
 
   void setListener(Listener listener);

@@ -100,7 +100,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     groupId = manifest.groupId();
     member = manifest.member();
     supersededPartitionIds = manifest.supersededPartitionIds();
-    RaftState state = manifest.raftState();
+    RaftState state = EntrySizeLimit.removeUnsendableEntries(manifest);
     appliedEntry = state.getSnapshotEntry();
     appliedConfiguration = state.configuration();
     term = state.hardState().term();
@@ -236,7 +236,10 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     return admission.admitRequest(request, raft.getLastIndex());
   }
 
-  /** Returns the index of the new entry. Requires {@link #canPropose}. */
+  /**
+   * Returns the index of the new entry. Requires {@link #canPropose}, and a {@code command} whose
+   * size the caller bounds far below that of a frame.
+   */
   public long proposeEntry(byte[] command) {
     requestFlush();
     return raft.propose(command);
@@ -244,7 +247,7 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
   @Override
   public void propose(byte[] command, Consumer<Boolean> callback) {
-    if (canPropose()) {
+    if (canPropose() && EntrySizeLimit.admitCommand(groupId, command)) {
       proposals.add(new Proposal(proposeEntry(command), callback));
     } else {
       callback.accept(false);
