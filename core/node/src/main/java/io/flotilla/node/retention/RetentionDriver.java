@@ -153,7 +153,9 @@ public final class RetentionDriver {
     if (partition == null) {
       return null;
     }
-    Retention retention = topic.getEffectiveRetention();
+    // Only the source of an import decides which records exist, and imports raise the start offset.
+    Retention retention =
+        partition.isImporting() ? Retention.FOREVER : topic.getEffectiveRetention();
     GroupCommand.Expiry expiry =
         RetentionPolicy.findExpiry(
             partition, retention, ages.getAges(partition, retention.maxAgeMillis()));

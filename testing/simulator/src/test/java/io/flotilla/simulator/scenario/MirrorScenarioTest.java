@@ -129,6 +129,22 @@ final class MirrorScenarioTest extends ScenarioBase {
   }
 
   @Test
+  void retentionAppliesOnlyAfterPromotion() {
+    var limits = new TopicChange.SetRetention(1000L, 1L);
+    var change = new TopicChange(NAME, getTopic().topicId(), new TopicChange.Mirror(1, limits));
+    callCatalog(new BackupRequest.MirrorTopics(List.of(change)));
+    importBatch(0, 0, 0, 0, 100);
+    importBatch(0, 100, 0, 100, 200);
+    cluster.runFor(ofSeconds(60));
+    assertThat(getPartition().getStartOffset()).isZero();
+
+    promoteTopic();
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getPartition().getStartOffset()).isGreaterThan(100);
+  }
+
+  @Test
   void mirroredOffsetReplacesOnlyExpectedMirroredOne() {
     var consumers = new ScenarioConsumers(cluster);
     assertThat(mirrorOffset(consumers, null, 20)).isEqualTo(createOffset(20));

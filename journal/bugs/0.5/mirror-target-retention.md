@@ -1,0 +1,16 @@
+# The target's own retention deleted mirrored records that the source still had
+
+**Found by** a model-made test of release 0.4, with Apache Kafka 4.4 as the source.
+
+**How it showed.** A group with the commit 10 moved to the target after `mirror --once`, and continued at offset 300 with `retention.bytes`,
+and above 600 with `retention.ms`. The source still had offset 10, because Kafka deletes only whole segments of up to 1 GiB and 7 days.
+
+**Cause.** The mirror copies the limits, and `RetentionDriver` applied them to importing partitions, with smaller segments and with ages that begin at the import.
+
+**Fix.** An importing partition has no limits. Imports already raise its start offset to the source's. The leader decides on an expiry, so no format changes.
+Copying the limits only at the promotion was rejected: a promotion has no source to read them from.
+
+**Cost.** The target stores as much as the source, which can exceed `retention.bytes` by a Kafka segment. Nothing expires in the copy of a topic that the
+source has deleted, or in a restored partition before `partition resume`. The check does less work than before, so it was not timed.
+
+**Tests.** `MirrorScenarioTest.retentionAppliesOnlyAfterPromotion`, and `group_behind_size_limit` and `group_behind_age_limit` of `cases/mirror_reports.py`.
