@@ -97,40 +97,9 @@ class RequestSenderTest {
     cluster.nodeThread.shutdownNow();
   }
 
-  static List<ApiMessage> listChanges() {
-    var creation = new CreateTopicsRequestData();
-    creation
-        .topics()
-        .add(
-            new CreateTopicsRequestData.CreatableTopic()
-                .setName("t")
-                .setNumPartitions(1)
-                .setReplicationFactor((short) -1));
-    var extension = new CreatePartitionsRequestData();
-    extension
-        .topics()
-        .add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName("t").setCount(2));
-    var replacement = new AlterConfigsRequestData();
-    replacement
-        .resources()
-        .add(
-            new AlterConfigsRequestData.AlterConfigsResource()
-                .setResourceType(ConfigResource.Type.TOPIC.id())
-                .setResourceName("t"));
-    var increment = new IncrementalAlterConfigsRequestData();
-    increment
-        .resources()
-        .add(
-            new IncrementalAlterConfigsRequestData.AlterConfigsResource()
-                .setResourceType(ConfigResource.Type.TOPIC.id())
-                .setResourceName("t"));
-    return List.of(creation, extension, replacement, increment, createDeletion(0));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listChanges")
-  void senderWaitsUntilItClosesItsConnection(ApiMessage request) throws Exception {
-    client.sendRequest(request, Math.min(request.highestSupportedVersion(), 2));
+  @Test
+  void senderWaitsUntilItClosesItsConnection() throws Exception {
+    client.sendRequest(createDeletion(0), 2);
     RequestSender sender = topics.senders.take();
     assertThat(checkWaiting(sender)).isTrue();
 

@@ -19,9 +19,6 @@ public interface LogService extends PartitionService {
   /** As an expected leader epoch: skips the check. */
   int ANY_LEADER_EPOCH = -1;
 
-  /** As an offset below which to delete: the end offset. */
-  long END_OFFSET = -1;
-
   /** As a timestamp to look up: the highest one in the partition. */
   long MAX_TIMESTAMP = -3;
 
@@ -121,7 +118,8 @@ public interface LogService extends PartitionService {
 
   /**
    * Raises the start offset to {@code offset}, which is at most the end offset, at the partition's
-   * leader. After an error, it may have been raised.
+   * leader. After an error, it may have been raised, or be raised later. So a caller first gets the
+   * bounds, with the offset 0, and names no offset above them.
    */
   default void deleteRecords(int partitionId, long offset, Consumer<Offsets> callback) {
     callback.accept(new Offsets(LogError.UNAVAILABLE, -1, -1, null));

@@ -59,7 +59,9 @@ public final class RecordDeleter {
   /** A deposed leader can have a lower end offset, so the bounds follow a confirmed read. */
   private void deleteLocally(Deletion deletion, Consumer<LogService.Offsets> callback) {
     ServingGroup group = router.findServingGroup(deletion.partitionId);
-    if (group == null) {
+    // Release 0.4 forwards -1 for the end offset, which can have grown since. The refusal sends its
+    // client to this node.
+    if (group == null || deletion.offset < 0) {
       callback.accept(createFailure(LogError.NOT_LEADER));
       return;
     }
@@ -74,13 +76,7 @@ public final class RecordDeleter {
                   || group.getState().getRecovery().isReadOnly(deletion.partitionId)) {
                 callback.accept(createFailure(LogError.UNAVAILABLE));
               } else {
-                raiseStartOffset(
-                    group,
-                    partition,
-                    deletion.offset == LogService.END_OFFSET
-                        ? partition.getEndOffset()
-                        : deletion.offset,
-                    callback);
+                raiseStartOffset(group, partition, deletion.offset, callback);
               }
             });
   }
@@ -98,7 +94,7 @@ public final class RecordDeleter {
                     ? new LogService.Offsets(
                         LogError.NONE, partition.getStartOffset(), partition.getEndOffset(), null)
                     : createFailure(LogError.NOT_LEADER));
-    if (offset < 0 || offset > partition.getEndOffset()) {
+    if (offset > partition.getEndOffset()) {
       callback.accept(createFailure(LogError.OFFSET_OUT_OF_RANGE));
     } else if (offset <= partition.getStartOffset()) {
       respond.run();

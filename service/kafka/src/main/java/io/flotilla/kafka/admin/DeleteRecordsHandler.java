@@ -1,5 +1,10 @@
 package io.flotilla.kafka.admin;
 
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import java.util.function.ToLongFunction;
+import java.util.function.BiConsumer;
+import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
@@ -19,8 +24,14 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPa
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DeleteRecords. It is answered when the new start offsets are committed. */
+/**
+ * DeleteRecords. It is answered when the new start offsets are committed. The end offsets are read
+ * before the sender is checked, so a delayed step deletes no record that was appended after the
+ * client gave up.
+ */
 public final class DeleteRecordsHandler implements ApiHandler {
+  private static final long END_OFFSET = DeleteRecordsRequest.HIGH_WATERMARK;
+
   private record Deletion(int partitionId, long offset, DeleteRecordsPartitionResult result) {}
 
   private final Backend backend;
@@ -68,8 +79,9 @@ public final class DeleteRecordsHandler implements ApiHandler {
     if (deletions.isEmpty()) {
       request.sendResponse(response);
     } else {
+      RequestSender sender = request.getConnection().createSender(body.timeoutMs());
       request.<DeleteRecordsResponseData>callNode(
-          callback -> runDeletions(deletions, () -> callback.accept(response)),
+          callback -> runDeletions(deletions, sender, () -> callback.accept(response)),
           request::sendResponse);
     }
   }
@@ -92,19 +104,55 @@ public final class DeleteRecordsHandler implements ApiHandler {
   }
 
   /** Called on the node thread. */
-  private void runDeletions(List<Deletion> deletions, Runnable onComplete) {
+  private void runDeletions(List<Deletion> deletions, RequestSender sender, Runnable onComplete) {
+    List<Deletion> resolved = new ArrayList<>();
+    callLeaders(
+        deletions,
+        _ -> 0,
+        (deletion, bounds) -> {
+          long offset = deletion.offset == END_OFFSET ? bounds.endOffset() : deletion.offset;
+          if (offset < 0 || offset > bounds.endOffset()) {
+            deletion.result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+          } else {
+            resolved.add(new Deletion(deletion.partitionId, offset, deletion.result));
+          }
+        },
+        () -> sender.checkWaiting(waiting -> commitDeletions(resolved, waiting, onComplete)));
+  }
+
+  private void commitDeletions(List<Deletion> deletions, boolean waiting, Runnable onComplete) {
+    if (waiting && !deletions.isEmpty()) {
+      callLeaders(
+          deletions,
+          Deletion::offset,
+          (deletion, bounds) -> deletion.result.setLowWatermark(bounds.startOffset()),
+          onComplete);
+    } else {
+      deletions.forEach(deletion -> deletion.result.setErrorCode(Errors.REQUEST_TIMED_OUT.code()));
+      onComplete.run();
+    }
+  }
+
+  /** Writes each error into the result of its deletion. {@code deletions} is not empty. */
+  private void callLeaders(
+      List<Deletion> deletions,
+      ToLongFunction<Deletion> getOffset,
+      BiConsumer<Deletion, LogService.Offsets> onSuccess,
+      Runnable onComplete) {
     var pendingCount = new AtomicInteger(deletions.size());
     for (Deletion deletion : deletions) {
       backend
           .logService()
           .deleteRecords(
               deletion.partitionId,
-              deletion.offset,
-              offsets -> {
+              getOffset.applyAsLong(deletion),
+              bounds -> {
                 Errors error =
-                    ErrorMapping.mapReadError(
-                        offsets.error(), /* offsetNotAvailableKnown= */ false);
-                deletion.result.setErrorCode(error.code()).setLowWatermark(offsets.startOffset());
+                    ErrorMapping.mapReadError(bounds.error(), /* offsetNotAvailableKnown= */ false);
+                deletion.result.setErrorCode(error.code());
+                if (error == Errors.NONE) {
+                  onSuccess.accept(deletion, bounds);
+                }
                 if (pendingCount.decrementAndGet() == 0) {
                   onComplete.run();
                 }

@@ -1,5 +1,6 @@
 package io.flotilla.kafka.metadata;
 
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.runtime.ClusterSetting;
@@ -47,11 +48,27 @@ final class TopicAutoCreator {
                               && !name.equals(OffsetsTopic.NAME)
                               && request.isTopicAllowed(Permission.CREATE, name))
                   .collect(Collectors.toSet());
-          if (!names.isEmpty()) {
-            backend.nodeThread().execute(() -> startCreations(names));
+          if (names.isEmpty()) {
+            continuation.accept(names);
+          } else {
+            createIfSenderWaits(request, names, () -> continuation.accept(names));
           }
-          continuation.accept(names);
         });
+  }
+
+  /** A request that its client has given up would bring back a topic that was deleted since. */
+  private void createIfSenderWaits(Request request, Set<String> names, Runnable continuation) {
+    RequestSender sender = request.getConnection().createSender(/* timeoutMillis= */ 0);
+    request.<Boolean>callNode(
+        callback ->
+            sender.checkWaiting(
+                waiting -> {
+                  if (waiting) {
+                    startCreations(names);
+                  }
+                  callback.accept(waiting);
+                }),
+        _ -> continuation.run());
   }
 
   private void startCreations(Set<String> names) {

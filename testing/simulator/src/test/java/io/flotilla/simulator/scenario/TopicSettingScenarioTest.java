@@ -54,6 +54,17 @@ class TopicSettingScenarioTest {
   }
 
   @Test
+  void leaderRefusesEndOffsetThatPeerHasNotResolved() {
+    client.appendBatches(3);
+
+    assertThat(deleteRecords(client.findLeader(), -1).error()).isEqualTo(LogError.NOT_LEADER);
+
+    assertThat(deleteRecords(client.findLeader(), 0))
+        .extracting(LogService.Offsets::startOffset, LogService.Offsets::endOffset)
+        .containsExactly(0L, client.getEndOffset());
+  }
+
+  @Test
   void retryOfDeletedBatchIsAcknowledgedUntilItsSegmentIsRemoved() {
     client.appendBatches(1);
     ProducedBatch batch = client.createBatch();
@@ -61,7 +72,7 @@ class TopicSettingScenarioTest {
     cluster.waitForFullReplication();
     boolean open = getPartition().getActiveSegment() != null;
 
-    assertThat(deleteRecords(client.findLeader(), LogService.END_OFFSET).startOffset())
+    assertThat(deleteRecords(client.findLeader(), client.getEndOffset()).startOffset())
         .isEqualTo(client.getEndOffset());
     assertThat(client.tryAppend(client.findLeader(), batch).error())
         .isEqualTo(open ? LogError.NONE : LogError.OUTCOME_UNKNOWN);
