@@ -4,7 +4,7 @@ import time
 
 from harness.bench import Bench
 from harness.promise import check_equal, check_promise, mark_slow
-from harness.support import check_condition, wait_until
+from harness.support import check_condition, log_event, wait_until
 
 NODE_IDS = range(1, 19)
 
@@ -53,3 +53,32 @@ def test_outage_during_growth(cluster):
     check_equal(run_zone_outage(cluster, 1, 12), [])
     phases = bench.collect_phases()
     check_promise(bench.is_history_valid(), "the history verifies", phases)
+
+
+@mark_slow
+def test_retirement_beside_replacement(cluster):
+    """Node 7 replaces node 3 in zone c, which is then lost. A control run has no replacement."""
+    cluster.set_zones("abcabccc")
+    cluster.initialize(6, 2)
+    cluster.add_nodes([7])
+    cluster.create_topic("auth")
+    cluster.run_command("move auth:0 --to-group 1 --wait")
+    cluster.append_megabytes("auth:0", 8)
+    if not cluster.is_control:
+        cluster.run_command("config set max_transfer_rate 256K")
+        cluster.submit_operation(type="replace_node", node=3, with_node=7)
+        wait_until("node 7 votes", lambda: 7 in cluster.get_status()["catalog"]["voters"], 20)
+    lost_ids = [3, 6, 7]
+    cluster.kill_nodes(lost_ids)
+    cluster.start_nodes([8])
+    expected = dict.fromkeys(lost_ids, "down") | {8: "up"}
+    wait_until("the node states", lambda: expected.items() <= cluster.get_node_states().items(), 30)
+    cluster.run_command("config set max_transfer_rate unlimited")
+
+    retirement_id = cluster.submit_operation(type="retire_nodes", nodes=lost_ids)
+    retirement = cluster.wait_for_operation(retirement_id, 90)
+    log_event(f"operations={cluster.call_admin('/v1/operations')}")
+    check_equal(
+        f"state={retirement['state']} blocked_reason={retirement['blocked_reason']}",
+        "state=succeeded blocked_reason=None",
+    )

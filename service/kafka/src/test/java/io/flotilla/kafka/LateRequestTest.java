@@ -1,14 +1,14 @@
 package io.flotilla.kafka;
 
-import java.util.UUID;
-import io.flotilla.common.log.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.consumer.ConsumerGroupService;
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.kafka.protocol.Api;
 import java.lang.reflect.InvocationHandler;
@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -100,6 +101,7 @@ class LateRequestTest {
 
   @BeforeEach
   void startServer() throws Exception {
+    cluster.addBroker(new ClusterView.Broker(1, "127.0.0.1", 9092, "zone"));
     cluster.createTopic(TOPIC, 1);
     cluster.autoCreatingTopics = true;
     server =
@@ -240,7 +242,8 @@ class LateRequestTest {
         .add(
             new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
                 .setName(TOPIC)
-                .setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
+                .setPartitions(
+                    List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
     var committedTopic =
         new OffsetCommitRequestData.OffsetCommitRequestTopic()
             .setName(TOPIC)
@@ -259,9 +262,7 @@ class LateRequestTest {
                         .setValue(1_000_000)));
     var importedTopics =
         new BackupRequest.CreateTopics(
-            List.of(
-                new TopicService.NewTopic(
-                    "new", 1, Retention.FOREVER, new UUID(1, 1))));
+            List.of(new TopicService.NewTopic("new", 1, Retention.FOREVER, new UUID(1, 1))));
     return List.of(
         creation,
         extension,

@@ -124,16 +124,24 @@ final class BackgroundPlanner {
     Supplier<CatalogState> stateCopy = context.state().captureCopy();
     var measurements = new MeasurementSnapshot(context, loadsBeforeMove);
     CatalogTuning tuning = context.tuning();
-    executor.submit(
+    ControllerFailures failures = context.steps().getFailures();
+    executor.<Supplier<Result>>submit(
         () -> {
           try {
-            return new Result(
-                basis, createProposal(stateCopy.get(), measurements, tuning, spec), null);
+            Proposal proposal = createProposal(stateCopy.get(), measurements, tuning, spec);
+            return () -> new Result(basis, proposal, null);
           } catch (RefusalException e) {
-            return new Result(basis, null, e);
+            return () -> new Result(basis, null, e);
+          } catch (RuntimeException e) {
+            // The node thread calls the supplier, and owns the failures.
+            return () -> {
+              AdminResponse.Failure failure = failures.recordFailure(e);
+              return new Result(
+                  basis, null, new RefusalException(failure.kind(), failure.message()));
+            };
           }
         },
-        callback);
+        result -> failures.runGuarded(() -> callback.accept(result.get())));
   }
 
   private static Proposal createProposal(

@@ -161,10 +161,14 @@ public final class Controller {
     if (!context.steps().isStopped()) {
       passRequested = false;
       schedulePass(context.tuning().reconcileIntervalNanos());
-      context.lostEntries().reconcile();
-      if (!hasEvidenceOfLoss()) {
-        reconcilers.forEach(Runnable::run);
-      }
+      ControllerFailures failures = context.steps().getFailures();
+      failures.runGuarded(
+          () -> {
+            context.lostEntries().reconcile();
+            if (!hasEvidenceOfLoss()) {
+              reconcilers.forEach(failures::runGuarded);
+            }
+          });
       lastPassNanos = context.scheduler().getNanoTime();
     }
   }
@@ -244,7 +248,11 @@ public final class Controller {
       TopicCreation.Request request,
       Predicate<CatalogCommand> admitsCommand,
       Messenger.Callback<TopicCreation.Response> callback) {
-    TopicCreation.createTopics(context.restrictCommands(admitsCommand), request, callback);
+    ControllerContext requestContext = context.restrictCommands(admitsCommand);
+    context
+        .steps()
+        .getFailures()
+        .runGuarded(() -> TopicCreation.createTopics(requestContext, request, callback));
   }
 
   /** {@code callback} gets null if the leadership is lost. */
@@ -252,7 +260,11 @@ public final class Controller {
       TopicChanges.Request request,
       Predicate<CatalogCommand> admitsCommand,
       Messenger.Callback<TopicChanges.Response> callback) {
-    TopicChanges.changeTopics(context.restrictCommands(admitsCommand), request, callback);
+    ControllerContext requestContext = context.restrictCommands(admitsCommand);
+    context
+        .steps()
+        .getFailures()
+        .runGuarded(() -> TopicChanges.changeTopics(requestContext, request, callback));
   }
 
   /** {@code callback} gets null if the leadership is lost. */
@@ -308,6 +320,8 @@ public final class Controller {
       }
     } catch (RefusalException e) {
       callback.handleResponse(e.toFailure());
+    } catch (RuntimeException e) {
+      callback.handleResponse(context.steps().getFailures().recordFailure(e));
     }
   }
 

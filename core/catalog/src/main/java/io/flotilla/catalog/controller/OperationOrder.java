@@ -7,24 +7,38 @@ import io.flotilla.catalog.state.CatalogOperation;
 import io.flotilla.catalog.state.PartitionTable;
 import io.flotilla.catalog.state.Plan;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which operations may overlap. A node replacement, or the retirement of nodes that are down, is a
- * repair and overtakes unrelated work. A move overlaps with the copying of history. Only a resize
- * waits for an operation that needs a stopped group. Everything else runs in submission order.
+ * Which operations may overlap. The retirement of nodes that are down waits for nothing, and a node
+ * replacement overtakes unrelated work. A move overlaps with the copying of history. Only a resize
+ * waits for an operation that needs a stopped group. Everything else runs in submission order. An
+ * operation that has started precedes those that it has overtaken, so no plan begins beside one
+ * that it could contradict.
  */
 final class OperationOrder {
   private OperationOrder() {}
 
-  /** Returns the first of {@code earlier} that {@code spec} must wait for, or null. */
+  /**
+   * Returns the first operation that {@code spec} must wait for, or null.
+   *
+   * @param operationId of {@code spec}, or {@link Long#MAX_VALUE} before its submission
+   * @param refusedIds the operations that cannot be planned at present
+   */
   static @Nullable CatalogOperation findPredecessor(
-      List<CatalogOperation> earlier, OperationSpec spec, ControllerContext context) {
+      long operationId, OperationSpec spec, Set<Long> refusedIds, ControllerContext context) {
+    List<CatalogOperation> earlier =
+        context.getOperations().listUnfinished().stream()
+            .filter(other -> other.plan() != null || other.operationId() < operationId)
+            .sorted(Comparator.comparing(other -> other.plan() == null))
+            .toList();
     Set<Long> blockedIds = new HashSet<>();
     if (!context.listStoppedGroupIds().isEmpty()) {
+      blockedIds.addAll(refusedIds);
       for (int index = 0; index < earlier.size(); index++) {
         CatalogOperation operation = earlier.get(index);
         if (operation.plan() != null
@@ -98,11 +112,12 @@ final class OperationOrder {
       OperationSpec spec,
       Set<Long> blockedIds,
       ControllerContext context) {
-    boolean isRepair =
-        spec instanceof OperationSpec.ReplaceNode
-            || (spec instanceof OperationSpec.RetireNodes retire
-                && retire.nodes().stream().allMatch(context.nodes()::isDown));
-    if (isRepair || (blockedIds.contains(earlier.operationId()) && canOvertake(spec, context))) {
+    if (spec instanceof OperationSpec.RetireNodes retire
+        && retire.nodes().stream().allMatch(context.nodes()::isDown)) {
+      return false;
+    }
+    if (spec instanceof OperationSpec.ReplaceNode
+        || (blockedIds.contains(earlier.operationId()) && canOvertake(spec, context))) {
       return namesSameNode(earlier, spec) || namesSamePendingPartition(earlier, spec, context);
     }
     if (spec instanceof OperationSpec.Move || earlier.spec() instanceof OperationSpec.Move) {

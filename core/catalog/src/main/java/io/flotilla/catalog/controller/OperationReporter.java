@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the progress of an operation, and why it waits, from the state and the reports. */
@@ -62,13 +64,29 @@ final class OperationReporter {
         progress.partitionsMoved(),
         progress.bytesTotal(),
         progress.bytesCopied(),
-        outcome == null ? findBlockedReason(operation) : outcome.failureReason(),
+        outcome == null
+            ? callGuarded(() -> findBlockedReason(operation), AdminResponse.Failure::message)
+            : outcome.failureReason(),
         handoff == null ? null : Math.max(0, handoff.atMillis() - operation.submittedAtMillis()),
         Math.max(0, endMillis - operation.submittedAtMillis()),
         operation.submittedAtMillis());
   }
 
   Progress measureProgress(CatalogOperation operation) {
+    return callGuarded(() -> measurePlan(operation), _ -> Progress.NONE);
+  }
+
+  /** An operation that makes the controller fail can still be listed and cancelled. */
+  private <T extends @Nullable Object> T callGuarded(
+      Supplier<T> call, Function<AdminResponse.Failure, T> onFailure) {
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      return onFailure.apply(context.steps().getFailures().recordFailure(e));
+    }
+  }
+
+  private Progress measurePlan(CatalogOperation operation) {
     Plan plan = operation.getPlanOrEmpty();
     CatalogOperation.Handoff handoff = operation.handoff();
     int movedCount = 0;

@@ -181,7 +181,7 @@ final class OperationRequests {
   /** Returns whether a refusal now would still hold when the operation's turn has come. */
   private boolean canPlanNow(OperationSpec spec) {
     List<CatalogOperation> earlier = context.getOperations().listUnfinished();
-    return OperationOrder.findPredecessor(earlier, spec, context) == null
+    return starter.findPredecessor(Long.MAX_VALUE, spec) == null
         || (spec instanceof OperationSpec.Move
             && earlier.stream().noneMatch(o -> o.spec() instanceof OperationSpec.Resize));
   }

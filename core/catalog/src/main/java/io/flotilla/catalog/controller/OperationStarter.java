@@ -81,13 +81,13 @@ final class OperationStarter {
     return isPending(operation.operationId()) && findOrderingReason(operation) == null;
   }
 
+  /** See {@link OperationOrder#findPredecessor}. */
+  @Nullable CatalogOperation findPredecessor(long operationId, OperationSpec spec) {
+    return OperationOrder.findPredecessor(operationId, spec, refusals.keySet(), context);
+  }
+
   private @Nullable String findOrderingReason(CatalogOperation operation) {
-    List<CatalogOperation> earlier =
-        context.getOperations().listUnfinished().stream()
-            .filter(other -> other.operationId() < operation.operationId())
-            .toList();
-    CatalogOperation predecessor =
-        OperationOrder.findPredecessor(earlier, operation.spec(), context);
+    CatalogOperation predecessor = findPredecessor(operation.operationId(), operation.spec());
     if (predecessor != null) {
       return "Waiting for operation %d, which is %s"
           .formatted(
@@ -121,27 +121,23 @@ final class OperationStarter {
     }
     OperationSpec spec = adaptSpec(operation.spec());
     if (spec instanceof OperationSpec.Move move && move.partitions().isEmpty()) {
-      commitCommand(
-          new CatalogCommand.StartOperation(operation.operationId(), Plan.EMPTY), onComplete);
+      context
+          .steps()
+          .commitIfPresent(
+              new CatalogCommand.StartOperation(operation.operationId(), Plan.EMPTY), onComplete);
       return;
     }
     // The next pass plans again if the result is stale.
     planner.createPlan(
         spec,
         result ->
-            commitCommand(
-                canStart(operation) && !result.isStale(context.state())
-                    ? createCommand(operation, result)
-                    : null,
-                onComplete));
-  }
-
-  private void commitCommand(@Nullable CatalogCommand command, Runnable onComplete) {
-    if (command == null) {
-      onComplete.run();
-    } else {
-      context.steps().commitCommand(command, _ -> onComplete.run());
-    }
+            context
+                .steps()
+                .commitIfPresent(
+                    canStart(operation) && !result.isStale(context.state())
+                        ? createCommand(operation, result)
+                        : null,
+                    onComplete));
   }
 
   /**

@@ -129,7 +129,7 @@ final class PartitionReconciler {
                 Plan.PartitionMove::destinationGroupId, TreeMap::new, Collectors.toList()))
         .forEach(
             (groupId, moves) -> {
-              if (context.getNodeGroupTable().getGroup(groupId).isCreated()) {
+              if (context.state().isOpenGroup(groupId)) {
                 released.addAll(
                     plan.createsGroup(groupId) || areSourcesBusy(groupId, moves)
                         ? slowStart.selectMoves(groupId, moves, context.scheduler().getNanoTime())

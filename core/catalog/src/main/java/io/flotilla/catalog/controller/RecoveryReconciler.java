@@ -244,7 +244,10 @@ final class RecoveryReconciler {
       onComplete.run();
     } else if (plannedSteps.isEmpty()) {
       searchTimeout.resetTimeout();
-      steps.commitCommand(planner.createOutcome(), _ -> onComplete.run());
+      CatalogCommand.FinishRecovery outcome = planner.createOutcome();
+      boolean awaitsCancellation =
+          new OperationFinisher(context).cancelReversedOperations(outcome.owners());
+      steps.commitIfPresent(awaitsCancellation ? null : outcome, onComplete);
     } else {
       context
           .scheduler()

@@ -35,6 +35,7 @@ final class StepExecutor {
   private final ReplicatedLog log;
   private final Runnable onStepEnded;
   private final TermState termState;
+  private final ControllerFailures failures;
   private final Predicate<CatalogCommand> admitsCommand;
 
   StepExecutor(
@@ -47,6 +48,7 @@ final class StepExecutor {
     this.log = log;
     this.onStepEnded = onStepEnded;
     termState = new TermState();
+    failures = new ControllerFailures(environment.scheduler());
     admitsCommand = _ -> true;
   }
 
@@ -57,11 +59,16 @@ final class StepExecutor {
     log = parent.log;
     onStepEnded = parent.onStepEnded;
     termState = parent.termState;
+    failures = parent.failures;
     this.admitsCommand = admitsCommand;
   }
 
   Messenger getMessenger() {
     return environment.messenger();
+  }
+
+  ControllerFailures getFailures() {
+    return failures;
   }
 
   long getCatalogTerm() {
@@ -90,7 +97,7 @@ final class StepExecutor {
   /** {@code step} runs its argument once when it has ended. */
   void runStep(Object key, Consumer<Runnable> step) {
     if (!isStopped() && termState.busyKeys.add(key)) {
-      step.accept(
+      Runnable onComplete =
           () -> {
             environment
                 .scheduler()
@@ -98,7 +105,8 @@ final class StepExecutor {
                     environment.tuning().reconcileIntervalNanos() / 2,
                     () -> termState.busyKeys.remove(key));
             onStepEnded.run();
-          });
+          };
+      failures.runGuarded(() -> step.accept(onComplete), _ -> onComplete.run());
     }
   }
 
@@ -122,7 +130,9 @@ final class StepExecutor {
     } else {
       // A rolled-back catalog can reuse a term, but not the random process ID.
       long leadershipId = environment.processId() + log.getTerm();
-      log.propose(CatalogCommand.CODEC.encode(command.withLeadershipId(leadershipId)), callback);
+      log.propose(
+          CatalogCommand.CODEC.encode(command.withLeadershipId(leadershipId)),
+          applied -> failures.runGuarded(() -> callback.accept(applied)));
     }
   }
 
@@ -161,14 +171,20 @@ final class StepExecutor {
         onComplete ->
             sendToLeader(
                 request,
-                response -> {
-                  CatalogCommand command = response == null ? null : handler.apply(response);
-                  if (command == null) {
-                    onComplete.run();
-                  } else {
-                    commitCommand(command, _ -> onComplete.run());
-                  }
-                }));
+                response ->
+                    failures.runGuarded(
+                        () ->
+                            commitIfPresent(
+                                response == null ? null : handler.apply(response), onComplete),
+                        _ -> onComplete.run())));
+  }
+
+  void commitIfPresent(@Nullable CatalogCommand command, Runnable onComplete) {
+    if (command == null) {
+      onComplete.run();
+    } else {
+      commitCommand(command, _ -> onComplete.run());
+    }
   }
 
   /** Calls a group's leader without a key. */
@@ -180,7 +196,7 @@ final class StepExecutor {
             ControlEndpoints.GROUP,
             request,
             environment.tuning().callTimeoutNanos(),
-            callback);
+            response -> failures.runGuarded(() -> callback.handleResponse(response)));
   }
 
   /** The effect shows in the node's next report, so the response is not needed. */
@@ -206,6 +222,6 @@ final class StepExecutor {
             endpoint,
             request,
             environment.tuning().callTimeoutNanos(),
-            callback);
+            response -> failures.runGuarded(() -> callback.handleResponse(response)));
   }
 }

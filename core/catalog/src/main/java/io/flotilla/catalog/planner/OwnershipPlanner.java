@@ -161,7 +161,7 @@ public final class OwnershipPlanner {
   }
 
   /** Requires that {@link #planSteps} is empty. */
-  public CatalogCommand createOutcome() {
+  public CatalogCommand.FinishRecovery createOutcome() {
     Map<Integer, Integer> owners = new TreeMap<>();
     latestClaims.forEach((partitionId, claim) -> owners.put(partitionId, claim.groupId));
     return new CatalogCommand.FinishRecovery(

@@ -215,9 +215,14 @@ public final class CatalogState {
   /** Returns the data groups that may get new partitions. */
   public List<Integer> listOpenGroupIds() {
     return nodeGroupTable.listDataGroups().stream()
-        .filter(group -> group.isCreated() && !operations.isDraining(group.groupId()))
         .map(CatalogGroup::groupId)
+        .filter(this::isOpenGroup)
         .toList();
+  }
+
+  /** Returns whether the data group exists and may get partitions. */
+  public boolean isOpenGroup(int groupId) {
+    return nodeGroupTable.isCreated(groupId) && !operations.isDraining(groupId);
   }
 
   /** Returns the groups for new partitions. Stopped ones get them only if there are no others. */

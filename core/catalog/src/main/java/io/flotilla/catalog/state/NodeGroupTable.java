@@ -85,6 +85,12 @@ public final class NodeGroupTable {
     return groups.get(groupId);
   }
 
+  /** Returns false for a group that is deleted, too. */
+  boolean isCreated(int groupId) {
+    CatalogGroup group = findGroup(groupId);
+    return group != null && group.isCreated();
+  }
+
   public CatalogGroup getGroup(int groupId) {
     return requireNonNull(groups.get(groupId), () -> "Unknown group: groupId=" + groupId);
   }

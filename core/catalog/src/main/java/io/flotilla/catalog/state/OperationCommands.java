@@ -120,7 +120,7 @@ final class OperationCommands {
     IntSet requestedIds = new IntOpenHashSet(command.partitionIds());
     for (Plan.PartitionMove move : operation.getPlanOrEmpty().partitionMoves()) {
       if (requestedIds.contains(move.partitionId())
-          && nodeGroupTable.getGroup(move.destinationGroupId()).isCreated()) {
+          && nodeGroupTable.isCreated(move.destinationGroupId())) {
         partitions.beginMove(
             move.partitionId(), move.destinationGroupId(), operation.operationId());
       }

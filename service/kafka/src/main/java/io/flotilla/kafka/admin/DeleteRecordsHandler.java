@@ -1,11 +1,8 @@
 package io.flotilla.kafka.admin;
 
-import org.apache.kafka.common.requests.DeleteRecordsRequest;
-import java.util.function.ToLongFunction;
-import java.util.function.BiConsumer;
-import io.flotilla.common.log.RequestSender;
-import io.flotilla.common.log.LogService;
 import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.security.Permission;
@@ -18,11 +15,14 @@ import io.flotilla.kafka.api.TopicResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /**
  * DeleteRecords. It is answered when the new start offsets are committed. The end offsets are read

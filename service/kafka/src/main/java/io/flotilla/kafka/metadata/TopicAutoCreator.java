@@ -1,7 +1,7 @@
 package io.flotilla.kafka.metadata;
 
-import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.consumer.OffsetsTopic;
+import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.common.security.Permission;

@@ -24,6 +24,11 @@ public final class SimulationLog {
   public SimulationLog(Simulation simulation, @Nullable Consumer<String> printer) {
     this.simulation = simulation;
     this.printer = printer;
+    setEventListener(
+        "A task of the controller failed",
+        arguments -> {
+          throw new AssertionError("The controller has caught an exception: " + arguments);
+        });
   }
 
   /** Runs {@code task} and records what the nodes log meanwhile. */
