@@ -215,6 +215,28 @@ def test_cut_off_majority(cluster):
     check_cut_off_majority(cluster, try_recovery)
 
 
+@mark_slow
+def test_majority_behind_blocked_admin_ports(cluster):
+    """The command reaches only the Kafka ports of the lost majority."""
+
+    def try_recovery():
+        down_ids = [item for item, state in cluster.get_node_states().items() if state == "down"]
+        for node in map(cluster.get_node, down_ids):
+            rule = f"tcp dport {node.ports['admin']} reject with tcp reset"
+            prefix = network.get_command_prefix(node.node_id)
+            chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
+            table = f"table ip admin {{ {chain}; }}"
+            network.run_command(*prefix, "nft", "-f", "-", input_text=table)
+        result = cluster.try_command("group recover 2 --accept-data-loss", node_ids=[1])
+        for node_id in down_ids:
+            prefix = network.get_command_prefix(node_id)
+            network.run_command(*prefix, "nft", "delete", "table", "ip", "admin")
+        check_condition(not result.returncode or "are not lost" in result.stderr, result.stderr)
+        return not result.returncode
+
+    check_cut_off_majority(cluster, try_recovery)
+
+
 @mark_ci
 @mark_expected_failure
 def test_unreachable_majority(cluster):

@@ -4,6 +4,7 @@ import static io.flotilla.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flotilla.common.log.LogError;
+import io.flotilla.common.log.TopicChange;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -46,6 +47,28 @@ class KafkajsErrorsTest {
     cluster.appendError = outcome;
 
     assertThat(callProduce(createRequest(1, 0))).containsExactly(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "-1, false"})
+  void extensionEndsOnlyConnectionOfClientThatOmitsUnknownPartitions(
+      int producerEpoch, boolean isClosed) throws IOException {
+    cluster.setFormatVersion(4);
+    assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
+    cluster.createTopic("other", 1);
+    assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
+    cluster.changeUnpublishedTopic(
+        cluster.getView().getTopics().get("auth"), new TopicChange.Extend(3));
+    cluster.runOnNodeThread(cluster::publishView);
+
+    if (isClosed) {
+      client.sendRequest(createRequest(1, producerEpoch), PRODUCE_VERSION);
+      assertThat(client.readUntilClosed()).isZero();
+      client = servers.connectClient();
+    }
+
+    assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
+    assertThat(cluster.getEndOffset(0)).isEqualTo(3);
   }
 
   /** kafka-python, Sarama and the Java client send the epoch -1. */

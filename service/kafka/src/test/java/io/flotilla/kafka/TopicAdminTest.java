@@ -126,7 +126,7 @@ class TopicAdminTest {
   @CsvSource({
     "TOPIC, auth, cleanup.policy, archive, SET, cleanup.policy=archive is not supported; expected delete",
     "TOPIC, auth, remote.storage.enable, true, SET, tiered storage is unsupported",
-    "TOPIC, auth, max.message.bytes, 2000000, SET, expected an integer from 0 to 1048588",
+    "TOPIC, auth, max.message.bytes, -1, SET, expected an integer from 0 to 1048588",
     "TOPIC, auth, segment.byte, 100, SET, segment.byte=100 is not supported",
     "TOPIC, auth, segment.bytes, 1, SET, segment.bytes=1 is not supported",
     "TOPIC, auth, retention.ms, -2, SET, retention.ms=-2 is invalid",

@@ -50,6 +50,8 @@ class TopicSettingsTest {
                 "compact,delete",
                 "segment.bytes",
                 "52428800",
+                "retention.bytes",
+                "-1",
                 "retention.ms",
                 "5"));
 
@@ -67,8 +69,21 @@ class TopicSettingsTest {
                 "compact,delete",
                 "compression.type",
                 "lz4",
+                "retention.bytes",
+                "-1",
                 "retention.ms",
                 "5"));
+  }
+
+  @Test
+  void copyOfReportedSettingsKeepsAllRecordsAndOmitsProtection() throws Exception {
+    createTopic(Map.of("deletion.protection", "true", "max.message.bytes", "2097152"));
+
+    assertThat(admin.describeConfigs(List.of(RESOURCE)).all().get().get(RESOURCE).entries())
+        .filteredOn(config -> !config.isDefault() && !config.isReadOnly())
+        .map(config -> config.name() + "=" + config.value())
+        .containsExactlyInAnyOrder(
+            "retention.ms=-1", "retention.bytes=-1", "max.message.bytes=1048588");
   }
 
   @Test
@@ -108,7 +123,7 @@ class TopicSettingsTest {
     assertThatThrownBy(() -> createTopic(Map.of("cleanup.policy", "compact")))
         .hasMessageContaining("upgrade finish");
     createTopic(Map.of("cleanup.policy", "delete"));
-    assertThat(describeGivenSettings()).isEmpty();
+    assertThat(describeGivenSettings()).containsOnlyKeys("retention.bytes", "retention.ms");
     assertThatThrownBy(this::deleteRecords).hasCauseInstanceOf(UnsupportedVersionException.class);
   }
 

@@ -30,6 +30,8 @@ public final class DescribeConfigsHandler implements ApiHandler {
   private static final byte TOPIC_CONFIG_SOURCE = 1;
   private static final byte DEFAULT_CONFIG_SOURCE = 5;
   private static final int MAX_RESOURCE_COUNT = 100_000;
+  private static final Set<String> READ_ONLY_KEYS =
+      Set.of(TopicConfigs.MIN_IN_SYNC_REPLICAS, TopicSetting.DELETION_PROTECTION.getKey());
 
   /** Shared by all results, since encoding does not modify them. */
   private final List<DescribeConfigsResourceResult> defaultConfigs =
@@ -111,10 +113,9 @@ public final class DescribeConfigsHandler implements ApiHandler {
                   defaultConfigs.stream().map(config -> selectValue(topic, config)),
                   Stream.of(
                       describeValue(
-                              TopicConfigs.MIN_IN_SYNC_REPLICAS,
-                              String.valueOf(minInSyncReplicas),
-                              DEFAULT_CONFIG_SOURCE)
-                          .setReadOnly(true),
+                          TopicConfigs.MIN_IN_SYNC_REPLICAS,
+                          String.valueOf(minInSyncReplicas),
+                          DEFAULT_CONFIG_SOURCE),
                       describeLimit(TopicConfigs.RETENTION_BYTES, retention.maxBytes()),
                       describeLimit(TopicConfigs.RETENTION_MS, retention.maxAgeMillis())))
               .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
@@ -131,18 +132,18 @@ public final class DescribeConfigsHandler implements ApiHandler {
         : describeValue(defaultConfig.name(), value, TOPIC_CONFIG_SOURCE);
   }
 
+  /** MirrorMaker 2 neither copies nor resets a read-only setting. */
   private static DescribeConfigsResourceResult describeValue(
       String name, String value, byte source) {
     return new DescribeConfigsResourceResult()
         .setName(name)
         .setValue(value)
+        .setReadOnly(READ_ONLY_KEYS.contains(name))
         .setConfigSource(source);
   }
 
+  /** A tool omits a default from its copy of the topic, which would then get a broker's limit. */
   private static DescribeConfigsResourceResult describeLimit(String name, long limit) {
-    return describeValue(
-        name,
-        String.valueOf(limit),
-        limit == Retention.UNLIMITED ? DEFAULT_CONFIG_SOURCE : TOPIC_CONFIG_SOURCE);
+    return describeValue(name, String.valueOf(limit), TOPIC_CONFIG_SOURCE);
   }
 }

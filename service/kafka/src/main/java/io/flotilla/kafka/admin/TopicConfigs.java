@@ -3,6 +3,7 @@ package io.flotilla.kafka.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import io.flotilla.common.log.ClusterView;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.TopicChange;
 import io.flotilla.common.log.TopicService;
@@ -66,7 +67,7 @@ final class TopicConfigs {
       refuseChange("The topic setting %s has no value".formatted(name));
       return;
     }
-    String value = text.strip();
+    String value = capBatchLimit(name, text.strip());
     if (isLimit(name)) {
       setLimit(name, value);
     } else if (name.equals(MIN_IN_SYNC_REPLICAS)) {
@@ -100,6 +101,13 @@ final class TopicConfigs {
             limits.getOrDefault(RETENTION_BYTES, Retention.UNLIMITED));
     return new TopicService.NewTopic(
         name, partitionCount, retention, /* importId= */ null, settings);
+  }
+
+  /** A refusal would stop MirrorMaker 2's copy of all topics, even if no batch is that large. */
+  private static String capBatchLimit(String name, String value) {
+    return name.equals(TopicSetting.MAX_MESSAGE_BYTES.getKey()) && LIMIT.matcher(value).matches()
+        ? String.valueOf(Math.min(Long.parseLong(value), RecordBatches.MAX_BATCH_BYTES))
+        : value;
   }
 
   private void recordName(String name) {

@@ -74,6 +74,9 @@ public final class ConnectionPolicy implements RedirectPolicy {
   /** See {@link #hasSplitCalls}. */
   private volatile boolean splitCalls;
 
+  /** See {@link #missesPartitions}. Unset until the first Metadata or Produce request. */
+  private OptionalInt knownPartitionIdLimit = OptionalInt.empty();
+
   ConnectionPolicy(Connection connection, Backend backend) {
     this.connection = connection;
     this.backend = backend;
@@ -107,6 +110,23 @@ public final class ConnectionPolicy implements RedirectPolicy {
    */
   public boolean hasSplitCalls() {
     return splitCalls;
+  }
+
+  /**
+   * Returns whether a client with a single leader can know fewer partitions of {@code topicName}
+   * than it has. kafkajs reports success for the records of a partition that its metadata lacks,
+   * and omits them from the request. A disconnection makes it refresh, and repeat all open calls.
+   */
+  public boolean missesPartitions(String topicName) {
+    ClusterView view = backend.getView();
+    if (knownPartitionIdLimit.isEmpty()) {
+      knownPartitionIdLimit = OptionalInt.of(view.getNextPartitionId());
+    }
+    Topic topic = view.getTopics().get(topicName);
+    return !splitCalls
+        && topic != null
+        && topic.partitionIds()[topic.partitionIds().length - 1]
+            >= knownPartitionIdLimit.getAsInt();
   }
 
   /** Selects the mode of a Fetch or ListOffsets request. */
@@ -184,6 +204,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
       return OptionalInt.empty();
     }
     splitCalls = false;
+    knownPartitionIdLimit = OptionalInt.of(view.getNextPartitionId());
     ForwardingStatus status = backend.forwardingStatus();
     status.recordSingleLeaderClient(clientKey);
     List<Integer> leaderIds =

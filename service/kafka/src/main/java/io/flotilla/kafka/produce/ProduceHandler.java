@@ -59,6 +59,10 @@ public final class ProduceHandler implements ApiHandler {
     ProduceCodec.parseRequest(request.openBody(), operation);
     operation.selectMode(request);
     Connection connection = request.getConnection();
+    if (operation.canBeIncomplete()) {
+      connection.closeAfterResponses();
+      return;
+    }
     connection.addPipelinedResponse(
         operation,
         frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES,

@@ -73,6 +73,13 @@ final class ProduceOperation extends PipelinedResponse {
     }
   }
 
+  /** Returns whether the client can have omitted records that it will report as sent. */
+  boolean canBeIncomplete() {
+    return mode == ConnectionPolicy.Mode.FORWARD
+        && acks != 0
+        && appends.stream().anyMatch(append -> client.policy.missesPartitions(append.topicName));
+  }
+
   /** Has the node thread submit the appends that have no error. */
   void submitToNodeThread() {
     client.connection.submitToNodeThread(new Submission());

@@ -18,14 +18,18 @@ import java.util.function.Function;
 
 /**
  * Finds lost members that are only cut off from their peers. They need no catalog to acknowledge
- * appends, so nothing in the cluster can stop them, but their admin ports can still be reachable.
+ * appends, so nothing in the cluster can stop them, but their other ports can still be reachable.
+ * Whatever answers there counts as the node, unless its status shows another cluster.
  */
 final class LostNodeCheck {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A proxy whose node is gone closes its client's connection within this time. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
   private LostNodeCheck() {}
 
-  /** Throws if a node that is lost according to {@code plan} and {@code status} is running. */
+  /** Throws if a node that is lost according to {@code plan} and {@code status} can be running. */
   static void checkLostNodes(
       AdminResponse.RecoveryPlan plan,
       AdminResponse.Status status,
@@ -33,53 +37,81 @@ final class LostNodeCheck {
       throws InterruptedException {
     List<Integer> runningIds = new ArrayList<>();
     for (AdminResponse.NodeStatus node : status.nodes()) {
-      Optional<HostAndPort> address = HostAndPort.parseAddress(node.adminAddress());
-      if (!plan.lostNodes().contains(node.id())
-          || address.isEmpty()
-          || !acceptsConnections(address.get())) {
+      if (!plan.lostNodes().contains(node.id())) {
         continue;
       }
-      checkNotPaused(node.id(), address.get());
-      if (node.state() == AdminResponse.NodeState.DOWN
-          && isRunning(node.id(), plan.node(), status, connectionFactory.apply(address.get()))) {
+      Optional<HostAndPort> adminAddress =
+          HostAndPort.parseAddress(node.adminAddress())
+              .filter(address -> answersLivenessCheck(node.id(), address));
+      if (isSilentToPeers(node)
+          && (adminAddress.isPresent()
+              ? !isForeign(
+                  node.id(), plan.node(), status, connectionFactory.apply(adminAddress.get()))
+              : HostAndPort.parseAddress(node.kafkaAddress())
+                  .filter(LostNodeCheck::keepsConnectionOpen)
+                  .isPresent())) {
         runningIds.add(node.id());
       }
     }
     if (!runningIds.isEmpty()) {
       throw new CommandException(
-          "nodes %s are not lost: they answer on their admin ports, but do not reach the other nodes. They could acknowledge appends that the recovered group never gets. Repair their peer connections, or stop them."
+          "nodes %s are not lost: their admin or Kafka ports answer, but they do not reach the other nodes. They could acknowledge appends that the recovered group never gets. Repair their peer connections, or stop them."
               .formatted(Formats.formatValue(runningIds)));
     }
   }
 
-  private static boolean acceptsConnections(HostAndPort address) {
-    try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
-      return true;
+  /** The state of a node in maintenance does not show that it is down. */
+  private static boolean isSilentToPeers(AdminResponse.NodeStatus node) {
+    return node.state() == AdminResponse.NodeState.DOWN || Boolean.FALSE.equals(node.running());
+  }
+
+  private static Socket openSocket(HostAndPort address) throws IOException {
+    var socket = new Socket();
+    socket.connect(
+        new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
+    return socket;
+  }
+
+  /** A node waits for the client's first message. */
+  private static boolean keepsConnectionOpen(HostAndPort address) {
+    try (Socket socket = openSocket(address)) {
+      socket.setSoTimeout((int) CLOSE_TIMEOUT.toMillis());
+      try {
+        var _ = socket.getInputStream().read();
+        return false;
+      } catch (SocketTimeoutException _) {
+        return true;
+      }
     } catch (IOException _) {
       return false;
     }
   }
 
   /** The kernel accepts connections for a paused process, whose disk can have a replica. */
-  private static void checkNotPaused(int nodeId, HostAndPort address) {
+  private static boolean answersLivenessCheck(int nodeId, HostAndPort address) {
+    try {
+      openSocket(address).close();
+    } catch (IOException _) {
+      return false;
+    }
     try {
       AdminHttp.checkHealth(address, AdminCall.LIVENESS_PATH, PROBE_TIMEOUT);
+      return true;
     } catch (SocketTimeoutException _) {
       throw new CommandException(
           "node %d is not lost: %s accepts connections but does not answer, so the process is paused or hangs. Resume or restart it. If its disk is lost, kill it."
               .formatted(nodeId, address));
     } catch (IOException _) {
       // Another program listens there, or a proxy whose node is gone.
+      return false;
     }
   }
 
   /**
    * Another cluster can use the address, or the original of a restored copy. Those know the
-   * survivor under another address, if at all.
+   * survivor under another address, if at all. A refused request proves nothing.
    */
-  private static boolean isRunning(
+  private static boolean isForeign(
       int nodeId, int survivorNodeId, AdminResponse.Status status, AdminConnection connection)
       throws InterruptedException {
     AdminResponse.Status remote;
@@ -88,9 +120,9 @@ final class LostNodeCheck {
     } catch (CommandException _) {
       return false;
     }
-    return findPeerAddress(remote, survivorNodeId).equals(findPeerAddress(status, survivorNodeId))
-        && remote.nodes().stream()
-            .anyMatch(node -> node.id() == nodeId && node.state() != AdminResponse.NodeState.DOWN);
+    return !findPeerAddress(remote, survivorNodeId).equals(findPeerAddress(status, survivorNodeId))
+        || remote.nodes().stream()
+            .noneMatch(node -> node.id() == nodeId && node.state() != AdminResponse.NodeState.DOWN);
   }
 
   private static Optional<String> findPeerAddress(AdminResponse.Status status, int nodeId) {
