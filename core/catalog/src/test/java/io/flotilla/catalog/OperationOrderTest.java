@@ -175,7 +175,7 @@ class OperationOrderTest {
         if (!unfinished.isEmpty()) {
           controlOperation(
               unfinished.get(random.nextInt(unfinished.size())).operationId(),
-              Action.values()[random.nextInt(Action.values().length)]);
+              List.of(Action.values()).get(random.nextInt(Action.values().length)));
         }
       }
       default -> {
