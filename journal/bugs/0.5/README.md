@@ -2,3 +2,11 @@
 
 - [A frame above 64 MiB stopped the node that sent it](oversized-frames.md)
 - [The target's own retention deleted mirrored records that the source still had](mirror-target-retention.md)
+- [A shrink never ended after a recovery had reversed its handoff](handoff-reversed-by-recovery.md)
+- [kafkajs reported records for new partitions as sent (partly open)](kafkajs-after-extension.md)
+- [An abandoned DeleteRecords deleted later appends](late-record-deletion.md)
+- [A recovery took a running node for stopped (partly open)](lost-node-without-proof.md)
+- [A resize that could not be planned held all moves](moves-behind-unplanned-resize.md)
+- [The retirement of a lost zone and a replacement waited for each other](retirement-behind-replacement.md)
+- [MirrorMaker 2 lost records, or stopped, because of reported settings](settings-for-mirror-maker.md)
+- [A shrink dropped the destination of a move, and every leader of the catalog exited](shrink-beside-overtaking-move.md)

@@ -8,19 +8,20 @@
 is affected, because the built-in partitioners use the same metadata.
 
 **Fix.** A connection with a single leader remembers the cluster's next partition ID at its last Metadata response, or at its first Produce request. If a request names a topic with a later partition, the node
-closes the connection without processing it. kafkajs then refreshes, and repeats the whole call. That covers a recreated topic with more partitions too.
+refuses it whole and retriably, and so all requests of the next second. kafkajs then refreshes, and repeats each call. That covers a recreated topic with more partitions too.
 
 | Option | Why not |
 | --- | --- |
+| Close the connection at that request | Built first. All 20 concurrent calls of a plain producer were complete, but only 1 of 20 of an idempotent one. Its waiting calls reconnect with their old division |
 | A retriable error until the connection's next Metadata request | An idempotent producer divides a call before it waits for its lock on the node. Calls that wait there would follow the refresh with their old division. Sarama refreshes on another connection, and would be refused permanently |
 | Refuse the first request of each connection without Metadata | Every failover would use one of the client's five retries, and kafka-python fails its records |
 | The counts of all topics, per connection | Memory per connection and topic, for a call whose second topic has only new partitions |
 | Close idle connections at the extension | kafkajs reconnects without a refresh |
 
 **What stays open.** A call that has only new partitions sends no request at all, and the client refreshes only by its own timer or after an error. So no server can affect it. The first request of a
-connection without Metadata is trusted, and a request with `acks: 0` is processed, because its client would not notice a refusal.
+connection without Metadata is trusted, as are waiting calls that take over a second to be refused, and a request with `acks: 0` is processed, because its client would not notice a refusal.
 
-**Cost.** One reconnection and one retry, about 300 ms, per kafkajs producer and extension of a topic that it uses. The same for idempotent Sarama and Java clients with Produce versions 5 to 7.
+**Cost.** A stall of 1 to 2.5 s and up to three retries per kafkajs producer and extension of a topic that it uses; without retries, the calls of that second fail. One retry for idempotent Sarama with Produce versions 5 to 7.
 
-**Tests.** `KafkajsErrorsTest.extensionEndsOnlyConnectionOfClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls.
+**Tests.** `KafkajsErrorsTest.extensionRefusesOnlyClientThatOmitsUnknownPartitions` and `extended_topics.calls_for_old_and_new_partition`, with 20 concurrent calls.
 `call_for_new_partition_alone` is expected to fail.

@@ -50,9 +50,9 @@ class KafkajsErrorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "-1, false"})
-  void extensionEndsOnlyConnectionOfClientThatOmitsUnknownPartitions(
-      int producerEpoch, boolean isClosed) throws IOException {
+  @CsvSource({"0, LEADER_NOT_AVAILABLE", "-1, NONE"})
+  void extensionRefusesOnlyClientThatOmitsUnknownPartitions(int producerEpoch, Errors expectedError)
+      throws Exception {
     cluster.setFormatVersion(4);
     assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
     cluster.createTopic("other", 1);
@@ -61,14 +61,11 @@ class KafkajsErrorsTest {
         cluster.getView().getTopics().get("auth"), new TopicChange.Extend(3));
     cluster.runOnNodeThread(cluster::publishView);
 
-    if (isClosed) {
-      client.sendRequest(createRequest(1, producerEpoch), PRODUCE_VERSION);
-      assertThat(client.readUntilClosed()).isZero();
-      client = servers.connectClient();
-    }
+    assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(expectedError);
 
+    assertThat(cluster.getEndOffset(0)).isEqualTo(expectedError == Errors.NONE ? 3 : 2);
+    Thread.sleep(1_000);
     assertThat(callProduce(createRequest(1, producerEpoch))).containsExactly(Errors.NONE);
-    assertThat(cluster.getEndOffset(0)).isEqualTo(3);
   }
 
   /** kafka-python, Sarama and the Java client send the epoch -1. */

@@ -74,8 +74,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
   /** See {@link #hasSplitCalls}. */
   private volatile boolean splitCalls;
 
-  /** See {@link #missesPartitions}. Unset until the first Metadata or Produce request. */
-  private OptionalInt knownPartitionIdLimit = OptionalInt.empty();
+  private final PartitionCountFence countFence = new PartitionCountFence();
 
   ConnectionPolicy(Connection connection, Backend backend) {
     this.connection = connection;
@@ -113,20 +112,16 @@ public final class ConnectionPolicy implements RedirectPolicy {
   }
 
   /**
-   * Returns whether a client with a single leader can know fewer partitions of {@code topicName}
-   * than it has. kafkajs reports success for the records of a partition that its metadata lacks,
-   * and omits them from the request. A disconnection makes it refresh, and repeat all open calls.
+   * Returns whether a Produce request in {@link Mode#FORWARD} must be refused, because it can lack
+   * records. See {@link PartitionCountFence}.
    */
-  public boolean missesPartitions(String topicName) {
-    ClusterView view = backend.getView();
-    if (knownPartitionIdLimit.isEmpty()) {
-      knownPartitionIdLimit = OptionalInt.of(view.getNextPartitionId());
-    }
-    Topic topic = view.getTopics().get(topicName);
+  public boolean canOmitRecords(Request request, byte[] batch, Stream<String> topicNames) {
     return !splitCalls
-        && topic != null
-        && topic.partitionIds()[topic.partitionIds().length - 1]
-            >= knownPartitionIdLimit.getAsInt();
+        && !request.client().profile.failsAtRedirect(request, batch)
+        && countFence.refusesRequest(
+            backend.getView(),
+            topicNames,
+            () -> ClientProfile.isPlainKafkajsBatch(batch) || wasShownSingleLeader(request));
   }
 
   /** Selects the mode of a Fetch or ListOffsets request. */
@@ -204,7 +199,7 @@ public final class ConnectionPolicy implements RedirectPolicy {
       return OptionalInt.empty();
     }
     splitCalls = false;
-    knownPartitionIdLimit = OptionalInt.of(view.getNextPartitionId());
+    countFence.recordMetadata(view);
     ForwardingStatus status = backend.forwardingStatus();
     status.recordSingleLeaderClient(clientKey);
     List<Integer> leaderIds =

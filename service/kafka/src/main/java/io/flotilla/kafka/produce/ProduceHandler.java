@@ -59,16 +59,15 @@ public final class ProduceHandler implements ApiHandler {
     ProduceCodec.parseRequest(request.openBody(), operation);
     operation.selectMode(request);
     Connection connection = request.getConnection();
-    if (operation.canBeIncomplete()) {
-      connection.closeAfterResponses();
-      return;
-    }
     connection.addPipelinedResponse(
         operation,
         frameBytes + (1 + operation.appends.size()) * OBJECT_OVERHEAD_BYTES,
         operation.appends.size());
     if (operation.acks != 0 && operation.timeoutMillis > 0) {
       connection.setResponseTimeout(operation, operation.timeoutMillis);
+    }
+    if (operation.canBeIncomplete(request)) {
+      refuseAll(operation, Errors.LEADER_NOT_AVAILABLE, "The topic has gained partitions");
     }
     if (request.client().accessCheck != null) {
       refuseUnauthorizedAppends(request, operation);

@@ -74,10 +74,11 @@ final class ProduceOperation extends PipelinedResponse {
   }
 
   /** Returns whether the client can have omitted records that it will report as sent. */
-  boolean canBeIncomplete() {
+  boolean canBeIncomplete(Request request) {
     return mode == ConnectionPolicy.Mode.FORWARD
         && acks != 0
-        && appends.stream().anyMatch(append -> client.policy.missesPartitions(append.topicName));
+        && client.policy.canOmitRecords(
+            request, appends.getFirst().batch, appends.stream().map(append -> append.topicName));
   }
 
   /** Has the node thread submit the appends that have no error. */
