@@ -102,8 +102,7 @@ final class S3Connection {
           || RETRIABLE_CLIENT_ERRORS.contains(response.statusCode())
           || "RequestTimeout".equals(response.awsErrorDetails().errorCode());
     }
-    return failure instanceof ApiCallAttemptTimeoutException
-        || findRootCause(failure) instanceof IOException;
+    return failure instanceof ApiCallAttemptTimeoutException || hasIoCause(failure);
   }
 
   private static String describeFailure(SdkException failure) {
@@ -115,7 +114,9 @@ final class S3Connection {
     return String.valueOf(failure.rawMessage());
   }
 
-  private static Throwable findRootCause(Throwable failure) {
-    return failure.getCause() == null ? failure : findRootCause(failure.getCause());
+  /** The root cause of a response that ends within its headers is a parser's error. */
+  private static boolean hasIoCause(Throwable failure) {
+    return failure instanceof IOException
+        || (failure.getCause() != null && hasIoCause(failure.getCause()));
   }
 }

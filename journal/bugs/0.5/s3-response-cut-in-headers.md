@@ -1,0 +1,13 @@
+# An S3 response that ended within its headers was not retried
+
+**Found** by a model-made test of release 0.4.
+
+**Symptom.** `backup`, `verify` and `restore` exited with "Invalid header ... Check the bucket, its permissions".
+
+**Cause.** `S3Connection` retried only if the root cause was an `IOException`. Here the HTTP client's `IOException` wraps the error of its parser.
+
+**Fix.** A failure is retried if any of its causes is an `IOException`.
+
+**Cost.** An endpoint that is no HTTP server can be reported after 60 s instead of at once.
+
+**Test.** `s3_responses.connection_closed_within_headers`.
