@@ -10,3 +10,7 @@
 - [The retirement of a lost zone and a replacement waited for each other](retirement-behind-replacement.md)
 - [MirrorMaker 2 lost records, or stopped, because of reported settings](settings-for-mirror-maker.md)
 - [A shrink dropped the destination of a move, and every leader of the catalog exited](shrink-beside-overtaking-move.md)
+- [A restore returned deleted keys, because the backup inferred the cleaner's work](backup-of-removed-tombstones.md)
+- [One valid batch stopped every leader of a compacted topic](cleaner-memory-and-output.md)
+- [The latest backup had an older catalog than the one before it](overtaken-backup.md)
+- [An S3 response that ended within its headers was not retried](s3-response-cut-in-headers.md)

@@ -223,7 +223,8 @@ final class FakeNode implements Cluster.Listener {
               maxHeapBytes,
               /* stateDiskHung= */ false,
               /* stallCause= */ null,
-              migratingClients);
+              migratingClients,
+              /* cleanerStalls= */ Map.of());
       membership
           .getGroupClient()
           .call(

@@ -155,6 +155,17 @@ public final class Node {
             context.getScheduler(),
             () -> context.getRuntime().createIoExecutor("planner"),
             context.getTuning().catalog());
+    var cleaner =
+        new LogCleaner(
+            context.getRuntime(),
+            context.getScheduler(),
+            context.getRuntime().getRandom(),
+            context.getTuning(),
+            context.getClusterInfo(),
+            segmentReads,
+            router,
+            catalog.getAdminClient(),
+            context.getMessenger()::getFormatVersion);
     logService =
         new NodeLogService(
             context.getSettings(),
@@ -163,15 +174,7 @@ public final class Node {
             appends,
             new BatchImporter(context.getScheduler(), router, context.getTuning().segmentBytes()),
             RecordDeleter.start(context.getMessenger(), router),
-            new LogCleaner(
-                context.getRuntime(),
-                context.getScheduler(),
-                context.getRuntime().getRandom(),
-                context.getTuning(),
-                context.getClusterInfo(),
-                segmentReads,
-                router,
-                catalog.getAdminClient()),
+            cleaner,
             reads,
             new ProducerIdAllocator(
                 context.getScheduler(),
@@ -198,7 +201,8 @@ public final class Node {
             context.getScheduler(), consumerGroups, logService, cluster::getView);
     LagSurvey.serveEndpoint(context.getMessenger(), lagSource);
     reporter =
-        new NodeReporter(context, cluster, host, storage.getWal(), consumerGroups, forwarder);
+        new NodeReporter(
+            context, cluster, host, storage.getWal(), consumerGroups, forwarder, cleaner);
   }
 
   /** See {@link NodeStarter#startNode}. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The data interface of a node, composed of its append, read and producer ID parts. */
 record NodeLogService(
@@ -83,6 +84,11 @@ record NodeLogService(
   @Override
   public boolean hasLocalHistory(int partitionId) {
     return reads.hasLocalHistory(partitionId);
+  }
+
+  @Override
+  public @Nullable CleanerState findCleanerState(int partitionId) {
+    return cleaner.findCleanerState(partitionId);
   }
 
   @Override

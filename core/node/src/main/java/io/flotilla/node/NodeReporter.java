@@ -16,6 +16,7 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.coordinator.Coordinator;
+import io.flotilla.node.cleaner.LogCleaner;
 import io.flotilla.node.context.NodeContext;
 import io.flotilla.node.forward.Forwarder;
 import io.flotilla.node.host.ReplicaHost;
@@ -49,6 +50,7 @@ final class NodeReporter {
   private final Wal wal;
   private final Coordinator coordinator;
   private final Forwarder forwarder;
+  private final LogCleaner cleaner;
   private long syncLatencyNanos;
   private long sequence;
   private boolean scheduled;
@@ -63,7 +65,9 @@ final class NodeReporter {
       ReplicaHost host,
       Wal wal,
       Coordinator coordinator,
-      Forwarder forwarder) {
+      Forwarder forwarder,
+      LogCleaner cleaner) {
+    this.cleaner = cleaner;
     this.forwarder = forwarder;
     this.wal = wal;
     this.context = context;
@@ -154,7 +158,8 @@ final class NodeReporter {
             wal.getMarkerSyncAgeNanos() >= STATE_DISK_TIMEOUT_NANOS,
             stallCause,
             context.getMessenger().getFormatVersion() >= LogService.FORWARDING_FORMAT_VERSION
-                && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()));
+                && (forwarder.hasMigratingClients() || forwarder.getDrain().hasClients()),
+            cleaner.listStalls());
     context
         .getGroupClient()
         .callFromEveryNode(

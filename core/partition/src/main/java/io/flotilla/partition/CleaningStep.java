@@ -3,6 +3,7 @@ package io.flotilla.partition;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import io.flotilla.storage.segment.SegmentId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step of one pass of the cleaner over a partition. A step that does not fit the partition ends
@@ -21,10 +22,25 @@ public sealed interface CleaningStep {
 
   /**
    * Closes the output. It replaces the closed segments from its base offset to {@code endOffset}.
+   * {@code bounds} is null below format version 5.
    */
   @Tag(5803)
   @Since(4)
-  record Replace(long endOffset) implements CleaningStep {}
+  record Replace(long endOffset, @Since(5) @Nullable PassBounds bounds) implements CleaningStep {}
+
+  /**
+   * What the replacements of one or more passes can have changed, whether or not those finished.
+   *
+   * @param inputEndOffset the end of their inputs, which include all mapped keys
+   * @param expiredTombstoneOffset they remove the tombstones below it
+   */
+  record PassBounds(long inputEndOffset, long expiredTombstoneOffset) {
+    PassBounds mergeBounds(PassBounds other) {
+      return new PassBounds(
+          Math.max(inputEndOffset, other.inputEndOffset),
+          Math.max(expiredTombstoneOffset, other.expiredTombstoneOffset));
+    }
+  }
 
   /**
    * Records the result. See {@link CleaningProgress}.

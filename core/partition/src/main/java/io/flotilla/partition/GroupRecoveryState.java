@@ -377,7 +377,8 @@ public final class GroupRecoveryState {
             /* ages= */ null,
             /* unvalidatedEndOffset= */ null,
             /* importing= */ false,
-            /* cleaningProgress= */ null),
+            /* cleaningProgress= */ null,
+            /* cleanedBounds= */ null),
         target);
     if (skipsOffsets) {
       skipLostOffsets(target.partitions.get(restored.partitionId()), target.store);

@@ -29,4 +29,5 @@ public record Handoff(
     @Since(2) @Nullable AppendAges ages,
     @Since(2) @Nullable Long unvalidatedEndOffset,
     @Since(4) boolean importing,
-    @Since(4) @Nullable CleaningProgress cleaningProgress) {}
+    @Since(4) @Nullable CleaningProgress cleaningProgress,
+    @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds) {}

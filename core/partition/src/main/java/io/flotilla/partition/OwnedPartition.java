@@ -2,6 +2,7 @@ package io.flotilla.partition;
 
 import io.flotilla.common.InvariantViolationError;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
@@ -30,6 +31,7 @@ public final class OwnedPartition {
    * @param activeFirstTimestamp read only by the release of format version 1
    * @param ages null until the first step
    * @param unvalidatedEndOffset null until a command of format version 2 has applied to it
+   * @param cleanedBounds those of all passes. Null if unknown, or without any replacement
    */
   record State(
       PartitionEpoch ownership,
@@ -47,7 +49,8 @@ public final class OwnedPartition {
       @Since(2) @Nullable Long unvalidatedEndOffset,
       @Since(4) boolean importing,
       @Since(4) @Nullable CleaningProgress cleaningProgress,
-      @Since(4) CleaningPass.@Nullable State cleaningPass) {}
+      @Since(4) CleaningPass.@Nullable State cleaningPass,
+      @Since(5) CleaningStep.@Nullable PassBounds cleanedBounds) {}
 
   private final PartitionEpoch ownership;
   private final long clockBaseMillis;
@@ -67,6 +70,7 @@ public final class OwnedPartition {
   private boolean importing;
   private @Nullable CleaningProgress cleaningProgress;
   private @Nullable CleaningPass cleaningPass;
+  private CleaningStep.@Nullable PassBounds cleanedBounds;
 
   /** The {@link SegmentId#branchId} of the next segment. */
   private long branchId;
@@ -93,6 +97,7 @@ public final class OwnedPartition {
     importing = state.importing;
     cleaningProgress = state.cleaningProgress;
     cleaningPass = state.cleaningPass == null ? null : new CleaningPass(state.cleaningPass);
+    cleanedBounds = state.cleanedBounds;
     producers = new ProducerTable(state.producers);
   }
 
@@ -118,7 +123,8 @@ public final class OwnedPartition {
             /* unvalidatedEndOffset= */ timestampsValidated ? 0L : null,
             importing,
             /* cleaningProgress= */ null,
-            /* cleaningPass= */ null));
+            /* cleaningPass= */ null,
+            /* cleanedBounds= */ null));
   }
 
   static OwnedPartition activate(Handoff handoff, ProducerBase base, long term, long clockMillis) {
@@ -145,7 +151,8 @@ public final class OwnedPartition {
                 handoff.unvalidatedEndOffset(),
                 handoff.importing(),
                 handoff.cleaningProgress(),
-                /* cleaningPass= */ null));
+                /* cleaningPass= */ null,
+                handoff.cleanedBounds()));
     partition.producers.mergeRows(handoff.producerChanges());
     return partition;
   }
@@ -207,6 +214,35 @@ public final class OwnedPartition {
     return cleaningProgress == null ? CleaningProgress.NONE : cleaningProgress;
   }
 
+  /** Returns null if no segment is sparse, so that all batches are as they were appended. */
+  public @Nullable CleanedOffsets findCleanedOffsets() {
+    if (!getNextSegmentId().isSparse()
+        && streamClosedSegments().noneMatch(segment -> segment.id().isSparse())) {
+      return null;
+    }
+    CleaningStep.PassBounds bounds = getCleanedBounds();
+    return new CleanedOffsets(
+        getCleaningProgress().cleanEndOffset(),
+        bounds.inputEndOffset(),
+        bounds.expiredTombstoneOffset());
+  }
+
+  /**
+   * After a pass of format version 4 or a recovery, returns the highest bounds that the segments
+   * permit.
+   */
+  private CleaningStep.PassBounds getCleanedBounds() {
+    if (cleanedBounds != null) {
+      return cleanedBounds;
+    }
+    long replacedEndOffset =
+        streamClosedSegments().mapToLong(SegmentInfo::replacedEndOffset).reduce(0, Math::max);
+    long closedEndOffset =
+        streamClosedSegments().mapToLong(SegmentInfo::endOffset).reduce(0, Math::max);
+    return new CleaningStep.PassBounds(
+        replacedEndOffset == 0 ? 0 : closedEndOffset, replacedEndOffset);
+  }
+
   public boolean isCleanedBy(long passId) {
     return cleaningPass != null && cleaningPass.passId == passId;
   }
@@ -234,7 +270,11 @@ public final class OwnedPartition {
       }
       case CleaningStep.Replace replace -> {
         List<SegmentInfo> segments = pass.replaceInputs(closedSegments, replace.endOffset(), store);
-        setClosedSegments(segments == null ? closedSegments : dropExpired(segments));
+        if (segments != null) {
+          cleanedBounds =
+              replace.bounds() == null ? null : getCleanedBounds().mergeBounds(replace.bounds());
+          setClosedSegments(dropExpired(segments));
+        }
         return segments != null;
       }
       case CleaningStep.Finish finish ->
@@ -247,6 +287,7 @@ public final class OwnedPartition {
   /** For a recovery, which can bring back records from before a pass. */
   void resetCleaning() {
     cleaningProgress = null;
+    cleanedBounds = null;
     cleaningPass = null;
   }
 
@@ -637,7 +678,8 @@ public final class OwnedPartition {
         ages == null ? null : ages.skipNextStep(),
         unvalidatedEndOffset,
         importing,
-        cleaningProgress == null ? null : cleaningProgress.skipNextStep());
+        cleaningProgress == null ? null : cleaningProgress.skipNextStep(),
+        cleanedBounds);
   }
 
   /**
@@ -754,6 +796,7 @@ public final class OwnedPartition {
     boolean capturedImporting = importing;
     CleaningProgress progress = cleaningProgress;
     CleaningPass.State pass = cleaningPass == null ? null : cleaningPass.captureState();
+    CleaningStep.PassBounds bounds = cleanedBounds;
     long start = startOffset;
     long end = endOffset;
     long branch = branchId;
@@ -778,7 +821,8 @@ public final class OwnedPartition {
             unvalidatedEnd,
             capturedImporting,
             progress,
-            pass);
+            pass,
+            bounds);
   }
 
   private static List<SegmentInfo> listSegments(List<HistoryRange> history) {

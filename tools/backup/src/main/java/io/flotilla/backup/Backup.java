@@ -6,6 +6,7 @@ import io.flotilla.backup.store.BackupWriter;
 import io.flotilla.backup.store.ObjectStore;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.runtime.ClusterSetting;
@@ -22,9 +23,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds backups to a target, which it holds until it is closed. Each run reads the catalog, then the
- * committed offsets, then the end offsets, and copies the records below those. So no saved commit
- * is ahead of the saved records.
+ * Adds backups to a target, which it holds until it is closed. Each run takes its number, and then
+ * reads the settings, the catalog, then the committed offsets, then the end offsets, and copies the
+ * records below those. So no saved commit is ahead of the saved records, and no backup is older
+ * than the one before it.
  */
 public final class Backup implements Closeable {
   /**
@@ -34,6 +36,18 @@ public final class Backup implements Closeable {
    * @param copiedBytes the size of the batches that this run has added
    */
   public record Result(BackupManifest manifest, long startedAtMillis, long copiedBytes) {}
+
+  /**
+   * What a run needs from the admin API.
+   *
+   * @param recoveredPartitions the names of those that a recovery has left read-only
+   */
+  public record AdminState(Map<ClusterSetting, Long> settings, Set<String> recoveredPartitions) {}
+
+  /** Is called once per run. */
+  public interface AdminStateReader {
+    AdminState readState() throws InterruptedException;
+  }
 
   private final ClusterClient cluster;
   private final ObjectStore store;
@@ -59,13 +73,8 @@ public final class Backup implements Closeable {
     lock = store.beginWrites();
   }
 
-  /**
-   * Returns the manifest of this object's previous run if nothing has changed since.
-   *
-   * @param recoveredPartitions the names of those that a recovery has left read-only
-   */
-  public Result runBackup(Map<ClusterSetting, Long> settings, Set<String> recoveredPartitions)
-      throws IOException, InterruptedException {
+  /** Returns the manifest of this object's previous run if nothing has changed since. */
+  public Result runBackup(AdminStateReader adminReader) throws IOException, InterruptedException {
     Continuation previous = continuation;
     continuation = null;
     meter = new CopyMeter();
@@ -74,9 +83,12 @@ public final class Backup implements Closeable {
     if (previous != null) {
       target.startCheckIfDue(previous.manifest.number());
     }
-    BackupResponse.Catalog catalog = cluster.readCatalog();
     BackupWriter writer =
-        previous == null ? new BackupWriter(store, catalog.clusterId()) : previous.writer;
+        previous == null
+            ? new BackupWriter(store, cluster.readCatalog().clusterId())
+            : previous.writer;
+    AdminState adminState = adminReader.readState();
+    BackupResponse.Catalog catalog = cluster.readCatalog();
     writer.checkClusterId(catalog.clusterId());
     var offsetsByGroup = new CommittedOffsets(cluster).readOffsets(catalog);
     List<Topic> topics =
@@ -89,8 +101,10 @@ public final class Backup implements Closeable {
         partitions.add(new PartitionBackup(topic, index, writer::getTail));
       }
     }
-    copyPartitions(partitions, recoveredPartitions, writer);
+    copyPartitions(partitions, adminState.recoveredPartitions, writer);
     partitions.removeIf(partition -> deletedTopicIds.contains(partition.getKey().topicId()));
+    Set<PartitionKey> savedKeys =
+        partitions.stream().map(PartitionBackup::getKey).collect(Collectors.toSet());
     var manifest =
         new BackupManifest(
             writer.getBackupNumber(),
@@ -98,12 +112,11 @@ public final class Backup implements Closeable {
             catalog.clusterId(),
             startedAtMillis,
             describeTopics(topics, partitions),
-            offsetsByGroup,
+            CommittedOffsets.selectOffsets(offsetsByGroup, savedKeys),
             catalog.accessPolicy(),
-            settings,
+            adminState.settings,
             writer.listPacks(),
-            writer.collectOtherTails(
-                partitions.stream().map(PartitionBackup::getKey).collect(Collectors.toSet())));
+            writer.collectOtherTails(savedKeys));
     target.collectResult();
     if (previous != null && previous.manifest.hasStateOf(manifest)) {
       manifest = previous.manifest;

@@ -11,8 +11,10 @@ import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.Topic;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
@@ -50,6 +52,16 @@ record CommittedOffsets(ClusterClient cluster) {
               }
             });
     return offsetsByGroup;
+  }
+
+  /** Returns the offsets of {@code partitions}, in their original order. */
+  static Map<String, Map<PartitionKey, CommittedOffset>> selectOffsets(
+      Map<String, Map<PartitionKey, CommittedOffset>> offsetsByGroup,
+      Set<PartitionKey> partitions) {
+    Map<String, Map<PartitionKey, CommittedOffset>> selected = new LinkedHashMap<>(offsetsByGroup);
+    selected.replaceAll((_, offsets) -> new LinkedHashMap<>(offsets));
+    selected.values().forEach(offsets -> offsets.keySet().retainAll(partitions));
+    return selected;
   }
 
   /** Commits the offsets of the topics that {@code newTopicIds} maps to their restored ones. */

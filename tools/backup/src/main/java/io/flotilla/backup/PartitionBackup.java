@@ -1,5 +1,7 @@
 package io.flotilla.backup;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.flotilla.backup.store.BackupException;
 import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupWriter;
@@ -7,6 +9,7 @@ import io.flotilla.backup.store.LogTail;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.ResumeOffsets;
@@ -22,6 +25,9 @@ final class PartitionBackup {
   /** A longer range has the gap of a recovery, and says nothing about the remaining work. */
   private static final long MAX_ESTIMATED_RECORD_COUNT = 1L << 36;
 
+  /** Each further generation of one run has outlasted another {@code delete.retention.ms}. */
+  private static final int MAX_RESTART_COUNT = 4;
+
   private final String name;
   private final int partitionId;
   private final PartitionKey key;
@@ -30,6 +36,13 @@ final class PartitionBackup {
   /** Whether {@link #tail} has records that an earlier run has saved. */
   private boolean continuing;
 
+  /** Whether the next read begins with the last batch that an earlier run has saved. */
+  private boolean comparisonPending;
+
+  /** The state from before the first read of this generation, if that was in this run. */
+  private CleanedOffsets initialOffsets = CleanedOffsets.NONE;
+
+  private int restartCount;
   private LogTail tail;
   private volatile long readOffset;
   private volatile long endOffset;
@@ -41,6 +54,7 @@ final class PartitionBackup {
     tail = tails.apply(key);
     compacted = topic.isCompacted();
     continuing = tail.endOffset() > 0;
+    comparisonPending = continuing;
   }
 
   String getName() {
@@ -73,6 +87,9 @@ final class PartitionBackup {
     // The first read repeats the last saved batch, for the comparison.
     readOffset = Math.max(bounds.startOffset(), tail.endOffset() - 1);
     endOffset = bounds.endOffset();
+    if (tail.endOffset() <= tail.startOffset() && bounds.cleanedOffsets() != null) {
+      initialOffsets = bounds.cleanedOffsets();
+    }
   }
 
   BackupRequest.Position getPosition() {
@@ -88,23 +105,22 @@ final class PartitionBackup {
   boolean saveBatches(
       BackupResponse.PartitionData data, BackupWriter.PackWriter writer, CopyMeter meter)
       throws IOException {
-    long previousRemainder = endOffset - readOffset;
     tail = tail.raiseStartOffset(data.startOffset());
-    if (compacted && isCleaned(data.batches())) {
-      if (continuing) {
-        continuing = false;
-        tail = tail.beginGeneration();
-        readOffset = data.startOffset();
-        return true;
-      }
-      // The records that supersede the removed ones can be above the former end.
-      endOffset = Math.max(endOffset, data.endOffset());
-      previousRemainder = endOffset - readOffset;
+    CleanedOffsets cleaned = requireNonNullElseGet(data.cleanedOffsets(), () -> inferOffsets(data));
+    long examinedEndOffset = cleaned.examinedEndOffset();
+    long savedEndOffset = Math.max(tail.startOffset(), tail.endOffset());
+    if (cleaned.mayHaveRemovedUnreadTombstone(initialOffsets, Math.max(readOffset, savedEndOffset))
+        || (tail.endOffset() <= examinedEndOffset && lacksComparedBatch(data.batches()))) {
+      restartCopy(cleaned, data.startOffset());
+      return true;
     }
+    // The records that supersede the removed ones can be above the former end.
+    endOffset = Math.max(endOffset, examinedEndOffset);
+    long previousRemainder = endOffset - readOffset;
     long previousEndOffset = tail.endOffset();
     // Retention can have raised the start, and a recovery can have lowered the end.
     long nextOffset = Math.max(readOffset, data.startOffset());
-    long limitOffset = Math.min(endOffset, data.endOffset());
+    long limitOffset = Math.max(Math.min(endOffset, data.endOffset()), examinedEndOffset);
     byte[] batches = data.batches();
     int savedBytes = 0;
     long recordCount = 0;
@@ -136,15 +152,53 @@ final class PartitionBackup {
       writer.writeChunk(key, previousEndOffset, tail, batches, savedBytes);
       meter.addRecords(recordCount, savedBytes);
     }
+    comparisonPending &= batches.length == 0;
     readOffset = nextOffset;
     endOffset = limitOffset;
     return limitOffset - nextOffset < previousRemainder;
   }
 
+  private void restartCopy(CleanedOffsets cleaned, long startOffset) throws BackupException {
+    if (++restartCount > MAX_RESTART_COUNT) {
+      throw new BackupException(
+          "the cleaner has removed tombstones of partition %s during each of %d attempts to copy it; raise the topic's delete.retention.ms above the duration of one copy"
+              .formatted(name, restartCount));
+    }
+    initialOffsets = cleaned;
+    continuing = false;
+    comparisonPending = false;
+    tail = tail.endOffset() == 0 ? tail : tail.beginGeneration();
+    readOffset = startOffset;
+    endOffset = Math.max(endOffset, cleaned.examinedEndOffset());
+  }
+
+  /** Without that batch, nothing shows that the cluster has not assigned its offsets again. */
+  private boolean lacksComparedBatch(byte[] batches) {
+    return comparisonPending
+        && tail.endOffset() > tail.startOffset()
+        && batches.length > 0
+        && !isLastSavedBatch(batches, 0);
+  }
+
+  private boolean isLastSavedBatch(byte[] batches, int position) {
+    return RecordBatches.getEndOffset(batches, position) == tail.endOffset()
+        && RecordBatches.getCrc(batches, position) == tail.lastBatchCrc();
+  }
+
+  /**
+   * Below format version 5 the cluster does not report its cleaner's work, so a gap in a compacted
+   * topic counts as a removed tombstone.
+   */
+  private CleanedOffsets inferOffsets(BackupResponse.PartitionData data) {
+    return compacted && hasGapOrChange(data.batches())
+        ? new CleanedOffsets(0, data.endOffset(), continuing ? Long.MAX_VALUE : 0)
+        : CleanedOffsets.NONE;
+  }
+
   /**
    * Returns whether {@code batches} lack an offset after the tail, or differ from its last batch.
    */
-  private boolean isCleaned(byte[] batches) {
+  private boolean hasGapOrChange(byte[] batches) {
     long expectedOffset = Math.max(tail.startOffset(), tail.endOffset());
     for (int position = 0;
         position < batches.length;
@@ -152,9 +206,7 @@ final class PartitionBackup {
       long baseOffset = RecordBatches.getBaseOffset(batches, position);
       long batchEndOffset = RecordBatches.getEndOffset(batches, position);
       int recordCount = RecordBatches.getRecordCount(batches, position);
-      if (recordCount == 0
-          || (batchEndOffset == tail.endOffset()
-              && RecordBatches.getCrc(batches, position) == tail.lastBatchCrc())) {
+      if (recordCount == 0 || isLastSavedBatch(batches, position)) {
         continue;
       }
       boolean gap =

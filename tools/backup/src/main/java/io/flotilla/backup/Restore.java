@@ -92,7 +92,12 @@ public final class Restore {
     long copiedBytes =
         new ChunkDispatcher(cluster, assignments)
             .importPacks(reader, packs, partitions.stream().mapToLong(getSize).sum(), progress);
-    new CommittedOffsets(cluster).importOffsets(manifest.offsetsByGroup(), newTopicIds);
+    // A backup of release 0.4 can have commits for partitions that were added during its run.
+    Set<PartitionKey> savedKeys =
+        partitions.stream().map(PartitionRestore::getSavedKey).collect(Collectors.toSet());
+    new CommittedOffsets(cluster)
+        .importOffsets(
+            CommittedOffsets.selectOffsets(manifest.offsetsByGroup(), savedKeys), newTopicIds);
     prerequisite.restoreState(cluster.readCatalog().accessPolicy());
     // This also detects a recovery of a partition whose worker had already finished.
     commitImports(assignments, PartitionRestore::createLastImport);

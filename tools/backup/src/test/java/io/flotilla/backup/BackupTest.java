@@ -7,6 +7,8 @@ import io.flotilla.backup.store.BackupManifest;
 import io.flotilla.backup.store.BackupReader;
 import io.flotilla.backup.store.DirectoryStore;
 import io.flotilla.backup.store.Pack;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.Retention;
 import io.flotilla.common.log.Topic;
 import java.nio.file.Files;
@@ -15,7 +17,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,10 +146,10 @@ class BackupTest {
   @Test
   void restoresEachOfManyBackupsWhoseManifestsListFewPacks() throws Exception {
     int listedPackCount = 0;
-    try (Backup backup = openBackup()) {
+    try (Backup backup = source.openBackup(target)) {
       for (int number = 2; number <= 64; number++) {
         source.appendValues("value " + number);
-        BackupManifest manifest = backup.runBackup(Map.of(), Set.of()).manifest();
+        BackupManifest manifest = backup.runBackup(InMemoryNode.NO_ADMIN_STATE).manifest();
         assertThat(manifest.number()).isEqualTo(number);
         listedPackCount += manifest.packs().size();
         assertRestoreEqualsSource();
@@ -159,13 +160,22 @@ class BackupTest {
 
   @Test
   void repeatedRunAddsManifestOnlyAfterChange() throws Exception {
-    try (Backup backup = openBackup()) {
-      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(2);
-      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(2);
+    try (Backup backup = source.openBackup(target)) {
+      assertThat(backup.runBackup(InMemoryNode.NO_ADMIN_STATE).manifest().number()).isEqualTo(2);
+      assertThat(backup.runBackup(InMemoryNode.NO_ADMIN_STATE).manifest().number()).isEqualTo(2);
       source.expireBelow(2);
-      assertThat(backup.runBackup(Map.of(), Set.of()).manifest().number()).isEqualTo(3);
+      assertThat(backup.runBackup(InMemoryNode.NO_ADMIN_STATE).manifest().number()).isEqualTo(3);
     }
     assertRestoreEqualsSource();
+  }
+
+  @Test
+  void omitsCommitForPartitionThatWasAddedAfterTheCatalogWasRead() throws Exception {
+    var savedKey = new PartitionKey(source.topic.topicId(), 0);
+    var offset = new CommittedOffset(1, 0, "");
+    source.offsets = Map.of(savedKey, offset, new PartitionKey(savedKey.topicId(), 1), offset);
+
+    assertThat(runBackup().manifest().offsetsByGroup().get("group")).containsOnlyKeys(savedKey);
   }
 
   @Test
@@ -183,7 +193,7 @@ class BackupTest {
     long resumeOffset = destination.endOffset;
     Thread.sleep(2);
 
-    assertThat(runRestore(destination, _ -> {}).endOffset).isEqualTo(resumeOffset);
+    assertThat(destination.runRestore(target).endOffset).isEqualTo(resumeOffset);
     assertThat(destination.publishedEndOffset).isEqualTo(resumeOffset);
   }
 
@@ -213,28 +223,10 @@ class BackupTest {
   }
 
   private Backup.Result runBackup() throws Exception {
-    try (Backup backup = openBackup()) {
-      return backup.runBackup(Map.of(), Set.of());
-    }
-  }
-
-  private Backup openBackup() throws Exception {
-    return new Backup(source.createClient(), new DirectoryStore(target), NO_PROGRESS);
+    return source.runBackup(target);
   }
 
   private InMemoryNode runRestore() throws Exception {
-    return runRestore(new InMemoryNode(), _ -> {});
-  }
-
-  private InMemoryNode runRestore(InMemoryNode destination, Restore.Prerequisite prerequisite)
-      throws Exception {
-    var reader = new BackupReader(new DirectoryStore(target));
-    new Restore(
-            destination.createClient(),
-            reader,
-            BackupSelection.selectBackup(reader, null, Set.of()),
-            NO_PROGRESS)
-        .runRestore(prerequisite);
-    return destination;
+    return new InMemoryNode().runRestore(target);
   }
 }

@@ -3,9 +3,15 @@ package io.flotilla.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.backup.store.BackupReader;
+import io.flotilla.backup.store.DirectoryStore;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
+import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
+import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
+import io.flotilla.common.consumer.OffsetsTopic;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Topic;
@@ -14,9 +20,12 @@ import io.flotilla.common.log.TopicService;
 import io.flotilla.common.security.AccessPolicy;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -27,12 +36,20 @@ import org.apache.kafka.common.utils.Utils;
 
 /** One node with at most one topic of one partition. Each batch has one record. */
 final class InMemoryNode implements ClusterClient.NodeTransport {
+  private static final Topic OFFSETS_TOPIC =
+      new Topic(OffsetsTopic.NAME, UUID.randomUUID(), new int[] {0});
+
   final NavigableMap<Long, byte[]> batches = new TreeMap<>();
+  static final Backup.AdminStateReader NO_ADMIN_STATE =
+      () -> new Backup.AdminState(Map.of(), Set.of());
+
   long clusterId = 1;
   long startOffset;
   long endOffset;
   long publishedEndOffset;
   Topic topic;
+  Map<PartitionKey, CommittedOffset> offsets;
+  CleanedOffsets cleanedOffsets;
   Runnable beforeRead = () -> {};
 
   void appendValues(String... values) {
@@ -54,12 +71,40 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
     return new ClusterClient(this, List.of("node:1"));
   }
 
+  Backup openBackup(Path target) throws Exception {
+    return new Backup(createClient(), new DirectoryStore(target), (_, _) -> {});
+  }
+
+  Backup.Result runBackup(Path target) throws Exception {
+    try (Backup backup = openBackup(target)) {
+      return backup.runBackup(NO_ADMIN_STATE);
+    }
+  }
+
+  /** Restores the latest backup into this node, and returns the node. */
+  InMemoryNode runRestore(Path target) throws Exception {
+    var reader = new BackupReader(new DirectoryStore(target));
+    new Restore(
+            createClient(),
+            reader,
+            BackupSelection.selectBackup(reader, null, Set.of()),
+            (_, _) -> {})
+        .runRestore(_ -> {});
+    return this;
+  }
+
   @Override
   public synchronized BackupResponse sendRequest(String address, BackupRequest request) {
     return switch (request) {
       case BackupRequest.ReadCatalog _ ->
           new BackupResponse.Catalog(
-              clusterId, Stream.ofNullable(topic).toList(), AccessPolicy.EMPTY);
+              clusterId,
+              Stream.of(topic, offsets == null ? null : OFFSETS_TOPIC)
+                  .filter(Objects::nonNull)
+                  .toList(),
+              AccessPolicy.EMPTY);
+      case BackupRequest.ListGroups _ -> new BackupResponse.GroupIds(List.of("group"));
+      case BackupRequest.ReadOffsets _ -> new BackupResponse.Offsets(offsets);
       case BackupRequest.ListRoutes _ ->
           new BackupResponse.Routes(
               List.of(new ClusterView.Broker(1, "node", 1, "")), Map.of(0, 1));
@@ -95,7 +140,9 @@ final class InMemoryNode implements ClusterClient.NodeTransport {
       batches.tailMap(offset).values().stream().limit(3).forEach(bytes::writeBytes);
     }
     return new BackupResponse.Partitions(
-        List.of(new BackupResponse.PartitionData(0, startOffset, endOffset, bytes.toByteArray())));
+        List.of(
+            new BackupResponse.PartitionData(
+                0, startOffset, endOffset, bytes.toByteArray(), cleanedOffsets)));
   }
 
   private BatchImport.Result importBatches(BatchImport batchImport) {

@@ -27,11 +27,14 @@ import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.monitoring.NodeObserver;
 import io.flotilla.node.replica.Replica;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.Serializable;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
@@ -185,6 +188,9 @@ final class ArchitectureTest {
                             ByteArrayInputStream.class,
                             ByteArrayOutputStream.class,
                             InputStream.class,
+                            OutputStream.class,
+                            BufferedOutputStream.class,
+                            DigestOutputStream.class,
                             MessageDigest.class,
                             Closeable.class,
                             Serializable.class,

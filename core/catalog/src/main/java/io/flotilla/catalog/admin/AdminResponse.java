@@ -255,6 +255,9 @@ public sealed interface AdminResponse {
     @Tag(6400)
     @Since(4)
     LOAD_SKEW,
+    @Tag(5820)
+    @Since(5)
+    COMPACTION_STALLED,
     @Tag(26)
     @Since(2)
     CONSUMER_GROUP_LIMIT,

@@ -1,5 +1,6 @@
 package io.flotilla.catalog.controller;
 
+import io.flotilla.cluster.protocol.CleanerStall;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.common.log.GroupHealth;
 import io.flotilla.common.runtime.Scheduler;
@@ -203,6 +204,10 @@ final class NodeMonitor {
 
   Map<Integer, Integer> getNearlyFullOffsetsPartitions(int nodeId) {
     return isUp(nodeId) ? contacts.get(nodeId).report().nearlyFullOffsetsPartitions() : Map.of();
+  }
+
+  Map<Integer, CleanerStall> getCleanerStalls(int nodeId) {
+    return isUp(nodeId) ? contacts.get(nodeId).report().cleanerStalls() : Map.of();
   }
 
   /** Is true also for a node that has not had the time to report to this leader. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateDiskHung a sync in the state directory has not returned for 10 s
  * @param stallCause why a replica of the node should not lead, or null
  * @param migratingClients clients still send appends that the node forwards, or would have to
+ * @param cleanerStalls by partition ID, for up to 100 of the partitions that the node leads
  */
 public record NodeReport(
     NodeInfo node,
@@ -46,7 +47,8 @@ public record NodeReport(
     @Since(3) long maxHeapBytes,
     @Since(3) boolean stateDiskHung,
     @Since(3) @Nullable StallCause stallCause,
-    @Since(4) boolean migratingClients) {
+    @Since(4) boolean migratingClients,
+    @Since(5) Map<Integer, CleanerStall> cleanerStalls) {
 
   /**
    * A former replica whose committed entries its group has contradicted.

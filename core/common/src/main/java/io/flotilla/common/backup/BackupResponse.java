@@ -4,6 +4,7 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.CleanedOffsets;
 import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.security.AccessPolicy;
@@ -11,6 +12,7 @@ import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link BackupRequest}. */
 public sealed interface BackupResponse {
@@ -44,8 +46,23 @@ public sealed interface BackupResponse {
   @Since(4)
   record Partitions(List<PartitionData> partitions) implements BackupResponse {}
 
-  /** {@code batches} is empty if the position is outside the bounds, or the response is full. */
-  record PartitionData(int partitionId, long startOffset, long endOffset, byte[] batches) {}
+  /**
+   * One partition.
+   *
+   * @param batches empty if the position is outside the bounds, or the response is full
+   * @param cleanedOffsets as of a time after the read. Null below format version 5, and if all
+   *     batches are as they were appended
+   */
+  record PartitionData(
+      int partitionId,
+      long startOffset,
+      long endOffset,
+      byte[] batches,
+      @Since(5) @Nullable CleanedOffsets cleanedOffsets) {
+    public PartitionData(int partitionId, long startOffset, long endOffset, byte[] batches) {
+      this(partitionId, startOffset, endOffset, batches, /* cleanedOffsets= */ null);
+    }
+  }
 
   @Tag(4405)
   @Since(4)

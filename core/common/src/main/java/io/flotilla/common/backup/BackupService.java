@@ -183,15 +183,22 @@ public record BackupService(
                           data ->
                               data.error() == LogError.NONE
                                   || data.error() == LogError.OFFSET_OUT_OF_RANGE)
-                      .map(
-                          data ->
-                              new BackupResponse.PartitionData(
-                                  data.partitionId(),
-                                  data.startOffset(),
-                                  data.endOffset(),
-                                  data.batches()))
+                      .flatMap(data -> Stream.ofNullable(addCleanedOffsets(data)))
                       .toList()));
         });
+  }
+
+  /** Returns null if the node has ceased to lead the partition during the read. */
+  private BackupResponse.@Nullable PartitionData addCleanedOffsets(LogReader.PartitionData data) {
+    LogService.CleanerState state = log.findCleanerState(data.partitionId());
+    return state == null
+        ? null
+        : new BackupResponse.PartitionData(
+            data.partitionId(),
+            data.startOffset(),
+            data.endOffset(),
+            data.batches(),
+            state.offsets());
   }
 
   private void createTopics(

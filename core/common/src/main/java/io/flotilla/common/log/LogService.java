@@ -113,6 +113,19 @@ public interface LogService extends PartitionService {
     return true;
   }
 
+  /**
+   * {@code offsets} is null below format version 5, and if all batches are as they were appended.
+   */
+  record CleanerState(@Nullable CleanedOffsets offsets) {}
+
+  /**
+   * Returns null unless this node leads the partition. The result covers every read that this node
+   * has completed.
+   */
+  default @Nullable CleanerState findCleanerState(int partitionId) {
+    return new CleanerState(/* offsets= */ null);
+  }
+
   /** Commits valid imports in their order, and reports their results in the same order. */
   void importBatches(List<BatchImport> imports, Consumer<List<BatchImport.Result>> callback);
 

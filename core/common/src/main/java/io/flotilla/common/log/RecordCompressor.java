@@ -2,6 +2,7 @@ package io.flotilla.common.log;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 
 /** Applies the compression codec that the header of a batch names. Callable from any thread. */
 public interface RecordCompressor {
@@ -10,6 +11,10 @@ public interface RecordCompressor {
    */
   InputStream openRecords(byte[] batch) throws IOException;
 
-  /** Compresses {@code records} with the codec of {@code batch}. */
-  byte[] compressRecords(byte[] batch, byte[] records) throws IOException;
+  /**
+   * Returns a stream that compresses {@code contentBytes} into {@code target} with the codec of
+   * {@code batch}. A {@code highLevel} takes more time for a smaller result.
+   */
+  OutputStream openCompressor(
+      byte[] batch, long contentBytes, OutputStream target, boolean highLevel) throws IOException;
 }

@@ -3,6 +3,11 @@ package io.flotilla.node.cleaner;
 import io.flotilla.common.log.RecordCompressor;
 import io.flotilla.common.log.TopicService;
 import io.flotilla.common.runtime.IoExecutor;
+import java.util.function.IntSupplier;
 
 /** What the passes of one node share. {@code executor} runs all parsing and compression. */
-record CleanerContext(TopicService catalog, RecordCompressor compressor, IoExecutor executor) {}
+record CleanerContext(
+    TopicService catalog,
+    RecordCompressor compressor,
+    IoExecutor executor,
+    IntSupplier formatVersion) {}

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flotilla.cluster.protocol.CleanerStall;
+import io.flotilla.common.log.CleanedOffsets;
+import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicSetting;
 import io.flotilla.common.runtime.IoExecutor;
@@ -19,8 +22,8 @@ import io.flotilla.storage.segment.ReadResult;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +36,13 @@ import org.slf4j.LoggerFactory;
  * most one entry of the pass at a time.
  */
 final class CleaningDriver {
-  /** How a pass has ended. */
-  enum Outcome {
-    FINISHED,
+  /** Is called once, at the end of the pass. */
+  interface Callback {
     /**
-     * The leader, the owner, the segments or the settings have changed, or a resource is lacking.
+     * {@code stall} is null if the pass has finished, or if the leader, the owner, the segments or
+     * the settings have changed.
      */
-    INTERRUPTED,
-    /** Another pass over the same records would fail too. */
-    FAILED
+    void handleEnd(@Nullable CleanerStall stall);
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CleaningDriver.class);
@@ -62,7 +63,7 @@ final class CleaningDriver {
   private final OwnedPartition partition;
   private final CleaningPlan plan;
   private final RecordFilter filter;
-  private final Consumer<Outcome> callback;
+  private final Callback callback;
   private final long passId;
   private final long term;
   private final long maxOutputBytes;
@@ -90,7 +91,7 @@ final class CleaningDriver {
       ServingGroup group,
       OwnedPartition partition,
       CleaningPlan plan,
-      Consumer<Outcome> callback) {
+      Callback callback) {
     this.cleaner = cleaner;
     this.scheduler = scheduler;
     this.random = random;
@@ -190,10 +191,27 @@ final class CleaningDriver {
     } else {
       outputBytes += sizeBytes;
       writtenBytes += sizeBytes;
-      commitStep(
-          new CleaningStep.Write(outputId, result.batches()),
-          () -> pause(sizeBytes, () -> filterInput(nextOffset)));
+      writeBatches(outputId, result.batches(), 0, () -> filterInput(nextOffset));
     }
+  }
+
+  /** Only an entry of a single batch exceeds {@code maxEntryBytes}. */
+  private void writeBatches(SegmentId id, byte[] batches, int position, Runnable nextStep) {
+    int limit = position + RecordBatches.getSizeBytes(batches, position);
+    while (limit < batches.length
+        && limit - position + RecordBatches.getSizeBytes(batches, limit)
+            <= tuning.maxEntryBytes()) {
+      limit += RecordBatches.getSizeBytes(batches, limit);
+    }
+    int nextPosition = limit;
+    commitStep(
+        new CleaningStep.Write(id, Arrays.copyOfRange(batches, position, limit)),
+        () ->
+            pause(
+                nextPosition - position,
+                nextPosition == batches.length
+                    ? nextStep
+                    : () -> writeBatches(id, batches, nextPosition, nextStep)));
   }
 
   private void endInput(SegmentInfo input) {
@@ -212,12 +230,20 @@ final class CleaningDriver {
         .refreshTopics(
             current -> {
               if (current && hasUnchangedSettings()) {
-                commitStep(
-                    new CleaningStep.Replace(input.getOffsetRange().endOffset()), this::beginInput);
+                commitStep(createReplacement(input), this::beginInput);
               } else {
-                abortPass(Outcome.INTERRUPTED);
+                abortPass(/* stall= */ null);
               }
             });
+  }
+
+  private CleaningStep createReplacement(SegmentInfo lastInput) {
+    return new CleaningStep.Replace(
+        lastInput.getOffsetRange().endOffset(),
+        cleaner.formatVersion().getAsInt() < CleanedOffsets.MIN_FORMAT_VERSION
+            ? null
+            : new CleaningStep.PassBounds(
+                inputs.getLast().endOffset(), plan.expiredTombstoneOffset()));
   }
 
   private boolean hasUnchangedSettings() {
@@ -230,8 +256,16 @@ final class CleaningDriver {
 
   private void finishPass() {
     if (outputId != null) {
-      // The last inputs have kept no record, so nothing has replaced them.
-      abortPass(Outcome.FAILED);
+      // The start offset has passed the last inputs, so nothing has replaced them.
+      abortPass(/* stall= */ null);
+      return;
+    }
+    Long uncleanedOffset = filter.findUncleanedBatchOffset();
+    if (uncleanedOffset != null) {
+      failPass(
+          CleanerStall.OVERSIZED_OUTPUT,
+          "The kept records of a batch exceed the size limit when compressed again: baseOffset="
+              + uncleanedOffset);
       return;
     }
     var finish =
@@ -252,14 +286,14 @@ final class CleaningDriver {
                 writtenBytes,
                 NANOSECONDS.toMillis(scheduler.getNanoTime() - startNanos));
           }
-          callback.accept(applied ? Outcome.FINISHED : Outcome.INTERRUPTED);
+          callback.handleEnd(/* stall= */ null);
         });
   }
 
   /** Reads from {@code offset}, or from the start offset if that is higher. */
   private void readBatches(long offset, Runnable retry, Consumer<ReadResult> consumer) {
     if (!isCurrent()) {
-      abortPass(Outcome.INTERRUPTED);
+      abortPass(/* stall= */ null);
       return;
     }
     segmentReads.readBatches(
@@ -274,7 +308,7 @@ final class CleaningDriver {
               consumer.accept(read);
             }
             case OVERLOADED -> scheduler.schedule(OVERLOAD_PAUSE_NANOS, retry);
-            case MISSING, CORRUPT -> abortPass(Outcome.INTERRUPTED);
+            case MISSING, CORRUPT -> abortPass(CleanerStall.DAMAGED_SEGMENT);
           }
         });
   }
@@ -282,20 +316,17 @@ final class CleaningDriver {
   private <T> void runTask(IoExecutor.IoTask<T> task, Consumer<T> consumer) {
     cleaner
         .executor()
-        .<Optional<T>>submit(
+        .<Runnable>submit(
             () -> {
               try {
-                return Optional.of(task.run());
-              } catch (IOException e) {
-                LOGGER.warn(
-                    "Cannot clean a partition: topic={} partitionId={} cause={}",
-                    topic.name(),
-                    partition.getPartitionId(),
-                    e.getMessage());
-                return Optional.empty();
+                T result = task.run();
+                return () -> consumer.accept(result);
+              } catch (IOException | RuntimeException e) {
+                // The codec libraries report invalid input with unchecked exceptions.
+                return () -> failPass(CleanerStall.MALFORMED_BATCH, e.toString());
               }
             },
-            result -> result.ifPresentOrElse(consumer, () -> abortPass(Outcome.FAILED)));
+            Runnable::run);
   }
 
   /** Waits as long as the step has taken, so a busy disk, link or CPU slows the pass. */
@@ -313,8 +344,10 @@ final class CleaningDriver {
   }
 
   private void commitStep(CleaningStep step, Runnable nextStep) {
-    if (!isLeadingOwner() || !group.getReplica().hasDiskSpace()) {
-      abortPass(Outcome.INTERRUPTED);
+    if (!isLeadingOwner()) {
+      abortPass(/* stall= */ null);
+    } else if (!group.getReplica().hasDiskSpace()) {
+      abortPass(CleanerStall.FULL_DISK);
     } else if (!group.getReplica().hasRoomForAppends()) {
       scheduler.schedule(OVERLOAD_PAUSE_NANOS, () -> commitStep(step, nextStep));
     } else {
@@ -324,17 +357,26 @@ final class CleaningDriver {
             if (applied && isCurrent()) {
               nextStep.run();
             } else {
-              abortPass(Outcome.INTERRUPTED);
+              abortPass(/* stall= */ null);
             }
           });
     }
   }
 
-  private void abortPass(Outcome outcome) {
+  private void failPass(CleanerStall stall, String cause) {
+    LOGGER.warn(
+        "Cannot clean a partition: topic={} partitionId={} cause={}",
+        topic.name(),
+        partition.getPartitionId(),
+        cause);
+    abortPass(stall);
+  }
+
+  private void abortPass(@Nullable CleanerStall stall) {
     if (isCurrent()) {
       proposeStep(new CleaningStep.Abort(), _ -> {});
     }
-    callback.accept(outcome);
+    callback.handleEnd(stall);
   }
 
   private void proposeStep(CleaningStep step, Consumer<Boolean> resultHandler) {

@@ -12,7 +12,6 @@ final class KeyMap {
   private static final int LONGS_PER_SLOT = 3;
   private static final int MIN_SLOT_COUNT = 16;
 
-  private final MessageDigest digest;
   private final long maxSlotCount;
 
   /** Per slot: the two halves of the digest, and the offset plus 1, which is 0 in a free slot. */
@@ -22,16 +21,19 @@ final class KeyMap {
 
   KeyMap(long maxBytes) {
     maxSlotCount = maxBytes / (LONGS_PER_SLOT * Long.BYTES);
+  }
+
+  static MessageDigest createDigest() {
     try {
-      digest = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  /** Returns false if {@code key} is new and the map is full. */
-  boolean tryPutOffset(ByteBuffer key, long offset) {
-    ByteBuffer hash = hashKey(key);
+  /** Returns false if the key is new and the map is full. */
+  boolean tryPutOffset(byte[] keyDigest, long offset) {
+    ByteBuffer hash = ByteBuffer.wrap(keyDigest);
     int index = findSlot(slots, hash.getLong(0), hash.getLong(Long.BYTES));
     if (slots[index + 2] == 0) {
       int slotCount = slots.length / LONGS_PER_SLOT;
@@ -51,14 +53,9 @@ final class KeyMap {
   }
 
   /** Returns -1 for an unknown key. */
-  long findOffset(ByteBuffer key) {
-    ByteBuffer hash = hashKey(key);
+  long findOffset(byte[] keyDigest) {
+    ByteBuffer hash = ByteBuffer.wrap(keyDigest);
     return slots[findSlot(slots, hash.getLong(0), hash.getLong(Long.BYTES)) + 2] - 1;
-  }
-
-  private ByteBuffer hashKey(ByteBuffer key) {
-    digest.update(key.duplicate());
-    return ByteBuffer.wrap(digest.digest());
   }
 
   private void doubleSlots() {

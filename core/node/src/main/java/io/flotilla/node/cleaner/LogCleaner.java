@@ -1,5 +1,10 @@
 package io.flotilla.node.cleaner;
 
+import static java.util.stream.Collectors.toSet;
+
+import io.flotilla.cluster.protocol.CleanerStall;
+import io.flotilla.common.log.CleanedOffsets;
+import io.flotilla.common.log.LogService;
 import io.flotilla.common.log.RecordCompressor;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.log.TopicService;
@@ -14,12 +19,17 @@ import io.flotilla.partition.OwnedPartition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Visits the compacted partitions that this node leads in turn, and runs one pass at a time. */
 public final class LogCleaner {
   /** The retention intervals for which a partition is skipped after a failed pass. */
   private static final int FAILURE_INTERVAL_COUNT = 120;
+
+  private static final int MAX_REPORTED_STALL_COUNT = 100;
 
   private record Candidate(Topic topic, int partitionId) {}
 
@@ -31,10 +41,14 @@ public final class LogCleaner {
   private final SegmentReads segmentReads;
   private final PartitionRouter router;
   private final TopicService catalog;
+  private final IntSupplier formatVersion;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
 
   /** By partition ID. */
   private final Map<Integer, Long> retryTimesNanos = new HashMap<>();
+
+  /** By partition ID. */
+  private final Map<Integer, CleanerStall> stalls = new TreeMap<>();
 
   public LogCleaner(
       NodeRuntime runtime,
@@ -44,7 +58,8 @@ public final class LogCleaner {
       ClusterInfo clusterInfo,
       SegmentReads segmentReads,
       PartitionRouter router,
-      TopicService catalog) {
+      TopicService catalog,
+      IntSupplier formatVersion) {
     this.runtime = runtime;
     this.scheduler = scheduler;
     this.random = random;
@@ -53,11 +68,39 @@ public final class LogCleaner {
     this.segmentReads = segmentReads;
     this.router = router;
     this.catalog = catalog;
+    this.formatVersion = formatVersion;
   }
 
   /** Called once. */
   public void startCleaning(RecordCompressor compressor) {
-    scheduleRound(new CleanerContext(catalog, compressor, runtime.createIoExecutor("cleaner")));
+    scheduleRound(
+        new CleanerContext(
+            catalog, compressor, runtime.createIoExecutor("cleaner"), formatVersion));
+  }
+
+  /** Returns, by partition ID, some of the partitions that are due and cannot be cleaned. */
+  public Map<Integer, CleanerStall> listStalls() {
+    Map<Integer, CleanerStall> reported = new TreeMap<>();
+    if (formatVersion.getAsInt() >= CleanerStall.MIN_FORMAT_VERSION) {
+      stalls.entrySet().stream()
+          .filter(entry -> router.findServingGroup(entry.getKey()) != null)
+          .limit(MAX_REPORTED_STALL_COUNT)
+          .forEach(entry -> reported.put(entry.getKey(), entry.getValue()));
+    }
+    return reported;
+  }
+
+  /** See {@link LogService#findCleanerState}. */
+  public LogService.@Nullable CleanerState findCleanerState(int partitionId) {
+    ServingGroup group = router.findServingGroup(partitionId);
+    OwnedPartition partition = group == null ? null : group.getState().findPartition(partitionId);
+    if (partition == null) {
+      return null;
+    }
+    return new LogService.CleanerState(
+        formatVersion.getAsInt() < CleanedOffsets.MIN_FORMAT_VERSION
+            ? null
+            : partition.findCleanedOffsets());
   }
 
   private void scheduleRound(CleanerContext cleaner) {
@@ -69,13 +112,16 @@ public final class LogCleaner {
     for (Topic topic : clusterInfo.listTopics()) {
       if (topic.isCompacted()) {
         for (int partitionId : topic.partitionIds()) {
-          if (router.findServingGroup(partitionId) != null
-              && !retryTimesNanos.containsKey(partitionId)) {
+          if (router.findServingGroup(partitionId) != null) {
             candidates.add(new Candidate(topic, partitionId));
           }
         }
       }
     }
+    if (!stalls.isEmpty()) {
+      stalls.keySet().retainAll(candidates.stream().map(Candidate::partitionId).collect(toSet()));
+    }
+    candidates.removeIf(candidate -> retryTimesNanos.containsKey(candidate.partitionId));
     visitCandidate(cleaner);
   }
 
@@ -86,17 +132,21 @@ public final class LogCleaner {
       scheduleRound(cleaner);
       return;
     }
-    Runnable visitNext = () -> scheduler.schedule(0, () -> visitCandidate(cleaner));
+    CleaningDriver.Callback callback =
+        stall -> {
+          recordStall(candidate.partitionId, stall);
+          scheduler.schedule(0, () -> visitCandidate(cleaner));
+        };
     ServingGroup group = router.findServingGroup(candidate.partitionId);
     OwnedPartition partition =
         group == null ? null : group.getState().findPartition(candidate.partitionId);
     if (group == null || partition == null || !group.getState().acceptsCleaning(partition)) {
-      visitNext.run();
+      callback.handleEnd(/* stall= */ null);
       return;
     }
     CleaningPlan plan = CleaningPlan.findPlan(candidate.topic, group, partition);
     if (plan == null) {
-      visitNext.run();
+      callback.handleEnd(/* stall= */ null);
       return;
     }
     new CleaningDriver(
@@ -110,15 +160,16 @@ public final class LogCleaner {
             group,
             partition,
             plan,
-            outcome -> {
-              if (outcome == CleaningDriver.Outcome.FAILED) {
-                retryTimesNanos.put(
-                    candidate.partitionId,
-                    scheduler.getNanoTime()
-                        + FAILURE_INTERVAL_COUNT * tuning.retentionIntervalNanos());
-              }
-              visitNext.run();
-            })
+            callback)
         .startPass();
+  }
+
+  private void recordStall(int partitionId, @Nullable CleanerStall stall) {
+    stalls.compute(partitionId, (_, _) -> stall);
+    if (stall == CleanerStall.OVERSIZED_OUTPUT || stall == CleanerStall.MALFORMED_BATCH) {
+      retryTimesNanos.put(
+          partitionId,
+          scheduler.getNanoTime() + FAILURE_INTERVAL_COUNT * tuning.retentionIntervalNanos());
+    }
   }
 }

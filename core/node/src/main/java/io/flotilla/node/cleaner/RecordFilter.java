@@ -2,29 +2,33 @@ package io.flotilla.node.cleaner;
 
 import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RecordCompressor;
-import io.flotilla.node.cleaner.RecordReader.StoredRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which records one pass keeps. It first maps the keys of the uncleaned range, and then
  * filters the whole log in offset order. Used by one thread at a time.
  */
 final class RecordFilter {
-  /** The kept records of a read, and whether it had any other. */
+  /** The kept records of a read, in at most twice its size, and whether it had any other. */
   record Result(byte[] batches, boolean removed) {}
 
   private final RecordCompressor compressor;
   private final KeyMap keys;
+  private final MessageDigest digest = KeyMap.createDigest();
   private final CleaningPlan plan;
 
   /** The end of the mapped range. The records from there on stay. */
   private long cleanEndOffset;
 
   private long tombstoneEndOffset;
+  private @Nullable Long uncleanedBatchOffset;
 
   RecordFilter(CleaningPlan plan, RecordCompressor compressor, long maxMapBytes) {
     this.plan = plan;
@@ -42,17 +46,27 @@ final class RecordFilter {
     return tombstoneEndOffset;
   }
 
+  /**
+   * Returns the base offset of a batch that has stayed whole although it has records to remove, or
+   * null. The pass must then not finish. No later pass would map the keys that supersede those
+   * records, and they would return when their tombstones expire.
+   */
+  @Nullable Long findUncleanedBatchOffset() {
+    return uncleanedBatchOffset;
+  }
+
   /** Lowers the clean end to the first record whose key does not fit into the map. */
   void mapKeys(byte[] batches) throws IOException {
     for (byte[] batch : splitBatches(batches)) {
       try (var reader = new RecordReader(batch, compressor)) {
-        for (StoredRecord record = reader.readRecord();
-            record != null && record.offset() < cleanEndOffset;
-            record = reader.readRecord()) {
-          if (record.key() != null
-              && record.offset() >= plan.dirtyOffsets().startOffset()
-              && !keys.tryPutOffset(record.key(), record.offset())) {
-            cleanEndOffset = record.offset();
+        for (RecordReader.Header header = reader.readHeader();
+            header != null && header.offset() < cleanEndOffset;
+            header = reader.readHeader()) {
+          byte[] keyDigest = reader.readKey(digest).digest();
+          if (keyDigest != null
+              && header.offset() >= plan.dirtyOffsets().startOffset()
+              && !keys.tryPutOffset(keyDigest, header.offset())) {
+            cleanEndOffset = header.offset();
           }
         }
       }
@@ -67,40 +81,51 @@ final class RecordFilter {
     var output = new ByteArrayOutputStream();
     boolean removed = false;
     for (byte[] batch : splitBatches(batches)) {
-      var rewriter = new BatchRewriter(batch, compressor);
-      boolean changed = false;
-      try (var reader = new RecordReader(batch, compressor)) {
-        for (StoredRecord record = reader.readRecord();
-            record != null;
-            record = reader.readRecord()) {
-          if (record.offset() >= startOffset && keepRecord(record, lastOffset)) {
-            rewriter.addRecord(record);
-          } else {
-            changed = true;
-          }
-        }
+      BitSet keptIndexes = selectRecords(batch, startOffset, lastOffset);
+      boolean changed = keptIndexes.cardinality() < RecordBatches.getRecordCount(batch, 0);
+      byte[] kept = changed ? BatchRewriter.rewriteBatch(batch, compressor, keptIndexes) : batch;
+      if (kept == null) {
+        uncleanedBatchOffset = RecordBatches.getBaseOffset(batch, 0);
+        output.writeBytes(batch);
+      } else {
+        output.writeBytes(kept);
+        removed |= changed;
       }
-      output.writeBytes(changed ? rewriter.finishBatches() : batch);
-      removed |= changed;
     }
     return new Result(output.toByteArray(), removed);
   }
 
+  private BitSet selectRecords(byte[] batch, long startOffset, long lastOffset) throws IOException {
+    var keptIndexes = new BitSet();
+    try (var reader = new RecordReader(batch, compressor)) {
+      int index = 0;
+      for (RecordReader.Header header = reader.readHeader();
+          header != null;
+          header = reader.readHeader()) {
+        keptIndexes.set(
+            index++,
+            header.offset() >= startOffset
+                && keepRecord(header.offset(), reader.readKey(digest), lastOffset));
+      }
+    }
+    return keptIndexes;
+  }
+
   /** A record without a key precedes the topic's cleanup policy, and nothing supersedes it. */
-  private boolean keepRecord(StoredRecord record, long lastOffset) {
-    if (record.offset() >= cleanEndOffset || record.key() == null) {
+  private boolean keepRecord(long offset, RecordReader.Key key, long lastOffset) {
+    if (offset >= cleanEndOffset || key.digest() == null) {
       return true;
     }
-    if (keys.findOffset(record.key()) > record.offset()) {
+    if (keys.findOffset(key.digest()) > offset) {
       return false;
     }
-    if (!record.tombstone()) {
+    if (!key.tombstone()) {
       return true;
     }
-    if (record.offset() < plan.expiredTombstoneOffset()) {
-      return record.offset() == lastOffset;
+    if (offset < plan.expiredTombstoneOffset()) {
+      return offset == lastOffset;
     }
-    tombstoneEndOffset = Math.max(tombstoneEndOffset, record.offset() + 1);
+    tombstoneEndOffset = Math.max(tombstoneEndOffset, offset + 1);
     return true;
   }
 

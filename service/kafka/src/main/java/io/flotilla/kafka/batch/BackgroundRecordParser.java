@@ -3,6 +3,7 @@ package io.flotilla.kafka.batch;
 import io.flotilla.common.log.RecordParser;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -54,9 +55,10 @@ public record BackgroundRecordParser(
   }
 
   @Override
-  public byte[] compressRecords(byte[] batch, byte[] records) throws IOException {
+  public OutputStream openCompressor(
+      byte[] batch, long contentBytes, OutputStream target, boolean highLevel) throws IOException {
     try {
-      return Codecs.compressRecords(Codecs.getCodec(batch, 0), records);
+      return Codecs.openCompressor(Codecs.getCodec(batch, 0), contentBytes, target, highLevel);
     } catch (RuntimeException | LinkageError | SnappyError e) {
       throw new IOException(e);
     }

@@ -7,9 +7,10 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.compress.GzipOutputStream;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.xerial.snappy.SnappyOutputStream;
 
 /** The compression codecs of a batch, which are the low three bits of its attributes. */
 public final class Codecs {
@@ -61,17 +62,22 @@ public final class Codecs {
     return compression.wrapForInput(records, BatchValidator.MAGIC, buffers);
   }
 
-  static byte[] compressRecords(int codec, byte[] records) throws IOException {
-    var output = new ByteBufferOutputStream(records.length / 2 + 64);
-    try (OutputStream stream =
-        Compression.of(CompressionType.forId(codec))
-            .build()
-            .wrapForOutput(output, BatchValidator.MAGIC)) {
-      stream.write(records);
-    }
-    ByteBuffer compressed = output.buffer().flip();
-    byte[] bytes = new byte[compressed.remaining()];
-    compressed.get(bytes);
-    return bytes;
+  /**
+   * The default levels are those of Kafka's producer. The high one of zstd is librdkafka's maximum.
+   */
+  static OutputStream openCompressor(
+      int codec, long contentBytes, OutputStream target, boolean highLevel) throws IOException {
+    return switch (codec) {
+      case GZIP -> new GzipOutputStream(target, /* size= */ 8192, /* level= */ highLevel ? 9 : 6);
+      case SNAPPY -> highLevel ? new SnappyEncoder(target) : new SnappyOutputStream(target);
+      // Level 9 selects the fast compressor, and every other level the high one.
+      case LZ4 ->
+          new Lz4BlockOutputStream(
+              target,
+              /* level= */ highLevel ? 10 : 9,
+              /* useBrokenFlagDescriptorChecksum= */ false);
+      case ZSTD -> new ZstdEncoder(target, /* level= */ highLevel ? 12 : 3, contentBytes);
+      default -> throw new IOException("Unknown compression codec=" + codec);
+    };
   }
 }

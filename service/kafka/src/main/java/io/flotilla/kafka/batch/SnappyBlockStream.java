@@ -11,7 +11,7 @@ import org.xerial.snappy.Snappy;
  * sequence of blocks. The library's own stream allocates whatever length a block declares.
  */
 final class SnappyBlockStream extends InputStream {
-  private static final byte[] FRAMING_MAGIC = {(byte) 0x82, 'S', 'N', 'A', 'P', 'P', 'Y', 0};
+  static final byte[] FRAMING_MAGIC = {(byte) 0x82, 'S', 'N', 'A', 'P', 'P', 'Y', 0};
   private static final int FRAMING_HEADER_BYTES = 16;
 
   /** The densest Snappy element takes 3 bytes and produces 64. */

@@ -4,6 +4,7 @@ import io.flotilla.common.log.RecordBatches;
 import io.flotilla.common.log.RecordParser;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.function.Consumer;
 
 /** Simulated records are random bytes, so two different batches share none. */
@@ -29,7 +30,8 @@ final class OpaqueRecordParser implements RecordParser {
   }
 
   @Override
-  public byte[] compressRecords(byte[] batch, byte[] records) throws IOException {
+  public OutputStream openCompressor(
+      byte[] batch, long contentBytes, OutputStream target, boolean highLevel) throws IOException {
     throw new IOException("Simulated batches are not compressed");
   }
 }

@@ -156,9 +156,14 @@ public final class BackupCommand implements Callable<Integer> {
 
   private static Backup.Result runBackup(Backup backup, AdminConnection connection)
       throws IOException, InterruptedException {
-    var recovery =
-        connection.execute(new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
-    return backup.runBackup(readSettings(connection), Set.copyOf(recovery.readOnlyPartitions()));
+    return backup.runBackup(
+        () -> {
+          var recovery =
+              connection.execute(
+                  new AdminRequest.GetRecovery(), AdminResponse.RecoveryStatus.class);
+          return new Backup.AdminState(
+              readSettings(connection), Set.copyOf(recovery.readOnlyPartitions()));
+        });
   }
 
   @Command(
