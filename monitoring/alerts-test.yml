@@ -24,6 +24,26 @@ tests:
               summary: Group 1 has no leader.
               runbook: docs/monitoring.md#flotillagroupleaderless
 
+  - name: The last node reports a leaderless group once, and then refuses the scrapes
+    interval: 15s
+    input_series:
+      - series: 'flotilla_replica_has_leader{job="flotilla", instance="a", group="1"}'
+        values: 1x4 0 stale
+      - series: 'flotilla_replica_has_leader{job="flotilla", instance="b", group="1"}'
+        values: 1x4 stale
+      - series: 'up{job="flotilla", instance="a"}'
+        values: 1x5 0x60
+      - series: 'up{job="flotilla", instance="b"}'
+        values: 1x4 0x61
+    alert_rule_test:
+      - alertname: FlotillaGroupLeaderless
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: flotilla, group: "1"}
+            exp_annotations:
+              summary: Group 1 has no leader.
+              runbook: docs/monitoring.md#flotillagroupleaderless
+
   - name: The catalog reports a leaderless group whose nodes are all down, and an election is no alert
     interval: 15s
     input_series:

@@ -6,6 +6,9 @@ groups:
         expr: |
           max by (job, group) (flotilla_replica_has_leader) == 0
           or max by (job, group) (flotilla_cluster_group_has_leader) == 0
+          # With TLS, the last node refuses a password after 30 s.
+          or min by (job, group) (last_over_time(flotilla_replica_has_leader[1h])) == 0
+            and on (job) max by (job) (up) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
