@@ -4,8 +4,10 @@ import base64
 import hmac
 import struct
 
+from confluent_kafka import admin
+
 from harness import releases, users, wire
-from harness.promise import check_equal, mark_slow
+from harness.promise import check_equal, mark_ci, mark_slow
 from harness.support import check_condition
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
@@ -75,3 +77,25 @@ def test_cluster_of_previous_release(cluster):
     keys = [struct.pack(">Q", directory_id) for directory_id in list_earlier_ids(cluster_id)]
     check_condition(not is_known_decoy("payments"), "The salt of user payments matches a decoy")
     check_equal(f"is_known_decoy={is_known_decoy('absent')}", "is_known_decoy=False")
+
+
+@mark_ci
+def test_passwords_of_admin_clients(cluster):
+    """librdkafka sends salts of 64 bytes, and the Java client 130 bits in base 36."""
+
+    def describe_salt(user):
+        salt = request_salt(cluster, user)
+        return "text" if salt.isalnum() else len(salt)
+
+    cluster.enable_tls()
+    cluster.initialize(1, 1)
+    cluster.run_command("user create command --generate-password")
+    client = users.create_kafka_admin(cluster)
+    information = admin.ScramCredentialInfo(admin.ScramMechanism.SCRAM_SHA_256, 4096)
+    for user, salt in (("librdkafka", None), ("java", b"1k3x9q0zj7w2m5c8b4v6n1d0fh")):
+        upsertion = admin.UserScramCredentialUpsertion(user, information, b"x" * 12, salt)
+        client.alter_user_scram_credentials([upsertion])[user].result(30)
+    check_equal(
+        {describe_salt(f"unknown-{index}") for index in range(60)},
+        {describe_salt(user) for user in ("command", "librdkafka", "java")},
+    )

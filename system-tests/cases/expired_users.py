@@ -7,7 +7,7 @@ import time
 from harness import network, users, wire
 from harness.drivers import start_kafkajs
 from harness.promise import check_equal, mark_slow
-from harness.support import log_event, wait_until
+from harness.support import check_condition, log_event, wait_until
 
 PASSWORD = "password-of-the-load"
 
@@ -80,7 +80,8 @@ def test_deleted_user_when_link_returns(cluster):
     context = users.create_certified_user(cluster, "former", "write", "auth")
     cluster.cut_links([1])
     time.sleep(3)
-    cluster.run_command("user delete former", node_ids=[2, 3])
+    deletion = cluster.try_command("user delete former", node_ids=[2, 3])
+    check_condition("committed, but nodes [1] have not" in deletion.stderr, deletion.stderr)
     time.sleep(37)
     commands = [f"append auth:{index}" for index in range(3)] + ["read auth:0", "topic create b"]
     statuses = [cluster.try_command(f"{line} {flags}", "x\n").returncode for line in commands]

@@ -94,7 +94,11 @@ def test_acl_grant(cluster):
     cluster.run_command("user create contractor --generate-password")
     result = PausingProxy(cluster, 4).try_command("acl grant contractor read --topic *", 1)
     check_condition(result.returncode == 0, result.stderr)
-    cluster.run_command("acl revoke contractor read --topic *")
+    result = cluster.try_command("acl revoke contractor read --topic *")
+    check_condition(
+        result.returncode == 0 or "committed, but nodes [4] have not" in result.stderr,
+        result.stderr,
+    )
     cluster.nodes[4].resume_process()
     check_equal(poll_until(list_grants, 15), [])
 

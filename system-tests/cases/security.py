@@ -1,16 +1,19 @@
 """Ended credentials stop working, callers without any hold little, and the audit is complete."""
 
-import base64
 import contextlib
+import http.client
 import json
 import socket
 import ssl
 import subprocess
 import time
 
+from confluent_kafka import admin
+
 from harness import network, users, wire
 from harness.promise import check_equal, mark_ci, mark_slow
 from harness.support import check_condition, poll_until, start_thread, wait_until
+from harness.users import create_basic_headers
 
 AUTHORITY_CONFIGURATION = """[ca]
 default_ca=authority
@@ -35,10 +38,6 @@ def start_secure_cluster(cluster, node_count=3):
 
 def connect_to_admin_port(node, timeout_seconds=5):
     return socket.create_connection((node.host, node.ports["admin"]), timeout=timeout_seconds)
-
-
-def create_basic_headers(user, password):
-    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
 
 
 def issue_operator_certificate(directory, name, expiry_time):
@@ -285,3 +284,62 @@ def test_audit_of_large_requests(cluster):
             "oversized": (True, 400, True),
         },
     )
+
+
+@mark_ci
+def test_audit_of_kafka_entries(cluster):
+    """Each request names 100 users."""
+    cluster.enable_tls()
+    cluster.initialize(1, 1)
+    client, names = users.create_kafka_admin(cluster), [f"service-{n:03}" for n in range(100)]
+    acls = [("topic", "auth", "literal", f"User:{name}", "*", "read", "allow") for name in names]
+    information = admin.ScramCredentialInfo(admin.ScramMechanism.SCRAM_SHA_256, 4096)
+    upsertions = [admin.UserScramCredentialUpsertion(n, information, b"x" * 12) for n in names]
+    for call, entries in (
+        (client.create_acls, [admin.AclBinding(*acl) for acl in acls]),
+        (client.delete_acls, [admin.AclBindingFilter(*acl) for acl in acls]),
+        (client.alter_user_scram_credentials, upsertions),
+    ):
+        for future in call(entries).values():
+            future.result(30)
+    time.sleep(1)
+    lines = cluster.nodes[1].find_log_lines("event=admin_call")
+    check_equal({sum(name in line for line in lines) for name in names}, {3})
+
+
+@mark_ci
+def test_health_check_methods(cluster):
+    """Load balancers send HEAD or OPTIONS. A control run has no TLS."""
+
+    def get_http_status(method):
+        connection = http.client.HTTPConnection(cluster.nodes[1].get_address("admin"), timeout=30)
+        connection.request(method, "/health/ready")
+        return connection.getresponse().status
+
+    if not cluster.is_control:
+        cluster.enable_tls()
+    cluster.initialize(1, 1)
+    methods = ("GET", "HEAD", "OPTIONS")
+    statuses = {method: get_http_status(method) for method in methods}
+    check_equal(statuses, dict.fromkeys(methods, 200))
+
+
+@mark_ci
+def test_invalid_entries_of_kafka_calls(cluster):
+    """The first entry of each request is valid. MirrorMaker 2 sends all ACLs in one request."""
+    cluster.enable_tls()
+    cluster.initialize(1, 1)
+    client, names = users.create_kafka_admin(cluster), ["billing", "*", "CN=fraud,OU=risk"]
+    entries = [("auth", name) for name in names] + [("x" * 256, "billing")]
+    bindings = [
+        admin.AclBinding("topic", topic, "literal", f"User:{name}", "*", "read", "allow")
+        for topic, name in entries
+    ]
+    futures = client.create_acls(bindings)
+    results = [futures[binding].exception(30) is None for binding in bindings]
+    information = admin.ScramCredentialInfo(admin.ScramMechanism.SCRAM_SHA_256, 4096)
+    upsertions = [admin.UserScramCredentialUpsertion(n, information, b"x" * 12) for n in names]
+    upsertions.append(admin.UserScramCredentialUpsertion("risk", information, b"x" * 12, b"short"))
+    futures = client.alter_user_scram_credentials(upsertions)
+    results += [futures[name].exception(30) is None for name in [*names, "risk"]]
+    check_equal(results, [True, False, False, False] * 2)

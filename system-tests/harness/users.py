@@ -5,6 +5,8 @@ import hashlib
 import hmac
 import os
 
+from confluent_kafka.admin import AdminClient
+
 ITERATION_COUNT = 4096
 
 
@@ -43,3 +45,15 @@ def create_certified_user(cluster, user, permission, pattern):
     cluster.run_command(f"acl grant {user} {permission} --topic {pattern}")
     cluster.run_command(f"tls issue --directory {cluster.tls_directory} --user {user}")
     return cluster.create_tls_context(user)
+
+
+def create_basic_headers(user, password):
+    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
+
+
+def create_kafka_admin(cluster, node_ids=None):
+    """Returns librdkafka's admin client with the certificate of the operator 'admin'."""
+    settings = {"bootstrap.servers": cluster.get_bootstrap(node_ids), "security.protocol": "SSL"}
+    for name, file_name in {"ca": "ca.crt", "certificate": "admin.crt", "key": "admin.key"}.items():
+        settings[f"ssl.{name}.location"] = str(cluster.tls_directory / file_name)
+    return AdminClient(settings | {"log_level": 0})

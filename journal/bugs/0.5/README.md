@@ -14,3 +14,12 @@
 - [One valid batch stopped every leader of a compacted topic](cleaner-memory-and-output.md)
 - [The latest backup had an older catalog than the one before it](overtaken-backup.md)
 - [An S3 response that ended within its headers was not retried](s3-response-cut-in-headers.md)
+- [The audit log lacked entries of large Kafka calls, and health checks by HEAD were refused](audit-of-large-kafka-calls.md)
+- [`backup --follow` never resumed after the renewal of its certificate](backup-with-revoked-certificate.md)
+- [A deleted user could still change the cluster](changes-by-removed-users.md)
+- [Revocations left a certificate valid, or barred another](incomplete-revocations.md)
+- [With TLS, a lost majority fired no alert for it](leaderless-alert-with-tls.md)
+- [Ordinary files were garbled or refused without a cause, and one entry failed a whole call](ordinary-files-and-entries.md)
+- [A restore brought deleted users and revoked grants back](restore-of-removed-users.md)
+- [A SCRAM challenge showed which users had a password from Kafka's API](salts-of-admin-clients.md)
+- [A removal reported success although nodes had not confirmed it](unconfirmed-removals.md)

@@ -28,10 +28,12 @@ import io.flotilla.common.log.TopicService;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.quota.Quota;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.security.Authorization;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.PolicyResult;
 import io.flotilla.common.security.UserEdit;
+import io.flotilla.schema.FormatVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -112,11 +114,12 @@ public final class AdminClient implements TopicService {
       callback.accept(cluster.findBootstrapRecord() == null ? NOT_INITIALIZED : NO_CATALOG);
     } else if (request instanceof AdminRequest.ListBusiestClients list) {
       ClientSurvey.surveyNodes(messenger, cluster.getTopology(), list, callback);
-    } else if (needsFormatVersion4(request) && messenger.getFormatVersion() < 4) {
+    } else if (messenger.getFormatVersion() < getMinFormatVersion(request)) {
       callback.accept(
           new AdminResponse.Failure(
               AdminResponse.FailureKind.REFUSED,
-              "This request needs format version 4; run 'flotilla upgrade finish'"));
+              "This request needs format version %d; run 'flotilla upgrade finish'"
+                  .formatted(getMinFormatVersion(request))));
     } else if (request instanceof AdminRequest.ListConsumerLag) {
       LagSurvey.surveyCoordinators(messenger, cluster.getView(), /* group= */ null, callback);
     } else if (request instanceof AdminRequest.DescribeConsumerLag(String group)) {
@@ -152,8 +155,8 @@ public final class AdminClient implements TopicService {
     } else if (request instanceof AdminRequest.FinishUpgrade(List<Integer> lostNodeIds)) {
       // The catalog can lack a quorum, because its recovery can need the new version.
       refreshTopics(_ -> upgrades.finishUpgrade(lostNodeIds, createCaller(), callback));
-    } else if (request instanceof AdminRequest.ChangeAccess) {
-      changeAccess(request, callback);
+    } else if (request instanceof AdminRequest.ChangeAccess access) {
+      changeAccess(access, callback);
     } else {
       forwardRequest(request, callback);
     }
@@ -171,21 +174,32 @@ public final class AdminClient implements TopicService {
 
   @Override
   public void editUsers(List<UserEdit> edits, Consumer<PolicyResult> callback) {
-    changePolicy(new AccessChange.EditUsers(edits), callback);
+    if (edits.isEmpty()) {
+      confirmPolicy(/* isRemoval= */ true, response -> callback.accept(convertResponse(response)));
+    } else {
+      changePolicy(new AccessChange.EditUsers(edits), callback);
+    }
   }
 
   private void changePolicy(AccessChange change, Consumer<PolicyResult> callback) {
     execute(
         new AdminRequest.ChangeAccess(change),
-        response ->
-            callback.accept(
-                response instanceof AdminResponse.Failure(var kind, String message)
-                    ? new PolicyResult(
-                        kind == AdminResponse.FailureKind.REFUSED
-                            ? PolicyResult.Outcome.REFUSED
-                            : PolicyResult.Outcome.UNAVAILABLE,
-                        message)
-                    : new PolicyResult(PolicyResult.Outcome.APPLIED, "")));
+        response -> callback.accept(convertResponse(response)));
+  }
+
+  private static PolicyResult convertResponse(AdminResponse response) {
+    return switch (response) {
+      case AdminResponse.Failure(var kind, String message) ->
+          new PolicyResult(
+              kind == AdminResponse.FailureKind.REFUSED
+                  ? PolicyResult.Outcome.REFUSED
+                  : PolicyResult.Outcome.UNAVAILABLE,
+              message);
+      case AdminResponse.AccessChanged(List<Integer> nodeIds) when !nodeIds.isEmpty() ->
+          new PolicyResult(
+              PolicyResult.Outcome.UNCONFIRMED, PolicyResult.formatUnconfirmed(nodeIds));
+      default -> new PolicyResult(PolicyResult.Outcome.APPLIED, "");
+    };
   }
 
   @Override
@@ -243,6 +257,15 @@ public final class AdminClient implements TopicService {
         });
   }
 
+  private static int getMinFormatVersion(AdminRequest request) {
+    if (request instanceof AdminRequest.ChangeAccess(AccessChange.RestoreUser _)
+        || (request instanceof AdminRequest.ChangeAccess(AccessChange.RevokeCertificates revoke)
+            && revoke.revocations().namesIssuer())) {
+      return 5;
+    }
+    return needsFormatVersion4(request) ? 4 : FormatVersion.FIRST;
+  }
+
   private static boolean needsFormatVersion4(AdminRequest request) {
     return request instanceof AdminRequest.GetMaintenanceProgress
         || request instanceof AdminRequest.ListQuotas
@@ -283,13 +306,34 @@ public final class AdminClient implements TopicService {
         });
   }
 
+  /** A sender that an outdated policy has admitted gets no answer of the catalog by that policy. */
   private void callLeader(
       AdminRequest request, long timeoutNanos, Messenger.Callback<AdminResponse> callback) {
-    CatalogEndpoints.ADMIN.callLeader(cluster.getGroupClient(), request, timeoutNanos, callback);
+    CatalogEndpoints.ADMIN.callLeader(
+        cluster.getGroupClient(),
+        request,
+        timeoutNanos,
+        response -> {
+          Authorization authorization = sender.findAuthorization();
+          if (response == null
+              || authorization == null
+              || (cluster.getView().isRecent()
+                  && authorization.isGrantedBy(cluster.getTopology().accessPolicy()))) {
+            callback.handleResponse(response);
+            return;
+          }
+          createCaller()
+              .checkAccess(
+                  current -> callback.handleResponse(current ? response : null),
+                  reason ->
+                      callback.handleResponse(
+                          new AdminResponse.Failure(
+                              AdminResponse.FailureKind.UNAVAILABLE, reason)));
+        });
   }
 
   private FencedCaller createCaller() {
-    return new FencedCaller(cluster.getGroupClient(), messenger, scheduler, sender);
+    return new FencedCaller(cluster, topics, messenger, scheduler, sender);
   }
 
   private void forwardRequest(AdminRequest request, Consumer<AdminResponse> callback) {
@@ -381,19 +425,31 @@ public final class AdminClient implements TopicService {
         callback);
   }
 
-  private void changeAccess(AdminRequest request, Consumer<AdminResponse> callback) {
+  private void changeAccess(AdminRequest.ChangeAccess request, Consumer<AdminResponse> callback) {
     forwardRequest(
         request,
         response -> {
           if (response instanceof AdminResponse.AccessChanged) {
-            TopologyConfirmation.confirmOnAllNodes(
-                messenger,
-                cluster.getTopology(),
-                nodeIds -> callback.accept(new AdminResponse.AccessChanged(nodeIds)));
+            confirmPolicy(request.change().canRemoveAccess(), callback);
           } else {
             callback.accept(response);
           }
         });
+  }
+
+  private void confirmPolicy(boolean isRemoval, Consumer<AdminResponse> callback) {
+    Consumer<List<Integer>> completion =
+        nodeIds -> callback.accept(new AdminResponse.AccessChanged(nodeIds));
+    if (isRemoval) {
+      // An outdated topology can lack a node.
+      refreshTopics(
+          current ->
+              TopologyConfirmation.confirmRemoval(
+                  messenger, cluster.getTopology(), current, completion));
+    } else {
+      TopologyConfirmation.confirmOnNodes(
+          messenger, Topologies.listUnretiredNodeIds(cluster.getTopology()), completion);
+    }
   }
 
   private void listStaleProblems(AdminResponse.Status status, Consumer<AdminResponse> callback) {

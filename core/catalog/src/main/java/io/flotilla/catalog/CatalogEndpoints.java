@@ -13,12 +13,18 @@ import io.flotilla.common.codec.Codec;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.security.Authorization;
+import io.flotilla.schema.Since;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints between an {@link AdminClient} and the catalog's leader. */
 final class CatalogEndpoints {
-  /** {@code request} is in the encoding of its {@link LeaderEndpoint#endpoint}. */
-  record FencedRequest(RequestFence fence, byte[] request) {}
+  /**
+   * {@code request} is in the encoding of its {@link LeaderEndpoint#endpoint}. The leader runs it
+   * only while its own policy grants {@code authorization}.
+   */
+  record FencedRequest(
+      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization) {}
 
   /**
    * A request whose result comes from the catalog's leader as {@link GroupResponse.Encoded}. {@link

@@ -182,6 +182,7 @@ public final class CatalogHost {
                       .getFences()
                       .runRequest(
                           fenced.fence(),
+                          () -> leader.isGranted(fenced.authorization()),
                           (admitsCommand, fencedResponder) ->
                               handler.handleRequest(
                                   leader,

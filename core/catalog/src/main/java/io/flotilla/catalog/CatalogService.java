@@ -16,6 +16,7 @@ import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.ReplicatedLog;
 import io.flotilla.cluster.protocol.StateMachine;
 import io.flotilla.common.InvariantViolationError;
+import io.flotilla.common.security.Authorization;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,10 @@ public final class CatalogService implements StateMachine {
 
   long getTopologyVersion() {
     return state.getTopologyVersion();
+  }
+
+  boolean isGranted(@Nullable Authorization authorization) {
+    return authorization == null || authorization.isGrantedBy(state.getAccessPolicy());
   }
 
   void confirmRead(Consumer<Boolean> callback) {

@@ -5,12 +5,14 @@ import static io.flotilla.cluster.protocol.Topology.CATALOG_GROUP_ID;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.controller.RequestFence;
 import io.flotilla.catalog.controller.RequestFences;
+import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.GroupClient;
 import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.common.log.RequestSender;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
 import io.flotilla.common.runtime.Scheduler;
+import io.flotilla.common.security.Authorization;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Calls the catalog's leader for one request that changes state. Each attempt gets a {@link
  * RequestFence} first, and then checks that the sender still waits. So whatever the sender does
  * after giving up is later than the fence, wherever the attempt is delayed.
+ *
+ * <p>The sender was admitted by this node's policy, which can be outdated. So the catalog's leader
+ * authorizes each attempt again. Where it cannot, this node does, after fetching the catalog's
+ * policy.
  */
 final class FencedCaller {
   /** A client can give up without closing its connection, but is assumed to wait this long. */
@@ -29,6 +35,11 @@ final class FencedCaller {
   /** Until then, the catalog's leader can have a release that issues no fences. */
   private static final int FENCED_FORMAT_VERSION = 3;
 
+  /** Until then, a fenced request carries no {@link Authorization}. */
+  private static final int AUTHORIZED_FORMAT_VERSION = 5;
+
+  private final Cluster cluster;
+  private final TopicClient topics;
   private final GroupClient groupClient;
   private final Messenger messenger;
   private final Scheduler scheduler;
@@ -37,8 +48,14 @@ final class FencedCaller {
   private @Nullable String stopReason;
 
   FencedCaller(
-      GroupClient groupClient, Messenger messenger, Scheduler scheduler, RequestSender sender) {
-    this.groupClient = groupClient;
+      Cluster cluster,
+      TopicClient topics,
+      Messenger messenger,
+      Scheduler scheduler,
+      RequestSender sender) {
+    this.cluster = cluster;
+    this.topics = topics;
+    this.groupClient = cluster.getGroupClient();
     this.messenger = messenger;
     this.scheduler = scheduler;
     this.sender = sender;
@@ -50,13 +67,34 @@ final class FencedCaller {
     return stopReason;
   }
 
-  /** Runs {@code action} if the sender still waits, and otherwise fails {@code callback}. */
+  /**
+   * Runs {@code action} if the sender still waits and has its access, and otherwise fails {@code
+   * callback}. The action needs no catalog, so without one the local policy decides.
+   */
   void runIfSenderWaits(Runnable action, Consumer<AdminResponse> callback) {
-    checkSender(
-        action,
+    Consumer<String> onStopped =
         reason ->
             callback.accept(
-                new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason)));
+                new AdminResponse.Failure(AdminResponse.FailureKind.UNAVAILABLE, reason));
+    checkAccess(_ -> checkSender(action, onStopped), onStopped);
+  }
+
+  /** {@code onGranted} gets false if the policy that has decided can be older than the call. */
+  void checkAccess(Consumer<Boolean> onGranted, Consumer<String> onStopped) {
+    Authorization authorization = sender.findAuthorization();
+    if (authorization == null || !cluster.isJoined()) {
+      onGranted.accept(true);
+      return;
+    }
+    topics.refreshTopics(
+        current -> {
+          if (authorization.isGrantedBy(cluster.getTopology().accessPolicy())) {
+            onGranted.accept(current);
+          } else {
+            stopReason = authorization.formatRefusal();
+            onStopped.accept(stopReason);
+          }
+        });
   }
 
   /** {@code callback} gets null after {@code timeoutNanos}, or with a {@link #findStopReason}. */
@@ -118,21 +156,39 @@ final class FencedCaller {
           result -> {
             if (result == null) {
               callback.handleResponse(null);
-              return;
+            } else if (leaderAuthorizes()) {
+              sendIfSenderWaits(() -> send.accept(result));
+            } else {
+              checkAccess(
+                  current ->
+                      sendIfSenderWaits(current ? () -> send.accept(result) : this::retryAttempt),
+                  _ -> callback.handleResponse(null));
             }
-            checkSender(
-                () -> {
-                  if (getRemainingNanos() > 0) {
-                    send.accept(result);
-                  } else {
-                    callback.handleResponse(null);
-                  }
-                },
-                _ -> callback.handleResponse(null));
           });
     }
 
+    private boolean leaderAuthorizes() {
+      return messenger.getFormatVersion() >= AUTHORIZED_FORMAT_VERSION;
+    }
+
+    private void retryAttempt() {
+      scheduler.schedule(RETRY_INTERVAL_NANOS, this::startAttempt);
+    }
+
+    private void sendIfSenderWaits(Runnable send) {
+      checkSender(
+          () -> {
+            if (getRemainingNanos() > 0) {
+              send.run();
+            } else {
+              callback.handleResponse(null);
+            }
+          },
+          _ -> callback.handleResponse(null));
+    }
+
     private void sendFenced(RequestFence fence) {
+      Authorization authorization = leaderAuthorizes() ? sender.findAuthorization() : null;
       long overdueNanos =
           Math.max(0, scheduler.getNanoTime() - arrivalNanos - MIN_SENDER_TIMEOUT_NANOS);
       groupClient.call(
@@ -140,13 +196,17 @@ final class FencedCaller {
           endpoint.fencedEndpoint(),
           new CatalogEndpoints.FencedRequest(
               fence.backdateSender(overdueNanos),
-              endpoint.endpoint().requestCodec().encode(request)),
+              endpoint.endpoint().requestCodec().encode(request),
+              authorization),
           getRemainingNanos(),
           response -> {
             if (!(response instanceof GroupResponse.Refused refusal)) {
               callback.handleResponse(endpoint.decodeResult(response));
+            } else if (authorization != null && refusal.equals(RequestFences.UNAUTHORIZED)) {
+              stopReason = authorization.formatRefusal();
+              callback.handleResponse(null);
             } else if (overdueNanos == 0 || refusal.equals(RequestFences.EXPIRED)) {
-              scheduler.schedule(RETRY_INTERVAL_NANOS, this::startAttempt);
+              retryAttempt();
             } else {
               stopReason =
                   "Another request can have changed %s while this one was delayed; check the result, and send it again"

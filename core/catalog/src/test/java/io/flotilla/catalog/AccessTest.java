@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
+import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.security.Authorization;
+import io.flotilla.common.security.Credential;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Role;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +84,52 @@ class AccessTest {
             .mapToObj(index -> new Grant(ResourceType.TOPIC, prefix + index, Permission.READ))
             .toList();
     assertRefused(new AccessChange.AddGrants("alice", grants), "maxPatternBytes=4194304");
+  }
+
+  @Test
+  void leaderRefusesChangeOfUserThatWasDemotedWhileItsSenderWasChecked() {
+    applyChange(new AccessChange.SetRole("alice", Role.OPERATOR));
+    List<Consumer<Boolean>> checks = new ArrayList<>();
+    var sender =
+        new RequestSender() {
+          @Override
+          public long getQueuedNanos() {
+            return 0;
+          }
+
+          @Override
+          public void checkWaiting(Consumer<Boolean> callback) {
+            checks.add(callback);
+          }
+
+          @Override
+          public Authorization findAuthorization() {
+            return new Authorization(
+                new Credential.Password("alice", createVerifier(4096)), Role.OPERATOR, List.of());
+          }
+        };
+    List<AdminResponse> responses = new ArrayList<>();
+    var request =
+        new AdminRequest.ChangeAccess(new AccessChange.CreateUser("bob", Role.OPERATOR, List.of()));
+    cluster.getAdminClient().bindSender(sender).execute(request, responses::add);
+    cluster.runFor(Duration.ofMillis(100));
+    applyChange(new AccessChange.SetRole("alice", Role.READ_ONLY));
+    checks.getFirst().accept(true);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(responses).singleElement().asString().contains("'alice' were removed");
+    assertThat(listUsers()).map(AdminResponse.UserSummary::name).containsExactly("alice");
+  }
+
+  @Test
+  void restoreNeitherOverwritesNorRevivesUser() {
+    var restore =
+        new AccessChange.RestoreUser("bob", Role.OPERATOR, List.of(), List.of(READ_ORDERS), 0);
+    applyChange(restore);
+    applyChange(restore);
+    applyChange(new AccessChange.RemoveGrants("bob", List.of(READ_ORDERS)));
+    assertRefused(restore, "already exists");
+    applyChange(new AccessChange.DeleteUser("bob"));
+    assertRefused(restore, "deleted after the backup");
   }
 
   private static PasswordVerifier createVerifier(int iterationCount) {

@@ -138,10 +138,15 @@ public final class CertificateAuthority {
     }
   }
 
-  /** Returns the start of the validity, corrected by the time that this class backdates it. */
+  /**
+   * Returns the start of the validity, corrected by the time that this class backdates it. Other
+   * tools can sign with the same key, so only a validity of whole days plus that time counts.
+   */
   static Instant getIssueTime(X509Certificate certificate) {
     Instant notBefore = certificate.getNotBefore().toInstant();
+    Duration validity = Duration.between(notBefore, certificate.getNotAfter().toInstant());
     return certificate.getIssuerX500Principal().getName().startsWith(AUTHORITY_PREFIX)
+            && validity.minusDays(validity.toDays()).equals(MAX_CLOCK_SKEW)
         ? notBefore.plus(MAX_CLOCK_SKEW)
         : notBefore;
   }

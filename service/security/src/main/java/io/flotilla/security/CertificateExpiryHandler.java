@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -100,7 +101,7 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
     AuditLog.recordFailedAuthentication(
         port,
         context.channel(),
-        CertificateIdentity.parseSubject(certificate).commonName(),
+        CertificateIdentity.parseChain(List.of(certificate), List.of()).commonName(),
         revoked
             ? "Closing the connection, because its certificate is revoked"
             : "Closing the connection, because its certificate has expired: notAfter="

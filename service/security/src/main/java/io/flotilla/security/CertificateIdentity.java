@@ -1,10 +1,12 @@
 package io.flotilla.security;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flotilla.common.security.AccessPolicy;
-import io.flotilla.common.security.Role;
-import io.flotilla.common.security.User;
+import io.flotilla.common.security.Credential;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,13 +16,23 @@ import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** The subject of a verified certificate. {@code commonName} is empty unless it has exactly one. */
+/**
+ * The subject of a verified certificate. {@code commonName} is empty unless it has exactly one.
+ *
+ * @param serialNumbers the bare one of the certificate, and then the qualified ones of its chain
+ */
 public record CertificateIdentity(
-    String commonName, CertificateKind kind, String serialNumber, long issuedAtMillis) {
+    String commonName, CertificateKind kind, List<String> serialNumbers, long issuedAtMillis) {
+  /** The certificates of {@code --tls-ca} when the channel was opened. */
+  static final AttributeKey<List<X509Certificate>> AUTHORITIES =
+      AttributeKey.valueOf("tls-authorities");
+
   /** Returns null if the remote end of {@code channel} has presented no certificate. */
   public static @Nullable CertificateIdentity findRemoteIdentity(Channel channel) {
     List<X509Certificate> chain = listRemoteCertificates(channel);
-    return chain.isEmpty() ? null : parseSubject(chain.getFirst());
+    return chain.isEmpty()
+        ? null
+        : parseChain(chain, requireNonNullElse(channel.attr(AUTHORITIES).get(), List.of()));
   }
 
   /** Returns the chain that the remote end has presented, its own certificate first. */
@@ -37,7 +49,9 @@ public record CertificateIdentity(
     }
   }
 
-  static CertificateIdentity parseSubject(X509Certificate certificate) {
+  static CertificateIdentity parseChain(
+      List<X509Certificate> chain, List<X509Certificate> authorities) {
+    X509Certificate certificate = chain.getFirst();
     List<Rdn> subject;
     try {
       subject = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
@@ -52,38 +66,35 @@ public record CertificateIdentity(
             .filter(kind -> units.contains(kind.getOrganizationalUnit()))
             .findFirst()
             .orElse(CertificateKind.USER),
-        certificate.getSerialNumber().toString(16),
+        Stream.concat(
+                Stream.of(Certificates.formatSerialNumber(certificate)),
+                Certificates.completeChain(chain, authorities).stream()
+                    .map(Certificates::formatQualifiedSerialNumber))
+            .toList(),
         CertificateAuthority.getIssueTime(certificate).toEpochMilli());
   }
 
   /** The name of a node certificate is a host and no user. */
   boolean isRevoked(AccessPolicy policy) {
-    Long deletedAtMillis = policy.getRevocations().deletedAtMsByUser().get(commonName);
-    return policy.getRevocations().serialNumbers().contains(serialNumber)
-        || (kind != CertificateKind.NODE
-            && deletedAtMillis != null
-            && issuedAtMillis <= deletedAtMillis);
+    Credential.Certificate credential = findCredential();
+    return credential == null
+        ? policy.getRevocations().containsAny(serialNumbers)
+        : credential.isRevoked(policy);
   }
 
-  /** Returns the principal that the certificate authenticates to the client and admin ports. */
-  public @Nullable User findUser(AccessPolicy policy) {
-    if (isRevoked(policy)) {
-      return null;
-    }
-    User user = policy.findUser(commonName);
-    return switch (kind) {
-      case NODE -> null;
-      case USER -> user;
-      case OPERATOR ->
-          new User(commonName, Role.OPERATOR, List.of(), user == null ? List.of() : user.grants());
-    };
+  /** Returns null for a node certificate, which the client and admin ports do not accept. */
+  public Credential.@Nullable Certificate findCredential() {
+    return kind == CertificateKind.NODE
+        ? null
+        : new Credential.Certificate(
+            commonName, kind == CertificateKind.OPERATOR, issuedAtMillis, serialNumbers);
   }
 
-  /** Explains a null result of {@link #findUser}. */
+  /** Explains why the certificate authenticates no user. */
   public String formatRefusal(AccessPolicy policy) {
     if (isRevoked(policy)) {
       return "The certificate '%s' with serialNumber=%s is revoked, by 'flotilla tls revoke' or by the deletion of that user; 'flotilla tls issue' creates a new one"
-          .formatted(commonName, serialNumber);
+          .formatted(commonName, serialNumbers.getFirst());
     }
     return kind == CertificateKind.NODE
         ? "The node certificate '%s' is valid only between nodes; use a user's certificate"

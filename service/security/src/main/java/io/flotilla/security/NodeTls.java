@@ -100,7 +100,7 @@ public final class NodeTls implements AutoCloseable {
   }
 
   public X509Certificate getCertificate() {
-    return material.certificate();
+    return material.chain().getFirst();
   }
 
   @Override
@@ -111,6 +111,7 @@ public final class NodeTls implements AutoCloseable {
 
   private void addHandlers(Channel channel, SslHandler handler, AuditLog.Port port) {
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+    channel.attr(CertificateIdentity.AUTHORITIES).set(material.authorities());
     channel
         .pipeline()
         .addFirst(new CertificateExpiryHandler(port, this::isRevoked))
@@ -122,7 +123,13 @@ public final class NodeTls implements AutoCloseable {
     try {
       TlsMaterial.Contents contents = TlsMaterial.Contents.readFiles(files);
       if (!contents.equals(loadedContents)) {
-        material = TlsMaterial.createVerified(files, contents, advertisedHost);
+        TlsMaterial candidate = TlsMaterial.createVerified(files, contents, advertisedHost);
+        if (isRevoked(candidate.parseIdentity())) {
+          throw new IOException(
+              "--tls-cert %s is revoked, so the other nodes would refuse it"
+                  .formatted(files.certificateFile()));
+        }
+        material = candidate;
         loadedContents = contents;
         logCertificate();
       }
@@ -144,7 +151,7 @@ public final class NodeTls implements AutoCloseable {
     LOGGER.info(
         "Loaded the TLS files: subject='{}' serialNumber={} expiry={}",
         certificate.getSubjectX500Principal(),
-        certificate.getSerialNumber().toString(16),
+        Certificates.formatSerialNumber(certificate),
         certificate.getNotAfter().toInstant());
   }
 

@@ -1,14 +1,11 @@
 package io.flotilla.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.User;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,9 +21,9 @@ public final class Passwords {
       "Authentication failed: the user name or the password is invalid";
 
   /** Stock clients repeat the derivation for every connection, so more would slow a failover. */
-  private static final int ITERATION_COUNT = 4096;
+  static final int ITERATION_COUNT = 4096;
 
-  private static final int SALT_BYTES = 24;
+  static final int SALT_BYTES = 24;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private static final PasswordVerifier UNMATCHABLE_VERIFIER =
@@ -63,11 +60,9 @@ public final class Passwords {
   public static PasswordVerifier getVerifierOrDecoy(
       AccessPolicy policy, byte[] clusterSecret, String userName, String mechanism) {
     // Derived in both cases, so that both take the same time.
-    byte[] decoySalt = deriveDecoySalt(clusterSecret, mechanism + ":" + userName);
+    PasswordVerifier decoy = DecoyVerifiers.deriveDecoy(policy, clusterSecret, userName, mechanism);
     User user = policy.findUser(userName);
-    return Objects.requireNonNullElse(
-        user == null ? null : user.findVerifier(mechanism),
-        new PasswordVerifier(mechanism, ITERATION_COUNT, decoySalt, new byte[0], new byte[0]));
+    return Objects.requireNonNullElse(user == null ? null : user.findVerifier(mechanism), decoy);
   }
 
   /** Takes as long for an absent {@code user}, or one without a password, as for any other. */
@@ -77,15 +72,6 @@ public final class Passwords {
             ? UNMATCHABLE_VERIFIER
             : user.verifiers().getFirst(),
         password);
-  }
-
-  private static byte[] deriveDecoySalt(byte[] clusterSecret, String subject) {
-    try {
-      var formatter = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
-      return Arrays.copyOf(formatter.hmac(clusterSecret, subject.getBytes(UTF_8)), SALT_BYTES);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The JDK does not support HmacSHA256", e);
-    }
   }
 
   private static boolean isMatch(PasswordVerifier verifier, String password) {

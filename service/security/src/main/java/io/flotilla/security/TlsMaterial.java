@@ -19,8 +19,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -32,7 +34,8 @@ import javax.net.ssl.SSLException;
  * @param userServer for the client and admin ports, where a certificate is optional
  */
 record TlsMaterial(
-    X509Certificate certificate,
+    List<X509Certificate> chain,
+    List<X509Certificate> authorities,
     SslContext userServer,
     SslContext peerServer,
     SslContext peerClient) {
@@ -51,7 +54,7 @@ record TlsMaterial(
       try {
         return Files.readString(file, ISO_8859_1);
       } catch (IOException e) {
-        throw new IOException(
+        throw new InvalidTlsFilesException(
             "%s %s cannot be read (%s)".formatted(flag, file, e.getClass().getSimpleName()), e);
       }
     }
@@ -68,9 +71,8 @@ record TlsMaterial(
     try {
       var material =
           new TlsMaterial(
-              (X509Certificate)
-                  CertificateFactory.getInstance("X.509")
-                      .generateCertificate(openText(contents.certificates())),
+              Certificates.parsePem(contents.certificates()),
+              Certificates.parsePem(contents.authorities()),
               createServerContext(contents, ClientAuth.OPTIONAL),
               createServerContext(contents, ClientAuth.REQUIRE),
               SslContextBuilder.forClient()
@@ -79,26 +81,34 @@ record TlsMaterial(
                   .endpointIdentificationAlgorithm("HTTPS")
                   .protocols("TLSv1.3")
                   .build());
-      if (CertificateIdentity.parseSubject(material.certificate).kind() != CertificateKind.NODE) {
+      if (material.parseIdentity().kind() != CertificateKind.NODE) {
         throw new CertificateException(
             "the subject '%s' lacks OU=%s"
                 .formatted(
-                    material.certificate.getSubjectX500Principal(),
+                    material.chain.getFirst().getSubjectX500Principal(),
                     CertificateKind.NODE.getOrganizationalUnit()));
       }
+      material.chain.getFirst().checkValidity();
       material.runHandshake(advertisedHost);
       return material;
     } catch (CertificateException | SSLException | IllegalArgumentException e) {
-      throw new IOException(
+      String message =
           "--tls-cert %s and --tls-key %s are not a valid node certificate and its key for host %s under --tls-ca %s: %s"
               .formatted(
                   files.certificateFile(),
                   files.keyFile(),
                   advertisedHost,
                   files.caFile(),
-                  TlsFailureHandler.describeFailure(e)),
-          e);
+                  TlsFailureHandler.describeFailure(e));
+      // The clock can still be wrong after a boot.
+      throw e instanceof CertificateExpiredException || e instanceof CertificateNotYetValidException
+          ? new IOException(message, e)
+          : new InvalidTlsFilesException(message, e);
     }
+  }
+
+  CertificateIdentity parseIdentity() {
+    return CertificateIdentity.parseChain(chain, authorities);
   }
 
   private static SslContext createServerContext(Contents contents, ClientAuth clientAuth)

@@ -5,6 +5,7 @@ import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.Role;
+import io.flotilla.common.security.User;
 import io.flotilla.common.security.UserEdit;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
@@ -13,6 +14,37 @@ import java.util.List;
 /** A change to users, to the revoked certificates, or to quotas. */
 public sealed interface AccessChange {
   String user();
+
+  /** Returns whether a node that lacks the change can allow what the change forbids. */
+  default boolean canRemoveAccess() {
+    return switch (this) {
+      case CreateUser _, RestoreUser _, AddGrants _, SetQuotas _ -> false;
+      case SetPassword _, DeleteUser _, RevokeCertificates _, RemoveGrants _ -> true;
+      case SetRole set -> set.role() != Role.OPERATOR;
+      case EditUsers(List<UserEdit> edits) ->
+          !edits.stream()
+              .allMatch(edit -> edit.equals(UserEdit.createGrant(edit.user(), edit.addedGrants())));
+    };
+  }
+
+  /**
+   * Creates a user of a backup with its grants, unless the name exists or was deleted since.
+   *
+   * @param deletedAtMs the last deletion of the name that the backup knows, or 0
+   */
+  @Tag(7412)
+  @Since(5)
+  record RestoreUser(
+      String user,
+      Role role,
+      List<PasswordVerifier> verifiers,
+      List<Grant> grants,
+      long deletedAtMs)
+      implements AccessChange {
+    public User createUser() {
+      return new User(user, role, verifiers, grants.stream().distinct().toList());
+    }
+  }
 
   /** Without {@code verifiers}, the user can authenticate only with a certificate. */
   @Tag(0xc86eff07)

@@ -5,6 +5,7 @@ import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.state.AccessRules;
 import io.flotilla.catalog.state.CatalogCommand;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.security.AccessPolicy;
 import java.util.List;
 
 /** The requests about users and ACLs, on the catalog's leader. */
@@ -13,19 +14,23 @@ final class AccessRequests {
 
   static void changeAccess(
       ControllerContext context, AccessChange change, Messenger.Callback<AdminResponse> callback) {
-    String error = AccessRules.findProposalError(context.state().getAccessPolicy(), change);
+    AccessPolicy policy = context.state().getAccessPolicy();
+    String error = AccessRules.findProposalError(policy, change);
     if (error != null) {
       callback.handleResponse(new AdminResponse.Failure(AdminResponse.FailureKind.REFUSED, error));
       return;
     }
+    // A restore detects a deletion by its time, so that rises also if this leader's clock is
+    // behind.
+    long atMillis =
+        Math.max(
+            context.scheduler().getWallClockMillis(),
+            policy.getRevocations().getDeletionMillis(change.user()) + 1);
     context
         .steps()
         .commitCommand(
             new CatalogCommand.ChangeAccess(
-                change,
-                context.steps().getMessenger().getFormatVersion() >= 4
-                    ? context.scheduler().getWallClockMillis()
-                    : 0),
+                change, context.steps().getMessenger().getFormatVersion() >= 4 ? atMillis : 0),
             applied -> {
               if (!applied) {
                 callback.handleResponse(null);

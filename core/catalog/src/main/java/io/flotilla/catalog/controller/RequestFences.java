@@ -6,6 +6,7 @@ import io.flotilla.common.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * sender was known to wait. The log keeps the order of proposals, also across leaders.
  */
 public final class RequestFences {
-  /** The refusal of a fence that is too old or of another term. Any other names a subject. */
+  /** The refusal of a fence that is too old or of another term. */
   public static final GroupResponse.Refused EXPIRED = new GroupResponse.Refused("expired");
+
+  /** The refusal of a request whose sender has lost its access. Any other names a subject. */
+  public static final GroupResponse.Refused UNAUTHORIZED =
+      new GroupResponse.Refused("unauthorized");
 
   static final long ADMISSION_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -47,7 +52,11 @@ public final class RequestFences {
   }
 
   /** Runs {@code handler} under {@code fence}, whose refusal replaces the handler's response. */
-  public void runRequest(RequestFence fence, Handler handler, Consumer<GroupResponse> responder) {
+  public void runRequest(
+      RequestFence fence,
+      BooleanSupplier isAuthorized,
+      Handler handler,
+      Consumer<GroupResponse> responder) {
     if (runningFences.contains(fence)) {
       // The refusal of this duplicate would overtake the response of a slow request.
       return;
@@ -56,8 +65,12 @@ public final class RequestFences {
       responder.accept(EXPIRED);
       return;
     }
+    if (!isAuthorized.getAsBoolean()) {
+      responder.accept(UNAUTHORIZED);
+      return;
+    }
     runningFences.add(fence);
-    var check = new CommandCheck(fence);
+    var check = new CommandCheck(fence, isAuthorized);
     handler.handleRequest(
         check::tryAdmitCommand,
         response -> {
@@ -72,10 +85,12 @@ public final class RequestFences {
 
   private final class CommandCheck {
     private final RequestFence fence;
+    private final BooleanSupplier isAuthorized;
     private GroupResponse.@Nullable Refused refusal;
 
-    CommandCheck(RequestFence fence) {
+    CommandCheck(RequestFence fence, BooleanSupplier isAuthorized) {
       this.fence = fence;
+      this.isAuthorized = isAuthorized;
     }
 
     boolean tryAdmitCommand(CatalogCommand command) {
@@ -84,6 +99,8 @@ public final class RequestFences {
         refusal = new GroupResponse.Refused(subject);
       } else if (isExpired(fence, PROPOSAL_TIMEOUT_NANOS)) {
         refusal = EXPIRED;
+      } else if (!isAuthorized.getAsBoolean()) {
+        refusal = UNAUTHORIZED;
       } else {
         recentChanges.recordCommand(command);
         return true;

@@ -8,14 +8,11 @@ import io.flotilla.common.quota.Quota;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
-import io.flotilla.common.security.Permission;
-import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Revocations;
 import io.flotilla.common.security.User;
 import io.flotilla.common.security.UserEdit;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,17 +31,8 @@ public final class AccessRules {
 
   static final int MAX_PATTERN_BYTES = 4 << 20;
 
-  private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
-  private static final Pattern SERIAL_NUMBER = Pattern.compile("0|-?[1-9a-f][0-9a-f]{0,63}");
-  private static final Pattern RESOURCE_PATTERN = Pattern.compile("[^*\\p{Cntrl}]{1,255}\\*?|\\*");
-  private static final Map<String, Integer> KEY_BYTES_BY_MECHANISM =
-      Map.of("SCRAM-SHA-256", 32, "SCRAM-SHA-512", 64);
-
-  // The range of iteration counts that Kafka clients accept.
-  private static final int MIN_ITERATION_COUNT = 4096;
-  private static final int MAX_ITERATION_COUNT = 16_384;
-  private static final int MIN_SALT_BYTES = 16;
-  private static final int MAX_SALT_BYTES = 64;
+  private static final Pattern SERIAL_NUMBER =
+      Pattern.compile("(0|-?[1-9a-f][0-9a-f]{0,63})(@[0-9a-f]{16})?");
 
   private AccessRules() {}
 
@@ -59,8 +47,11 @@ public final class AccessRules {
     if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
       return findEditError(policy, edits);
     }
-    if (findNameError(change.user()) != null) {
-      return findNameError(change.user());
+    if (User.findNameError(change.user()) != null) {
+      return User.findNameError(change.user());
+    }
+    if (change instanceof AccessChange.RestoreUser restore) {
+      return findRestoreError(policy, restore);
     }
     User user = policy.findUser(change.user());
     if (user == null && !(change instanceof AccessChange.CreateUser)) {
@@ -73,6 +64,7 @@ public final class AccessRules {
       case AccessChange.AddGrants add -> findGrantError(policy, add.grants());
       case AccessChange.RemoveGrants remove -> findAbsentGrant(requireNonNull(user), remove);
       case AccessChange.SetRole _,
+          AccessChange.RestoreUser _,
           AccessChange.DeleteUser _,
           AccessChange.RevokeCertificates _,
           AccessChange.SetQuotas _,
@@ -88,7 +80,9 @@ public final class AccessRules {
   public static @Nullable String findProposalError(AccessPolicy policy, AccessChange change) {
     String error = findError(policy, change);
     if (error != null
-        || !(change instanceof AccessChange.AddGrants || change instanceof AccessChange.EditUsers)
+        || !(change instanceof AccessChange.AddGrants
+            || change instanceof AccessChange.EditUsers
+            || change instanceof AccessChange.RestoreUser)
         || isInEffect(policy, change)) {
       return error;
     }
@@ -117,6 +111,9 @@ public final class AccessRules {
     User user = policy.findUser(change.user());
     if (user == null) {
       return change instanceof AccessChange.DeleteUser;
+    }
+    if (change instanceof AccessChange.RestoreUser restore) {
+      return user.equals(restore.createUser());
     }
     return change instanceof AccessChange.CreateUser create
         ? findCreationError(policy, create) == null
@@ -156,6 +153,8 @@ public final class AccessRules {
       if (change instanceof AccessChange.CreateUser create) {
         users.put(
             create.user(), new User(create.user(), create.role(), create.verifiers(), List.of()));
+      } else if (change instanceof AccessChange.RestoreUser restore) {
+        users.put(restore.user(), restore.createUser());
       } else {
         users.computeIfPresent(change.user(), (_, user) -> changeUser(user, change));
       }
@@ -167,6 +166,7 @@ public final class AccessRules {
   private static @Nullable User changeUser(User user, AccessChange change) {
     return switch (change) {
       case AccessChange.CreateUser _,
+          AccessChange.RestoreUser _,
           AccessChange.RevokeCertificates _,
           AccessChange.SetQuotas _,
           AccessChange.EditUsers _ ->
@@ -189,13 +189,6 @@ public final class AccessRules {
     return new User(user.name(), user.role(), user.verifiers(), grants.distinct().toList());
   }
 
-  private static @Nullable String findNameError(String name) {
-    return USER_NAME.matcher(name).matches()
-        ? null
-        : "A user name has 1 to 64 letters, digits and characters of '._@-', but is '%s'"
-            .formatted(name);
-  }
-
   private static @Nullable String findEditError(AccessPolicy policy, List<UserEdit> edits) {
     Set<String> names = new HashSet<>();
     int userCount = policy.usersByName().size();
@@ -203,7 +196,7 @@ public final class AccessRules {
       if (!names.add(edit.user())) {
         return "edits names user '%s' twice".formatted(edit.user());
       }
-      String error = findNameError(edit.user());
+      String error = User.findNameError(edit.user());
       if (error == null) {
         error = findVerifierError(edit.verifiers());
       }
@@ -231,6 +224,25 @@ public final class AccessRules {
     return error != null ? error : findVerifierError(create.verifiers());
   }
 
+  /** A repetition succeeds, and changes nothing. */
+  private static @Nullable String findRestoreError(
+      AccessPolicy policy, AccessChange.RestoreUser restore) {
+    User existing = policy.findUser(restore.user());
+    if (existing != null) {
+      return existing.equals(restore.createUser())
+          ? null
+          : "User '%s' already exists, and a restore overwrites none".formatted(restore.user());
+    }
+    if (policy.getRevocations().getDeletionMillis(restore.user()) > restore.deletedAtMs()) {
+      return "User '%s' was deleted after the backup".formatted(restore.user());
+    }
+    String error =
+        findCreationError(
+            policy,
+            new AccessChange.CreateUser(restore.user(), restore.role(), restore.verifiers()));
+    return error != null ? error : findGrantError(policy, restore.grants());
+  }
+
   private static @Nullable String findUserCountError(
       AccessPolicy policy, String newName, int userCount) {
     // A deletion must not fail, and must not evict an earlier one.
@@ -252,7 +264,7 @@ public final class AccessRules {
       }
     }
     for (String user : added.deletedAtMsByUser().keySet()) {
-      if (!USER_NAME.matcher(user).matches()) {
+      if (User.findNameError(user) != null) {
         return "deleted_at_ms_by_user has an invalid user name: '%s'".formatted(user);
       }
     }
@@ -282,22 +294,8 @@ public final class AccessRules {
       return "The verifiers repeat a mechanism: " + verifiers;
     }
     for (PasswordVerifier verifier : verifiers) {
-      Integer keyBytes = KEY_BYTES_BY_MECHANISM.get(verifier.mechanism());
-      if (keyBytes == null) {
-        return "mechanism must be SCRAM-SHA-256 or SCRAM-SHA-512, but is '%s'"
-            .formatted(verifier.mechanism());
-      }
-      if (verifier.iterationCount() < MIN_ITERATION_COUNT
-          || verifier.iterationCount() > MAX_ITERATION_COUNT) {
-        return "iteration_count must be from %d to %d, but is %d"
-            .formatted(MIN_ITERATION_COUNT, MAX_ITERATION_COUNT, verifier.iterationCount());
-      }
-      if (verifier.salt().length < MIN_SALT_BYTES
-          || verifier.salt().length > MAX_SALT_BYTES
-          || verifier.storedKey().length != keyBytes
-          || verifier.serverKey().length != keyBytes) {
-        return "A verifier for %s needs a salt of %d to %d bytes and two keys of %d bytes"
-            .formatted(verifier.mechanism(), MIN_SALT_BYTES, MAX_SALT_BYTES, keyBytes);
+      if (verifier.findError() != null) {
+        return verifier.findError();
       }
     }
     return null;
@@ -305,14 +303,8 @@ public final class AccessRules {
 
   private static @Nullable String findGrantError(AccessPolicy policy, List<Grant> grants) {
     for (Grant grant : grants) {
-      if (!RESOURCE_PATTERN.matcher(grant.pattern()).matches()) {
-        return "A pattern is a name of up to 255 characters, a prefix followed by '*', or '*', but is '%s'"
-            .formatted(grant.pattern());
-      }
-      if (grant.resourceType() == ResourceType.CONSUMER_GROUP
-          && (grant.permission() == Permission.WRITE || grant.permission() == Permission.CREATE)) {
-        return "The permission '%s' does not apply to consumer group '%s'; a member needs 'read'"
-            .formatted(grant.permission().name().toLowerCase(Locale.ROOT), grant.pattern());
+      if (grant.findError() != null) {
+        return grant.findError();
       }
     }
     int existingCount =

@@ -1,6 +1,8 @@
 package io.flotilla.common.log;
 
+import io.flotilla.common.security.Authorization;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The client of one request that changes state. Called, and calling back, on the node thread. */
 public interface RequestSender {
@@ -26,4 +28,9 @@ public interface RequestSender {
    * can have done so unnoticed.
    */
   void checkWaiting(Consumer<Boolean> callback);
+
+  /** Returns null if the request needed no credentials. */
+  default @Nullable Authorization findAuthorization() {
+    return null;
+  }
 }

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toList;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Permission;
+import io.flotilla.common.security.User;
 import io.flotilla.kafka.protocol.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,12 +63,18 @@ final class AclBindings {
                       .formatted(binding.pattern().resourceType()));
         };
     String pattern = parsePattern(binding.pattern());
-    return new Acl(
-        entry.principal().substring(PRINCIPAL_PREFIX.length()),
+    String user = entry.principal().substring(PRINCIPAL_PREFIX.length());
+    List<Grant> grants =
         parseOperation(binding, allBindings).stream()
             .map(permission -> new Grant(type, pattern, permission))
-            .toList(),
-        List.of(binding));
+            .toList();
+    // The catalog would refuse the other bindings of the request too.
+    String error =
+        User.findNameError(user) != null ? User.findNameError(user) : grants.getFirst().findError();
+    if (error != null) {
+      throw new InvalidRequestException(error);
+    }
+    return new Acl(user, grants, List.of(binding));
   }
 
   private static String parsePattern(ResourcePattern pattern) {

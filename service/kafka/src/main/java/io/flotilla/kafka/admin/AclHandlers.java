@@ -44,7 +44,6 @@ import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
-import org.jspecify.annotations.Nullable;
 
 /** DescribeAcls, CreateAcls and DeleteAcls, for operators. */
 public final class AclHandlers {
@@ -75,7 +74,7 @@ public final class AclHandlers {
                 new DescribeAclsResponseData()
                     .setErrorCode(error.error().code())
                     .setErrorMessage(error.message()));
-    ApiError error = checkFilters(request, /* call= */ null, List.of(filter));
+    ApiError error = checkFilters(request, /* auditedEntries= */ List.of(), List.of(filter));
     if (error.isFailure()) {
       failureHandler.accept(error);
       return;
@@ -113,7 +112,7 @@ public final class AclHandlers {
         setErrors(List.of(result), createInvalidRequest(e));
       }
     }
-    ApiError accessError = checkAccess(request, resultsByBinding.keySet().toString());
+    ApiError accessError = checkAccess(request, resultsByBinding.keySet());
     if (accessError.isFailure()) {
       setErrors(response.results(), accessError);
       request.sendResponse(response);
@@ -133,6 +132,7 @@ public final class AclHandlers {
     new PolicyCalls(backend, request)
         .editUsers(
             createEdits(acls, UserEdit::createGrant),
+            /* isRemoval= */ false,
             error -> {
               setErrors(validResults, error);
               request.sendResponse(response);
@@ -155,7 +155,7 @@ public final class AclHandlers {
               new DeleteAclsResponseData()
                   .setFilterResults(filters.stream().map(_ -> result).toList()));
         };
-    ApiError error = checkFilters(request, filters.toString(), filters);
+    ApiError error = checkFilters(request, filters, filters);
     if (error.isFailure()) {
       failureHandler.accept(error);
       return;
@@ -199,6 +199,7 @@ public final class AclHandlers {
     }
     calls.editUsers(
         createEdits(matches, UserEdit::createRevocation),
+        /* isRemoval= */ true,
         error -> {
           if (error.isFailure()) {
             failureHandler.accept(error);
@@ -254,8 +255,8 @@ public final class AclHandlers {
   }
 
   private static ApiError checkFilters(
-      Request request, @Nullable String call, List<AclBindingFilter> filters) {
-    ApiError error = checkAccess(request, call);
+      Request request, Collection<?> auditedEntries, List<AclBindingFilter> filters) {
+    ApiError error = checkAccess(request, auditedEntries);
     return filters.stream()
         .filter(filter -> error.isSuccess() && filter.isUnknown())
         .map(
@@ -266,13 +267,12 @@ public final class AclHandlers {
         .orElse(error);
   }
 
-  private static ApiError checkAccess(Request request, @Nullable String call) {
+  private static ApiError checkAccess(Request request, Collection<?> auditedEntries) {
     if (request.client().authorizer.equals(Authorizer.ALLOW_ALL)) {
       return new ApiError(
           Errors.SECURITY_DISABLED, "This cluster runs without TLS, so it checks no ACLs");
     }
-    return request.isOperatorCallAllowed(
-            call == null ? null : TopicChangeBatch.truncateMessage(call))
+    return PolicyCalls.authorizeEntries(request, auditedEntries)
         ? ApiError.NONE
         : PolicyCalls.NO_OPERATOR;
   }

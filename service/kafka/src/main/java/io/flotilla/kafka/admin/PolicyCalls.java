@@ -8,6 +8,7 @@ import io.flotilla.common.security.PolicyResult;
 import io.flotilla.common.security.UserEdit;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.Request;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,16 +39,21 @@ record PolicyCalls(Backend backend, Request request) {
         });
   }
 
-  void editUsers(List<UserEdit> edits, Consumer<ApiError> continuation) {
-    if (edits.isEmpty()) {
+  /** Without {@code edits}, a removal only waits for the nodes, because it can be a repetition. */
+  void editUsers(List<UserEdit> edits, boolean isRemoval, Consumer<ApiError> continuation) {
+    if (edits.isEmpty() && !isRemoval) {
       continuation.accept(ApiError.NONE);
     } else {
-      changePolicy((service, callback) -> service.editUsers(edits, callback), continuation);
+      changePolicy(
+          (service, callback) -> service.editUsers(edits, callback), isRemoval, continuation);
     }
   }
 
+  /** A removal succeeds only if every node enforces it. */
   void changePolicy(
-      BiConsumer<TopicService, Consumer<PolicyResult>> change, Consumer<ApiError> continuation) {
+      BiConsumer<TopicService, Consumer<PolicyResult>> change,
+      boolean isRemoval,
+      Consumer<ApiError> continuation) {
     var sender = request.getConnection().createSender(/* timeoutMillis= */ 0);
     request.<PolicyResult>callNode(
         callback -> change.accept(backend.topicService().bindSender(sender), callback),
@@ -55,8 +61,18 @@ record PolicyCalls(Backend backend, Request request) {
             continuation.accept(
                 switch (result.outcome()) {
                   case APPLIED -> ApiError.NONE;
+                  case UNCONFIRMED ->
+                      isRemoval
+                          ? createError(Errors.REQUEST_TIMED_OUT, result.message())
+                          : ApiError.NONE;
                   case REFUSED -> createError(Errors.INVALID_REQUEST, result.message());
                   case UNAVAILABLE -> createError(Errors.REQUEST_TIMED_OUT, result.message());
                 }));
+  }
+
+  /** Returns whether the principal is an operator, and then audits each entry on its own line. */
+  static boolean authorizeEntries(Request request, Collection<?> entries) {
+    return request.isOperatorCallAllowed(/* call= */ null)
+        && entries.stream().allMatch(entry -> request.isOperatorCallAllowed(entry.toString()));
   }
 }

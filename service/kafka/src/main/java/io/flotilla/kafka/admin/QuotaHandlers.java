@@ -159,7 +159,7 @@ public final class QuotaHandlers {
             .setErrorMessage(TopicChangeBatch.truncateMessage(String.valueOf(e.getMessage())));
       }
     }
-    if (!request.isOperatorCallAllowed(TopicChangeBatch.truncateMessage(changes.toString()))) {
+    if (!PolicyCalls.authorizeEntries(request, changes)) {
       setErrors(response.entries(), Errors.CLUSTER_AUTHORIZATION_FAILED, null);
       request.sendResponse(response);
     } else if (body.validateOnly() || changes.isEmpty()) {
@@ -168,6 +168,7 @@ public final class QuotaHandlers {
       new PolicyCalls(backend, request)
           .changePolicy(
               (service, callback) -> service.setQuotas(changes, callback),
+              /* isRemoval= */ false,
               error -> {
                 setErrors(validResults, error.error(), error.message());
                 request.sendResponse(response);

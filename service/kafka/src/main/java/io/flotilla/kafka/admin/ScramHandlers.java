@@ -56,6 +56,17 @@ public final class ScramHandlers {
       if (upsertions.stream().anyMatch(upsertion -> upsertion.saltedPassword().length == 0)) {
         return new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, "salted_password is empty");
       }
+      // The catalog would refuse the other users of the request too.
+      String error =
+          Stream.concat(
+                  Stream.ofNullable(User.findNameError(user)),
+                  createEdit().verifiers().stream()
+                      .flatMap(verifier -> Stream.ofNullable(verifier.findError())))
+              .findFirst()
+              .orElse(null);
+      if (error != null) {
+        return PolicyCalls.createError(Errors.UNACCEPTABLE_CREDENTIAL, error);
+      }
       User existing = policy.findUser(user);
       return listRemovedMechanisms().stream()
           .filter(mechanism -> existing == null || existing.findVerifier(mechanism) == null)
@@ -161,8 +172,8 @@ public final class ScramHandlers {
                                     createResult(
                                         user, errorsByUser.getOrDefault(user, commonError)))
                             .toList()));
-    if (!request.isOperatorCallAllowed(
-        TopicChangeBatch.truncateMessage("users " + alterations.keySet()))) {
+    if (!PolicyCalls.authorizeEntries(
+        request, alterations.keySet().stream().map(user -> "user " + user).toList())) {
       responder.accept(PolicyCalls.NO_OPERATOR);
       return;
     }
@@ -178,9 +189,15 @@ public final class ScramHandlers {
               edits.add(alteration.createEdit());
             }
           }
-          calls.editUsers(edits, responder);
+          calls.editUsers(
+              edits, edits.stream().anyMatch(edit -> endsPassword(edit, policy)), responder);
         },
         responder);
+  }
+
+  private static boolean endsPassword(UserEdit edit, AccessPolicy policy) {
+    User user = policy.findUser(edit.user());
+    return user != null && !user.verifiers().isEmpty();
   }
 
   private static AlterUserScramCredentialsResult createResult(String user, ApiError error) {

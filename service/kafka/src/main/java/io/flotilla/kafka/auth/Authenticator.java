@@ -1,10 +1,13 @@
 package io.flotilla.kafka.auth;
 
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Authorization;
+import io.flotilla.common.security.Credential;
 import io.flotilla.common.security.User;
 import io.flotilla.kafka.api.Backend;
 import io.flotilla.kafka.api.ClientSession;
 import io.flotilla.kafka.api.Request;
+import io.flotilla.kafka.network.ChannelSender;
 import io.flotilla.kafka.network.Connection;
 import io.flotilla.kafka.network.RequestProcessor;
 import io.flotilla.kafka.protocol.Api;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * keeps every request except ApiVersions from the handlers until then. {@link PolicyMonitor}
  * applies later policies.
  */
-public final class Authenticator {
+public final class Authenticator implements ChannelSender.Access {
   private static final String NO_CREDENTIALS =
       "The client sent no credentials; configure SASL_SSL with SCRAM, or a client certificate";
 
@@ -47,6 +50,7 @@ public final class Authenticator {
   private final Backend backend;
   private final PolicyMonitor monitor;
   private final Runnable fetchSessionCloser;
+  private final UsedAccess usedAccess = new UsedAccess();
   private @Nullable CertificateIdentity certificate;
   private @Nullable ScramExchange exchange;
   private @Nullable UserAuthorizer authorizer;
@@ -84,6 +88,7 @@ public final class Authenticator {
     var authenticator = new Authenticator(client, backend, monitor, fetchSessionCloser);
     monitor.addAuthenticator(authenticator, channel);
     client.accessCheck = authenticator::confirmAccess;
+    client.connection.setAccess(authenticator);
     client.authorizer = (_, _, _) -> false;
     if (predecessor == null) {
       channel
@@ -161,6 +166,7 @@ public final class Authenticator {
         fetchSessionCloser.run();
       }
       if (authorizer != null) {
+        usedAccess.clear();
         authorizer.startRequest(request.api());
         return true;
       }
@@ -173,12 +179,18 @@ public final class Authenticator {
    * Returns whether a request that has waited can continue. If its user has lost any permission
    * meanwhile, the connection is closed, and the client repeats the request under the new ACL.
    */
-  boolean confirmAccess() {
+  @Override
+  public boolean confirmAccess() {
     var _ = monitor.refreshPolicy();
     if (accessReduced) {
       connection.closeWithReason("The user has lost a permission while its request was waiting");
     }
     return !accessReduced;
+  }
+
+  @Override
+  public Authorization getAuthorization() {
+    return usedAccess.createAuthorization(Objects.requireNonNull(findCredential()));
   }
 
   void applyNewPolicy(AccessPolicy policy) {
@@ -214,7 +226,7 @@ public final class Authenticator {
     } else {
       authorizer =
           new UserAuthorizer(
-              user, channel, monitor.authorizationCache, this::closeIfPolicyIsOutdated);
+              user, channel, monitor.authorizationCache, usedAccess, this::closeIfPolicyIsOutdated);
       client.authorizer = authorizer;
       connection.setUser(user.name());
       if (channel.pipeline().get(UnauthenticatedLimits.class) != null) {
@@ -224,10 +236,15 @@ public final class Authenticator {
   }
 
   private @Nullable User findUser(AccessPolicy policy) {
+    Credential credential = findCredential();
+    return credential == null ? null : credential.findUser(policy);
+  }
+
+  private @Nullable Credential findCredential() {
     if (exchange != null && exchange.isComplete()) {
-      return exchange.findUser(policy);
+      return exchange.findCredential();
     }
-    return certificate == null ? null : certificate.findUser(policy);
+    return certificate == null ? null : certificate.findCredential();
   }
 
   private void startExchange(Request request) {

@@ -1,8 +1,8 @@
 package io.flotilla.kafka.auth;
 
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Credential;
 import io.flotilla.common.security.PasswordVerifier;
-import io.flotilla.common.security.User;
 import io.flotilla.security.AuditLog;
 import io.flotilla.security.Passwords;
 import java.security.GeneralSecurityException;
@@ -63,12 +63,9 @@ final class ScramExchange {
     return userName;
   }
 
-  /** Returns the authenticated user in {@code currentPolicy}, unless its password has changed. */
-  @Nullable User findUser(AccessPolicy currentPolicy) {
-    User user = currentPolicy.findUser(userName);
-    return user != null && provenVerifier != null && user.verifiers().contains(provenVerifier)
-        ? user
-        : null;
+  /** Returns null until the exchange is complete. */
+  @Nullable Credential findCredential() {
+    return provenVerifier == null ? null : new Credential.Password(userName, provenVerifier);
   }
 
   private byte @Nullable [] createChallenge(ClientFirstMessage request, AccessPolicy policy)

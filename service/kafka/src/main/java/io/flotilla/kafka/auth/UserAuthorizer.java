@@ -1,5 +1,6 @@
 package io.flotilla.kafka.auth;
 
+import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.Permission;
 import io.flotilla.common.security.ResourceType;
 import io.flotilla.common.security.Role;
@@ -16,12 +17,19 @@ final class UserAuthorizer implements Authorizer {
 
   private final Channel channel;
   private final AuthorizationCache cache;
+  private final UsedAccess usedAccess;
   private final Runnable denialListener;
   private Api api = Api.API_VERSIONS;
   private boolean denialRecorded;
   private boolean operatorCallRecorded;
 
-  UserAuthorizer(User user, Channel channel, AuthorizationCache cache, Runnable denialListener) {
+  UserAuthorizer(
+      User user,
+      Channel channel,
+      AuthorizationCache cache,
+      UsedAccess usedAccess,
+      Runnable denialListener) {
+    this.usedAccess = usedAccess;
     this.denialListener = denialListener;
     this.cache = cache;
     this.user = user;
@@ -55,6 +63,7 @@ final class UserAuthorizer implements Authorizer {
       return false;
     }
     if (permission == Permission.MANAGE || permission == Permission.CREATE) {
+      usedAccess.addPermission(new Grant(resourceType, resourceName, permission));
       AuditLog.recordAdminCall(
           AuditLog.Port.CLIENT,
           channel,
@@ -79,6 +88,7 @@ final class UserAuthorizer implements Authorizer {
       denialListener.run();
       return false;
     }
+    usedAccess.addOperatorRole();
     if (call != null || !operatorCallRecorded) {
       operatorCallRecorded = true;
       AuditLog.recordAdminCall(

@@ -3,6 +3,7 @@ package io.flotilla.kafka.network;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flotilla.common.log.RequestSender;
+import io.flotilla.common.security.Authorization;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
@@ -40,6 +41,15 @@ public final class ChannelSender implements RequestSender {
    */
   public record PendingResponse(byte firstByte, BooleanSupplier isNext, boolean needsProbe) {}
 
+  /** The principal of a connection on the Kafka port. Event loop only. */
+  public interface Access {
+    /** Returns what the request that is being processed has used so far. */
+    Authorization getAuthorization();
+
+    /** Returns false if the principal has lost a permission since that request was admitted. */
+    boolean confirmAccess();
+  }
+
   /** The last acknowledgment that the checks of a connection have awaited. Event loop only. */
   static final class RecentAcknowledgment {
     private static final long VALIDITY_NANOS = MILLISECONDS.toNanos(250);
@@ -65,6 +75,8 @@ public final class ChannelSender implements RequestSender {
   private @Nullable ConnectionProbe probe;
   private BooleanSupplier isMemoryContended = () -> false;
   private @Nullable RecentAcknowledgment acknowledgment;
+  private @Nullable Authorization authorization;
+  private @Nullable Access access;
 
   /** They share one series of polls, because a request can name thousands of groups. */
   private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
@@ -110,6 +122,22 @@ public final class ChannelSender implements RequestSender {
     return this;
   }
 
+  public ChannelSender withAuthorization(@Nullable Authorization requestAuthorization) {
+    authorization = requestAuthorization;
+    return this;
+  }
+
+  /** The client controls how long a check takes, so the loss of a permission ends it. */
+  ChannelSender requireAccess(@Nullable Access connectionAccess) {
+    access = connectionAccess;
+    return withAuthorization(access == null ? null : access.getAuthorization());
+  }
+
+  @Override
+  public @Nullable Authorization findAuthorization() {
+    return authorization;
+  }
+
   @Override
   public long getQueuedNanos() {
     return System.nanoTime() - arrivalNanos;
@@ -130,6 +158,7 @@ public final class ChannelSender implements RequestSender {
 
   private void pollConnection(long nextIntervalMillis) {
     if (!channel.isActive()
+        || (access != null && !access.confirmAccess())
         || stalls.hasStalledSince(arrivalNanos)
         || getQueuedNanos() >= timeoutNanos) {
       completeChecks(false);

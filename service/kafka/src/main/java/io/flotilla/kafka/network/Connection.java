@@ -49,6 +49,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Null on a serving loop. */
   private final @Nullable ConnectionHandover handover;
 
+  /** Null without TLS. */
+  private ChannelSender.@Nullable Access access;
+
   private int suspensionCount;
 
   /** When a Produce request last arrived or was completed. */
@@ -249,6 +252,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  public void setAccess(ChannelSender.Access principalAccess) {
+    access = principalAccess;
+  }
+
   /**
    * Returns the sender of the request for which processing is suspended.
    *
@@ -265,6 +272,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             (byte) 0, () -> responses.getEntryCount() == 0 && !responses.isBlocked(), needsProbe);
     return new ChannelSender(
             channel, response, group.stalls, group.nodeThread, requestArrivalNanos, timeoutMillis)
+        .requireAccess(access)
         .limitChecksWhile(
             () ->
                 group.sharedBudgets.otherRequests().hasWaiters()

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flotilla.catalog.admin.AdminResponse.Failure;
 import io.flotilla.catalog.admin.AdminResponse.FailureKind;
 import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.security.Authorization;
+import io.flotilla.common.security.Credential;
 import io.flotilla.common.security.Role;
 import io.flotilla.common.security.User;
 import io.flotilla.security.AuditLog;
@@ -25,16 +27,21 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Authenticates and authorizes each request before its body is buffered. */
+/**
+ * Authenticates and authorizes each request before its body is buffered, and again with each part
+ * of that.
+ */
 final class AdminAccessHandler extends ChannelDuplexHandler {
-  /** The name of the principal whose request was admitted. */
-  static final AttributeKey<String> PRINCIPAL = AttributeKey.valueOf("admin-principal");
+  /** The access by which the request was admitted. Null if it needs none. */
+  static final AttributeKey<Authorization> AUTHORIZATION =
+      AttributeKey.valueOf("admin-authorization");
 
   private static final String BASIC_PREFIX = "Basic ";
   private static final String EXPIRED_POLICY_MESSAGE =
@@ -58,6 +65,12 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (refusal == null && message instanceof HttpRequest request) {
       refusal = findRefusal(context.channel(), request);
+    } else if (refusal == null) {
+      refusal = findLostAccess(context.channel());
+      if (refusal != null && !(message instanceof LastHttpContent)) {
+        // A slow body would keep its connection and its memory without a limit.
+        AdminHandler.sendResponse(context.pipeline().lastContext(), refusal);
+      }
     }
     if (refusal == null) {
       context.fireChannelRead(message);
@@ -83,6 +96,21 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     var _ = context.write(message, promise);
   }
 
+  private @Nullable Failure findLostAccess(Channel channel) {
+    Authorization authorization = channel.attr(AUTHORIZATION).get();
+    AccessPolicy policy = policies.get();
+    if (authorization == null || policy == null || authorization.isGrantedBy(policy)) {
+      return null;
+    }
+    String reason = authorization.formatRefusal();
+    AuditLog.recordDenial(AuditLog.Port.ADMIN, channel, authorization.credential().name(), reason);
+    return new Failure(
+        authorization.credential().findUser(policy) == null
+            ? FailureKind.UNAUTHENTICATED
+            : FailureKind.FORBIDDEN,
+        reason);
+  }
+
   private @Nullable Failure findRefusal(Channel channel, HttpRequest request) {
     String path = new QueryStringDecoder(request.uri()).rawPath();
     Role requiredRole = AdminRoutes.getRequiredRole(request.method(), path);
@@ -96,9 +124,10 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     if (expired) {
       policy = Objects.requireNonNullElse(policy, AccessPolicy.EMPTY).withUsers(Map.of());
     }
-    User user;
+    AccessPolicy knownPolicy = Objects.requireNonNullElse(policy, AccessPolicy.EMPTY);
+    Credential credential;
     try {
-      user = authenticate(channel, request, Objects.requireNonNullElse(policy, AccessPolicy.EMPTY));
+      credential = authenticate(channel, request, knownPolicy);
     } catch (AuthenticationException e) {
       if (policy == null && !e.principal.equals(AuditLog.NO_PRINCIPAL)) {
         return new Failure(
@@ -111,6 +140,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
           ? createRetriableRefusal(reason)
           : new Failure(FailureKind.UNAUTHENTICATED, reason);
     }
+    User user = Objects.requireNonNull(credential.findUser(knownPolicy));
     String denial = findDenial(user, requiredRole, request, path);
     if (denial != null) {
       AuditLog.recordDenial(AuditLog.Port.ADMIN, channel, user.name(), denial);
@@ -118,7 +148,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
           ? createRetriableRefusal(denial)
           : new Failure(FailureKind.FORBIDDEN, denial);
     }
-    channel.attr(PRINCIPAL).set(user.name());
+    channel.attr(AUTHORIZATION).set(new Authorization(credential, requiredRole, List.of()));
     return null;
   }
 
@@ -146,7 +176,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
         : null;
   }
 
-  private static User authenticate(Channel channel, HttpRequest request, AccessPolicy policy)
+  private static Credential authenticate(Channel channel, HttpRequest request, AccessPolicy policy)
       throws AuthenticationException {
     if (!hasTls(channel)) {
       throw new AuthenticationException(
@@ -163,15 +193,15 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
           AuditLog.NO_PRINCIPAL,
           "The request has no credentials; give --tls-cert and --tls-key from this cluster's authority, or --user and a password");
     }
-    User user = certificate.findUser(policy);
-    if (user == null) {
+    Credential credential = certificate.findCredential();
+    if (credential == null || credential.findUser(policy) == null) {
       throw new AuthenticationException(
           certificate.commonName(), certificate.formatRefusal(policy));
     }
-    return user;
+    return credential;
   }
 
-  private static User checkPassword(String authorization, AccessPolicy policy)
+  private static Credential checkPassword(String authorization, AccessPolicy policy)
       throws AuthenticationException {
     String[] parts = decodeBasicCredentials(authorization).split(":", 2);
     if (parts.length != 2) {
@@ -183,7 +213,7 @@ final class AdminAccessHandler extends ChannelDuplexHandler {
     if (parts[1].isEmpty() || !Passwords.hasPassword(user, parts[1]) || user == null) {
       throw new AuthenticationException(parts[0], Passwords.FAILURE_MESSAGE);
     }
-    return user;
+    return new Credential.Password(user.name(), user.verifiers().getFirst());
   }
 
   /** Returns an empty string for a malformed header. */

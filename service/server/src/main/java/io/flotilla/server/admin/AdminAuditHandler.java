@@ -1,5 +1,6 @@
 package io.flotilla.server.admin;
 
+import io.flotilla.common.security.Authorization;
 import io.flotilla.security.AuditLog;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelDuplexHandler;
@@ -9,7 +10,6 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -55,11 +55,11 @@ final class AdminAuditHandler extends ChannelDuplexHandler {
   }
 
   private static void recordCall(ChannelHandlerContext context, String call) {
-    String principal = context.channel().attr(AdminAccessHandler.PRINCIPAL).get();
+    Authorization authorization = context.channel().attr(AdminAccessHandler.AUTHORIZATION).get();
     AuditLog.recordAdminCall(
         AuditLog.Port.ADMIN,
         context.channel(),
-        Objects.requireNonNullElse(principal, AuditLog.NO_PRINCIPAL),
+        authorization == null ? AuditLog.NO_PRINCIPAL : authorization.credential().name(),
         call);
   }
 

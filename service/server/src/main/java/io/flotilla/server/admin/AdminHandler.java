@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -64,7 +63,7 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       return;
     }
     var uri = new QueryStringDecoder(request.uri());
-    AdminRoutes.Match match = findMatch(request.method(), uri.rawPath());
+    AdminRoutes.Match match = AdminRoutes.findMatch(request.method(), uri.rawPath());
     if (match == null) {
       String message = "no such endpoint: %s %s".formatted(request.method(), uri.rawPath());
       sendResponse(context, new Failure(FailureKind.NOT_FOUND, message));
@@ -96,14 +95,6 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       sendResponse(
           context, new Failure(FailureKind.INVALID_REQUEST, String.valueOf(e.getMessage())));
     }
-  }
-
-  /** Load balancers also check health with HEAD or OPTIONS. */
-  private static AdminRoutes.@Nullable Match findMatch(HttpMethod method, String rawPath) {
-    AdminRoutes.Match query = AdminRoutes.findMatch(HttpMethod.GET, rawPath);
-    return query != null && query.route().handler() instanceof AdminRoute.HealthHandler
-        ? query
-        : AdminRoutes.findMatch(method, rawPath);
   }
 
   private static @Nullable Failure findRefusal(FullHttpRequest request, QueryStringDecoder uri) {
@@ -150,12 +141,13 @@ final class AdminHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     backend.executeRequest(
         request,
         new ChannelSender(
-            context.channel(),
-            HTTP_RESPONSE,
-            stalls,
-            backend.getNodeThread(),
-            sendNanos,
-            /* timeoutMillis= */ 0),
+                context.channel(),
+                HTTP_RESPONSE,
+                stalls,
+                backend.getNodeThread(),
+                sendNanos,
+                /* timeoutMillis= */ 0)
+            .withAuthorization(context.channel().attr(AdminAccessHandler.AUTHORIZATION).get()),
         response -> {
           if (context.channel().isActive()) {
             context.executor().execute(() -> sendResponse(context, response));

@@ -45,6 +45,7 @@ public final class AdminJson {
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
   @JsonSubTypes({
     @JsonSubTypes.Type(value = AccessChange.CreateUser.class, name = "create_user"),
+    @JsonSubTypes.Type(value = AccessChange.RestoreUser.class, name = "restore_user"),
     @JsonSubTypes.Type(value = AccessChange.SetRole.class, name = "set_role"),
     @JsonSubTypes.Type(value = AccessChange.SetPassword.class, name = "set_password"),
     @JsonSubTypes.Type(value = AccessChange.DeleteUser.class, name = "delete_user"),

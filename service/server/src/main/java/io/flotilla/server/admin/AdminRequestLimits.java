@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the time and memory that a connection takes before its request is complete. It sees only
- * the requests that {@link AdminAccessHandler} has admitted, of which only a GET can lack
+ * the requests that {@link AdminAccessHandler} has admitted, of which a POST always has
  * credentials.
  */
 final class AdminRequestLimits extends ChannelInboundHandlerAdapter {
@@ -57,7 +57,7 @@ final class AdminRequestLimits extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof HttpRequest request) {
-      discardingBody = refused || request.method().equals(HttpMethod.GET);
+      discardingBody = refused || !request.method().equals(HttpMethod.POST);
       expectedBytes = getExpectedBytes(request);
       if (!discardingBody) {
         endAdmission(context);

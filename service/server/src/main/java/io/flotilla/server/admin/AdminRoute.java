@@ -90,6 +90,13 @@ record AdminRoute(
         handler);
   }
 
+  /** Load balancers also check health with HEAD or OPTIONS. */
+  boolean acceptsMethod(HttpMethod requested) {
+    return method.equals(requested)
+        || (handler instanceof HealthHandler
+            && (requested.equals(HttpMethod.HEAD) || requested.equals(HttpMethod.OPTIONS)));
+  }
+
   boolean hasBody() {
     return method.equals(HttpMethod.POST) && !path.hasParameters();
   }

@@ -121,7 +121,7 @@ final class AdminRoutes {
   static @Nullable Match findMatch(HttpMethod method, String rawPath) {
     for (AdminRoute route : ROUTES) {
       Map<String, String> parameters =
-          route.method().equals(method) ? route.path().matchPath(rawPath) : null;
+          route.acceptsMethod(method) ? route.path().matchPath(rawPath) : null;
       if (parameters != null) {
         return new Match(route, parameters);
       }

@@ -7,6 +7,7 @@ import io.flotilla.catalog.controller.RequestFence;
 import io.flotilla.cluster.protocol.GroupRequest;
 import io.flotilla.common.codec.Codec;
 import io.flotilla.common.runtime.Lane;
+import io.flotilla.common.security.Authorization;
 import io.flotilla.partition.GroupCommand;
 import io.flotilla.schema.Since;
 import io.flotilla.simulated.SimulatedNetwork;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Drops, records and replays chosen peer messages. */
 final class PeerFrames {
@@ -38,7 +40,8 @@ final class PeerFrames {
   private static final Codec<FencedRequest> FENCED_CODEC = Codec.create(FencedRequest.class);
 
   /** Has the encoding of a request to a fenced endpoint of the catalog. */
-  private record FencedRequest(RequestFence fence, byte[] request) {}
+  private record FencedRequest(
+      RequestFence fence, byte[] request, @Since(5) @Nullable Authorization authorization) {}
 
   record Frame(String senderAddress, String recipientAddress, Lane lane, byte[] bytes) {
     boolean isAddressedTo(SimulatedNode node) {

@@ -117,6 +117,9 @@ public final class AdminConnection {
         if (!(response instanceof Failure failure)) {
           return responseType.cast(response);
         }
+        if (failure.kind() == FailureKind.UNAUTHENTICATED) {
+          throw new CredentialsRefusedException(failure.message());
+        }
         problem = failure.message();
         retriable =
             failure.kind() == FailureKind.UNAVAILABLE

@@ -147,6 +147,8 @@ public final class BackupCommand implements Callable<Integer> {
         connection.discoverAddresses(
             connection.execute(new AdminRequest.GetStatus(), AdminResponse.Status.class));
         return runBackup(backup, connection);
+      } catch (CredentialsRefusedException e) {
+        throw e;
       } catch (RetriableException | CommandException e) {
         System.err.println("warning: the backup is retried after this failure: " + e.getMessage());
         Thread.sleep(RETRY_DELAY);

@@ -17,6 +17,7 @@ import io.flotilla.mirror.SourceCluster;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,8 +166,15 @@ public final class MirrorCommand implements Callable<Integer> {
   private Map<String, String> readSourceProperties() throws IOException {
     var properties = new Properties();
     if (sourceConfig != null) {
-      // A byte order mark would become a part of the first key, which would then be ignored.
-      properties.load(new StringReader(Files.readString(sourceConfig).replaceFirst("^\uFEFF", "")));
+      try {
+        // A byte order mark would become a part of the first key, which would then be ignored.
+        properties.load(
+            new StringReader(Files.readString(sourceConfig).replaceFirst("^\uFEFF", "")));
+      } catch (CharacterCodingException _) {
+        throw CommandException.createUsageError(
+            "--source-config %s is not in UTF-8; convert it, as 'iconv -f ISO-8859-1 -t UTF-8' does"
+                .formatted(sourceConfig));
+      }
     }
     return properties.stringPropertyNames().stream()
         .collect(Collectors.toMap(key -> key, properties::getProperty));

@@ -1,16 +1,17 @@
 package io.flotilla.cli.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.flotilla.catalog.admin.AccessChange;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.common.security.Revocations;
+import io.flotilla.security.Certificates;
 import java.io.IOException;
-import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,42 +35,83 @@ public final class RevokeCommand implements Callable<Integer> {
   @Mixin private final OutputOptions output = new OutputOptions();
   @Mixin private final ConfirmationOptions confirmation = new ConfirmationOptions();
 
-  @Parameters(paramLabel = "FILE", arity = "0..*", description = "A certificate in PEM format.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..*",
+      description =
+          "Certificates in PEM format. An intermediate authority ends all that it has issued.")
   private List<Path> files = new ArrayList<>();
 
-  @Option(names = "--serial", paramLabel = "HEX", description = "A serial number. Repeatable.")
+  @Option(
+      names = "--serial",
+      paramLabel = "HEX",
+      description = "The serial number of a holder's certificate, of any authority. Repeatable.")
   private List<String> serialTexts = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<String> serialNumbers =
-        Stream.concat(
-                files.stream().map(RevokeCommand::readSerialNumber),
-                serialTexts.stream().map(RevokeCommand::parseSerialNumber))
-            .map(number -> number.toString(16))
-            .toList();
-    if (serialNumbers.isEmpty()) {
+    List<X509Certificate> certificates =
+        files.stream().flatMap(file -> selectCertificates(file).stream()).toList();
+    List<String> typedNumbers =
+        serialTexts.stream().map(text -> parseSerialNumber(text).toString(16)).toList();
+    if (certificates.isEmpty() && typedNumbers.isEmpty()) {
       throw CommandException.createUsageError("give at least one certificate file or --serial");
     }
     if (confirmation.isRequired()) {
       ConfirmationOptions.requestConfirmation(
           "Every client and node that still uses one of these certificates will be disconnected.");
     }
+    AdminConnection connection = admin.createConnection();
+    boolean namesIssuers = UserCommand.hasFormatVersion(connection, 5);
+    List<String> entries = new ArrayList<>(typedNumbers);
+    for (X509Certificate certificate : certificates) {
+      if (!namesIssuers && certificate.getBasicConstraints() >= 0) {
+        throw new CommandException(
+            "'%s' is an authority, whose revocation needs format version 5; run 'flotilla upgrade finish'"
+                .formatted(certificate.getSubjectX500Principal()));
+      }
+      entries.add(
+          namesIssuers
+              ? Certificates.formatQualifiedSerialNumber(certificate)
+              : Certificates.formatSerialNumber(certificate));
+    }
     UserCommand.applyChange(
-        admin.createConnection(),
-        new AccessChange.RevokeCertificates(new Revocations(serialNumbers, Map.of())));
+        connection, new AccessChange.RevokeCertificates(new Revocations(entries, Map.of())));
+    List<String> serialNumbers =
+        Stream.concat(
+                certificates.stream().map(Certificates::formatSerialNumber), typedNumbers.stream())
+            .toList();
     output.printResult(new Result(serialNumbers), "Revoked " + String.join(", ", serialNumbers));
     return ExitCode.OK;
   }
 
-  private static BigInteger readSerialNumber(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
-          .getSerialNumber();
+  /** Omits the issuers of other certificates of the file, which only complete their chains. */
+  private static List<X509Certificate> selectCertificates(Path file) {
+    List<X509Certificate> certificates;
+    try {
+      certificates = Certificates.parsePem(Files.readString(file, ISO_8859_1));
     } catch (IOException | CertificateException e) {
       throw CommandException.createUsageError(
           "cannot read a certificate from %s: %s".formatted(file, e));
     }
+    List<X509Certificate> selected = new ArrayList<>();
+    for (X509Certificate certificate : certificates) {
+      String subject = certificate.getSubjectX500Principal().toString();
+      if (certificates.stream()
+          .anyMatch(
+              other -> !other.equals(certificate) && Certificates.isSignedBy(other, certificate))) {
+        System.err.printf(
+            "The authority '%s' in %s stays valid; to revoke it, give it in a file of its own.%n",
+            subject, file);
+      } else if (Certificates.isSelfIssued(certificate)) {
+        throw CommandException.createUsageError(
+            "'%s' in %s is a root authority, which cannot be revoked; remove it from the --tls-ca file of every node"
+                .formatted(subject, file));
+      } else {
+        selected.add(certificate);
+      }
+    }
+    return selected;
   }
 
   private static BigInteger parseSerialNumber(String text) {

@@ -11,10 +11,12 @@ import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.OutputOptions;
 import io.flotilla.cli.console.Table;
 import io.flotilla.common.security.PasswordVerifier;
+import io.flotilla.common.security.PolicyResult;
 import io.flotilla.common.security.Role;
 import io.flotilla.security.Passwords;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -125,13 +127,21 @@ public final class UserCommand {
           "give --role, or one of --generate-password, --new-password-file and --remove-password");
     }
     AdminConnection connection = admin.createConnection();
+    List<AccessChange> changes = new ArrayList<>();
     if (user.role != null) {
-      applyChange(connection, new AccessChange.SetRole(user.name, user.role));
+      changes.add(new AccessChange.SetRole(user.name, user.role));
     }
     if (password != null || removesPassword) {
-      applyChange(connection, new AccessChange.SetPassword(user.name, createVerifiers(password)));
+      changes.add(new AccessChange.SetPassword(user.name, createVerifiers(password)));
     }
+    List<Integer> unconfirmedIds = List.of();
+    for (AccessChange change : changes) {
+      // A node that confirms the last change has the earlier one too.
+      unconfirmedIds = submitChange(connection, change);
+    }
+    // The new password is committed in any case.
     user.printResult(output, "Altered", password);
+    reportUnconfirmed(unconfirmedIds, changes.stream().anyMatch(AccessChange::canRemoveAccess));
   }
 
   @Command(
@@ -151,11 +161,10 @@ public final class UserCommand {
     }
     AdminConnection connection = admin.createConnection();
     // Asked first, because the deletion can revoke the caller's certificate.
-    Integer formatVersion =
-        connection.execute(new AdminRequest.GetStatus(), Status.class).formatVersion();
+    boolean revokesCertificates = hasFormatVersion(connection, 4);
     applyChange(connection, new AccessChange.DeleteUser(name));
     System.err.println(
-        formatVersion != null && formatVersion >= 4
+        revokesCertificates
             ? "The user and operator certificates of this name are revoked."
             : "warning: the certificates of this name are not revoked; run 'flotilla upgrade finish', and then 'flotilla tls revoke'");
     output.printResult(new Result(name, null), "Deleted user " + name);
@@ -168,6 +177,13 @@ public final class UserCommand {
     output.printResult(users, formatUsers(users.users()));
   }
 
+  static boolean hasFormatVersion(AdminConnection connection, int minVersion)
+      throws InterruptedException {
+    Integer formatVersion =
+        connection.execute(new AdminRequest.GetStatus(), Status.class).formatVersion();
+    return formatVersion != null && formatVersion >= minVersion;
+  }
+
   static Table formatUsers(List<UserSummary> users) {
     var table = new Table().addRow("USER", "ROLE", "PASSWORD", "GRANTS");
     users.forEach(
@@ -177,18 +193,31 @@ public final class UserCommand {
     return table;
   }
 
-  /** Returns when every reachable node enforces {@code change}, and warns about the others. */
+  /** Returns when every reachable node enforces {@code change}, and reports the others. */
   public static void applyChange(AdminConnection connection, AccessChange change)
       throws InterruptedException {
-    List<Integer> nodeIds =
-        connection
-            .execute(new AdminRequest.ChangeAccess(change), AccessChanged.class)
-            .unconfirmedNodes();
-    if (!nodeIds.isEmpty()) {
-      System.err.printf(
-          "warning: nodes %s have not confirmed the change; they apply it when they reach the cluster%n",
-          nodeIds);
+    reportUnconfirmed(submitChange(connection, change), change.canRemoveAccess());
+  }
+
+  /** Returns the IDs of the nodes that have not confirmed the committed {@code change}. */
+  static List<Integer> submitChange(AdminConnection connection, AccessChange change)
+      throws InterruptedException {
+    return connection
+        .execute(new AdminRequest.ChangeAccess(change), AccessChanged.class)
+        .unconfirmedNodes();
+  }
+
+  /** A removal fails while a node can still allow the access. */
+  private static void reportUnconfirmed(List<Integer> nodeIds, boolean isRemoval) {
+    if (nodeIds.isEmpty()) {
+      return;
     }
+    if (isRemoval) {
+      throw new CommandException(PolicyResult.formatUnconfirmed(nodeIds));
+    }
+    System.err.printf(
+        "warning: nodes %s have not confirmed the change; they apply it when they reach the cluster%n",
+        nodeIds);
   }
 
   private static List<PasswordVerifier> createVerifiers(@Nullable String password) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 
 /** An expected failure. The message names the cause and the remedy, and is all that is printed. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
   private final int exitCode;
 
   public CommandException(String message) {

@@ -4,6 +4,7 @@ import io.flotilla.cli.console.CommandException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,6 +83,10 @@ final class LineReader {
   }
 
   private byte[] trimLine(byte[] bytes) {
+    if (lineNumber == 1 && hasUtf16Mark(bytes)) {
+      throw new CommandException(
+          "the input begins with the byte order mark of UTF-16, whose lines would be garbled; convert it to UTF-8, as 'iconv -f UTF-16 -t UTF-8' does. Nothing was appended.");
+    }
     int markLength = BYTE_ORDER_MARK.length;
     boolean startsWithMark =
         lineNumber == 1
@@ -92,6 +97,11 @@ final class LineReader {
         bytes.length > start && bytes[bytes.length - 1] == '\r' ? bytes.length - 1 : bytes.length;
     checkLength(end - start);
     return end - start == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end);
+  }
+
+  private static boolean hasUtf16Mark(byte[] bytes) {
+    char mark = bytes.length < Character.BYTES ? 0 : ByteBuffer.wrap(bytes).getChar();
+    return mark == 0xFEFF || mark == 0xFFFE;
   }
 
   private void checkLength(int byteCount) {

@@ -1,6 +1,8 @@
 package io.flotilla.cli.server;
 
+import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Table;
+import io.flotilla.security.InvalidTlsFilesException;
 import io.flotilla.security.NodeTls;
 import io.flotilla.security.TlsFiles;
 import io.flotilla.server.Server;
@@ -42,7 +44,14 @@ public final class ServerCommand implements Callable<Integer> {
     if (configFile != null) {
       flags.applyConfigFile(configFile, spec.commandLine().getParseResult()::hasMatchedOption);
     }
-    ServerOptions options = flags.createOptions();
+    try {
+      return runServer(flags.createOptions());
+    } catch (InvalidTlsFilesException e) {
+      throw CommandException.createUsageError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private int runServer(ServerOptions options) throws IOException, InterruptedException {
     if (checkOnly) {
       TlsFiles tlsFiles = options.tlsFiles();
       if (tlsFiles != null) {

@@ -1,0 +1,24 @@
+# A removal reported success although nodes had not confirmed it
+
+**Found by** a model-made review of release 0.4.
+
+**How it showed.** Beside a node that was down or cut off, DeleteAcls and AlterUserScramCredentials succeeded, and the commands warned and exited with 0. Retired nodes, which serve while they run, were never asked.
+
+**Cause.** `AdminClient.changePolicy` dropped the list of unconfirmed nodes, and `TopologyConfirmation` took its nodes from a topology of any age, without the retired ones.
+
+**Fix.** A removal fetches the current topology, and asks every unretired node and each retired one that answers a ping. If one does not confirm in three attempts of 2 s, the command exits with 1, and Kafka's API answers `REQUEST_TIMED_OUT`.
+A DeleteAcls without matches waits for the nodes too, because it can be the repetition of a failed one. `user alter` prints a generated password first, because that is committed.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Count a refused connection as confirmed | That node starts with its old copy, and serves by it while it is cut off |
+| Require all retired nodes | They stay in the topology, so no removal would ever succeed again. A silent one has no replica, and its users expire after 30 s |
+| Ping retired nodes only before asking them | Built first. `tls revoke` of a running retired node then failed at times, because that node was cut off before it could confirm |
+| Ask retired nodes without the ping | Each removal would wait 2 s for a machine that is switched off, instead of 0.5 s |
+| Another HTTP status | The `flotilla` command of 0.4 treats all but 200 as a failure, and would repeat or misreport a committed change. The response has `unconfirmed_nodes` |
+
+**Cost.** Removals fail beside a node that is down, until it is started or retired, although they take effect on all others. Each takes one more round trip, 0.5 s more beside a silent retired node, and 6 s instead of 2 s beside another silent one.
+
+**Tests.** `removed_access.unconfirmed_removals`, `.removal_at_retired_node`.
