@@ -44,6 +44,7 @@ a young generation of 64 MB. Each target node's node thread used 2 s. Two ideas 
 
 ## Later fixes
 
+- Release 0.5 replaced the admin client, the stop of all topics and the trust in one node of the source. The [bugs](../bugs/0.5/README.md) whose files begin with `mirror-` have the reasons.
 - A restarted mirror counted its lag from its own start, and reported 0 to 4 s while it was up to 32 s behind. The target does not store when it was last complete, so the lag is now null until a run has caught up once.
 - `--once` retried the offsets of a group with an ID above 255 characters until its timeout. The target serves no such group, so it is skipped with a warning. Shortening the ID could join two groups.
 - CreatePartitions could add partitions that the source lacks. The catalog now refuses that until the promotion.

@@ -21,21 +21,23 @@ CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STANDBY_NODE_IDS = [11, 12, 13]
 
 
-def create_standby(cluster):
+def create_standby(cluster, node_count=3):
     """Returns a second cluster, which ends with the first."""
     (cluster.directory / "standby").mkdir()
     standby = CaseCluster(cluster.directory / "standby", cluster.is_control)
     cluster.before_kill.enter_context(standby)
-    standby.seed_ids = STANDBY_NODE_IDS
-    standby.start_nodes(STANDBY_NODE_IDS)
-    standby.run_command("init --groups 1 --expected-nodes 3")
+    standby.seed_ids = STANDBY_NODE_IDS[:node_count]
+    standby.start_nodes(standby.seed_ids)
+    flags = f"--expected-nodes {node_count} --replication-factor {node_count}"
+    standby.run_command(f"init --groups 1 {flags}")
     standby.wait_until_healthy()
     return standby
 
 
-def start_mirror(source, target, flags=""):
+def start_mirror(source, target, flags="", addresses=None):
+    addresses = addresses or source.get_bootstrap()
     with (target.directory / "mirror.log").open("a") as log:
-        command_line = f"mirror --source {source.get_bootstrap()} --report-interval 1s {flags}"
+        command_line = f"mirror --source {addresses} --report-interval 1s {flags}"
         process = target.start_command(command_line, stdout=log, stderr=log)
     target.before_kill.callback(process.kill)
     return process
@@ -44,6 +46,16 @@ def start_mirror(source, target, flags=""):
 def mirror_once(source, target, flags=""):
     command_line = f"mirror --source {source.get_bootstrap()} --once --json {flags}"
     return json.loads(target.run_command(command_line))
+
+
+def try_mirror(source, target):
+    return target.try_command(f"mirror --source {source.get_bootstrap()} --once")
+
+
+def read_report(target):
+    """Returns the latest report of a mirror that start_mirror has started with --json."""
+    lines = (target.directory / "mirror.log").read_text().splitlines()
+    return json.loads([line for line in lines if line.startswith("{")][-1])
 
 
 def check_refusal(cluster, command_line, expected_text):
@@ -68,9 +80,9 @@ def check_copy(source, target, topic, partitions=(0,)):
     check_equal(differences[:5], [])
 
 
-def commit_offset(cluster, group, offset):
+def commit_offset(cluster, group, offset, settings=None):
     offsets = [TopicPartition("auth", 0, offset, "metadata")]
-    create_consumer(cluster, group).commit(offsets=offsets, asynchronous=False)
+    create_consumer(cluster, group, settings).commit(offsets=offsets, asynchronous=False)
 
 
 def get_committed_offset(cluster, group):

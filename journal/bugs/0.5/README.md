@@ -23,3 +23,14 @@
 - [A restore brought deleted users and revoked grants back](restore-of-removed-users.md)
 - [A SCRAM challenge showed which users had a password from Kafka's API](salts-of-admin-clients.md)
 - [A removal reported success although nodes had not confirmed it](unconfirmed-removals.md)
+- [A negative timestamp or a well compressed batch ended the mirror at every start](mirror-batch-conversion.md)
+- [`mirror --once` of a compacted topic ended without most keys](mirror-cleaning-during-copy.md)
+- [The mirror copied commits of another topic, missed rewinds, and waited for a dead node](mirror-committed-offsets.md)
+- [One topic that could not be copied stopped all others](mirror-failed-topic.md)
+- [The lag stayed near 0 behind an open transaction](mirror-lag-behind-transaction.md)
+- [A mirror that lagged by more than `delete.retention.ms` kept deleted keys](mirror-missed-tombstones.md)
+- [The mirror judged a missing last record by the present cleanup policy](mirror-missing-last-record.md)
+- [The mirror believed one node of its source](mirror-outdated-source-node.md)
+- [A mirror that had lost a grant reported no lag](mirror-revoked-grant.md)
+- [Under a Kafka quota the mirror never caught up](mirror-under-quota.md)
+- [A mirror without a stored record skipped records of the source](mirror-without-stored-record.md)

@@ -2,9 +2,13 @@ package io.flotilla.mirror;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -19,14 +23,15 @@ import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
  * Turns the batches of a fetch with {@code read_committed} into ones that Flotilla stores, at the
@@ -37,36 +42,50 @@ final class BatchConverter {
   /** No codec expands this much beyond the size limit of a batch. */
   private static final int MAX_UNCOMPRESSED_BYTES = RecordBatches.MAX_BATCH_BYTES / 4 * 3;
 
-  private final long minOffset;
+  private static final int MAX_GROWTH_FACTOR = 4;
+
   private final List<byte[]> batches = new ArrayList<>();
+  private final List<OffsetRange> gaps = new ArrayList<>();
   private final PriorityQueue<AbortedTransaction> laterAborts =
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> abortedProducerIds = new HashSet<>();
 
-  /** The source has no other committed record from the first offset up to {@code endOffset}. */
-  record Result(List<byte[]> batches, long endOffset) {}
+  /** The parts of a divided batch can be far larger than the whole, which compresses better. */
+  private final long maxEncodedBytes;
 
-  private BatchConverter(long minOffset) {
-    this.minOffset = minOffset;
+  private long encodedBytes;
+  private long endOffset;
+
+  /**
+   * The source has no other committed record from the first offset up to {@code endOffset}.
+   *
+   * @param gaps in order, the offsets at which it has not even a marker or an aborted record, as
+   *     after compaction
+   */
+  record Result(List<byte[]> batches, long endOffset, List<OffsetRange> gaps) {}
+
+  private BatchConverter(long minOffset, long maxEncodedBytes) {
+    endOffset = minOffset;
+    this.maxEncodedBytes = maxEncodedBytes;
   }
 
-  /** Omits the records below {@code minOffset}. Throws a {@link KafkaException} for bad ones. */
+  /**
+   * Omits the records below {@code minOffset}, and can end before the fetch does. Throws a {@link
+   * KafkaException} for bad ones.
+   */
   static Result convertBatches(FetchResponseData.PartitionData data, long minOffset) {
-    var converter = new BatchConverter(minOffset);
+    var converter =
+        new BatchConverter(minOffset, MAX_GROWTH_FACTOR * (long) FetchResponse.recordsSize(data));
     converter.laterAborts.addAll(requireNonNullElse(data.abortedTransactions(), List.of()));
-    long endOffset = minOffset;
     for (MutableRecordBatch batch : ((MemoryRecords) FetchResponse.recordsOrFail(data)).batches()) {
       batch.ensureValid();
-      if (converter.hasCommittedRecords(batch) && batch.nextOffset() > minOffset) {
-        converter.addBatch(batch);
+      if (!converter.hasCommittedRecords(batch)) {
+        converter.coverOffsets(batch.baseOffset(), batch.nextOffset());
+      } else if (batch.nextOffset() > converter.endOffset && !converter.addBatch(batch)) {
+        break;
       }
-      endOffset = Math.max(endOffset, batch.nextOffset());
     }
-    return new Result(converter.batches, endOffset);
-  }
-
-  static List<Record> listRecords(byte[] batch) {
-    return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).records());
+    return new Result(converter.batches, converter.endOffset, converter.gaps);
   }
 
   /** Must see each batch, in order. */
@@ -85,9 +104,10 @@ final class BatchConverter {
     return !(batch.isTransactional() && abortedProducerIds.contains(batch.producerId()));
   }
 
-  private void addBatch(MutableRecordBatch batch) {
+  /** Returns false if the result is full before the end of {@code batch}. */
+  private boolean addBatch(MutableRecordBatch batch) {
     if (batch instanceof DefaultRecordBatch current
-        && current.baseOffset() >= minOffset
+        && current.baseOffset() >= endOffset
         && current.countOrNull() == current.nextOffset() - current.baseOffset()
         && current.timestampType() == TimestampType.CREATE_TIME
         && current.sizeInBytes() <= RecordBatches.MAX_BATCH_BYTES) {
@@ -95,44 +115,108 @@ final class BatchConverter {
       current.writeTo(ByteBuffer.wrap(bytes));
       RecordBatches.clearFlagsAndProducer(bytes);
       batches.add(bytes);
-      return;
+      coverOffsets(current.baseOffset(), current.nextOffset());
+      return true;
     }
-    // Each new batch begins and ends with a record, because old consumers stall on others.
-    List<Record> records = new ArrayList<>();
-    long sizeBytes = 0;
-    for (Record record : batch) {
-      if (record.offset() < minOffset) {
-        continue;
+    try (var records = new RecordStream(batch)) {
+      boolean hasRecord = records.readNext();
+      while (hasRecord && records.getOffset() < endOffset) {
+        hasRecord = records.readNext();
       }
-      if (sizeBytes + record.sizeInBytes() > MAX_UNCOMPRESSED_BYTES) {
-        encodeBatch(records, batch.compressionType());
-        records.clear();
-        sizeBytes = 0;
+      while (hasRecord) {
+        if (encodedBytes >= maxEncodedBytes) {
+          return false;
+        }
+        hasRecord = encodeBatch(records, batch.compressionType());
       }
-      records.add(record);
-      sizeBytes += record.sizeInBytes();
+    } catch (IOException e) {
+      throw RecordStream.createInvalidBatch(batch, e);
     }
-    encodeBatch(records, batch.compressionType());
+    coverOffsets(batch.nextOffset(), batch.nextOffset());
+    return true;
   }
 
-  private void encodeBatch(List<Record> records, CompressionType codec) {
-    if (records.isEmpty()) {
-      return;
+  /**
+   * Encodes the current record and some further ones, and returns whether {@code records} has more.
+   * The batch begins and ends with a record, because old consumers stall on others. Kafka's builder
+   * would refuse negative timestamps, which its brokers store.
+   */
+  private boolean encodeBatch(RecordStream records, CompressionType codec) throws IOException {
+    long baseOffset = records.getOffset();
+    long baseTimestamp = Math.max(records.getTimestamp(), RecordBatch.NO_TIMESTAMP);
+    long maxTimestamp = Long.MIN_VALUE;
+    int recordCount = 0;
+    long recordBytes = 0;
+    boolean hasRecord;
+    var encoded = new ByteBufferOutputStream(2 * RecordBatches.HEADER_BYTES);
+    encoded.position(RecordBatches.HEADER_BYTES);
+    try (var output =
+        new DataOutputStream(
+            Compression.of(codec).build().wrapForOutput(encoded, RecordBatch.MAGIC_VALUE_V2))) {
+      do {
+        coverOffsets(records.getOffset(), records.getOffset() + 1);
+        long timestampDelta = records.getTimestamp() - baseTimestamp;
+        int offsetDelta = Math.toIntExact(records.getOffset() - baseOffset);
+        recordBytes += DefaultRecord.MAX_RECORD_OVERHEAD + records.getRemainingBodyBytes();
+        ByteUtils.writeVarint(
+            Byte.BYTES
+                + ByteUtils.sizeOfVarlong(timestampDelta)
+                + ByteUtils.sizeOfVarint(offsetDelta)
+                + records.getRemainingBodyBytes(),
+            output);
+        output.write(0); // The attributes.
+        ByteUtils.writeVarlong(timestampDelta, output);
+        ByteUtils.writeVarint(offsetDelta, output);
+        while (records.getRemainingBodyBytes() > 0) {
+          records.transferChunk(output);
+          checkSize(encoded, baseOffset);
+        }
+        maxTimestamp = Math.max(maxTimestamp, records.getTimestamp());
+        recordCount++;
+        hasRecord = records.readNext();
+      } while (hasRecord
+          && recordBytes + records.getRemainingBodyBytes() <= MAX_UNCOMPRESSED_BYTES);
     }
-    long baseOffset = records.getFirst().offset();
-    MemoryRecordsBuilder builder =
-        MemoryRecords.builder(
-            ByteBuffer.allocate(RecordBatches.HEADER_BYTES),
-            Compression.of(codec).build(),
-            TimestampType.CREATE_TIME,
-            baseOffset);
-    records.forEach(record -> builder.appendWithOffset(record.offset(), record));
-    byte[] bytes = Utils.toArray(builder.build().buffer());
-    if (bytes.length > RecordBatches.MAX_BATCH_BYTES) {
-      throw new RecordTooLargeException(
-          "the record at offset %d takes %d bytes, and Flotilla's limit is %d"
-              .formatted(baseOffset, bytes.length, RecordBatches.MAX_BATCH_BYTES));
-    }
+    checkSize(encoded, baseOffset);
+    byte[] bytes = Arrays.copyOf(encoded.buffer().array(), encoded.position());
+    DefaultRecordBatch.writeHeader(
+        ByteBuffer.wrap(bytes),
+        baseOffset,
+        Math.toIntExact(endOffset - 1 - baseOffset),
+        bytes.length,
+        RecordBatch.MAGIC_VALUE_V2,
+        codec,
+        TimestampType.CREATE_TIME,
+        baseTimestamp,
+        maxTimestamp,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ false,
+        /* isControlBatch= */ false,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        recordCount);
     batches.add(bytes);
+    encodedBytes += bytes.length;
+    return hasRecord;
+  }
+
+  private static void checkSize(ByteBufferOutputStream encoded, long offset) {
+    if (encoded.position() > RecordBatches.MAX_BATCH_BYTES) {
+      throw new RecordTooLargeException(
+          "the record at offset %d exceeds Flotilla's limit of %d bytes"
+              .formatted(offset, RecordBatches.MAX_BATCH_BYTES));
+    }
+  }
+
+  /** The source has a record or a marker at each of these offsets. */
+  private void coverOffsets(long startOffset, long newEndOffset) {
+    if (startOffset > endOffset) {
+      boolean continuesGap = !gaps.isEmpty() && gaps.getLast().endOffset() == endOffset;
+      gaps.add(
+          new OffsetRange(continuesGap ? gaps.removeLast().startOffset() : endOffset, startOffset));
+    }
+    endOffset = Math.max(endOffset, newEndOffset);
   }
 }

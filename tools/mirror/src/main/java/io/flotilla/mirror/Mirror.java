@@ -1,14 +1,14 @@
 package io.flotilla.mirror;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.flotilla.backup.ClusterClient;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -17,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * One run of a mirror. Its progress is the end offsets of the target's partitions, so it keeps no
@@ -28,6 +26,7 @@ public final class Mirror {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration TOPIC_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FIRST_TOPIC_INTERVAL = Duration.ofMillis(500);
   private static final Duration OFFSET_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final long MAX_DISCOVERY_MILLIS = 2 * TOPIC_INTERVAL.toMillis();
@@ -39,33 +38,42 @@ public final class Mirror {
 
   private final SourceCluster source;
   private final Set<String> topicNames;
+  private final boolean once;
   private final ProblemLog problems;
   private final TopicMirror topics;
   private final OffsetMirror offsets;
   private final CopierPool copiers;
+  private final CatchUp catchUp;
   private final CompletionTime topicsCompletionTime = new CompletionTime();
   private final LongAdder copiedBytes = new LongAdder();
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private final CompletableFuture<TopicMirror.Round> firstCompleteRound = new CompletableFuture<>();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("mirror-", 0).daemon().factory());
 
-  /** Without {@code topicNames}, it follows all topics of the source. */
+  /**
+   * Without {@code topicNames}, it follows all topics of the source. With {@code once}, the source
+   * must be strict.
+   */
   public Mirror(
       SourceCluster source,
       ClusterClient target,
       Set<String> topicNames,
+      boolean once,
       Consumer<String> warningListener) {
     this.source = source;
     this.topicNames = topicNames;
+    this.once = once;
     problems = new ProblemLog(warningListener);
-    topics = new TopicMirror(source, target, topicNames, problems);
-    offsets = new OffsetMirror(source, target, problems);
+    topics = new TopicMirror(source, target, topicNames, once, problems);
+    offsets = new OffsetMirror(source, target, once, problems);
+    catchUp = new CatchUp(source, topics, offsets, problems);
     copiers =
         new CopierPool(
-            requestRoutes -> {
+            (node, requestRoutes) -> {
               var copier =
-                  new PartitionCopier(source, target, problems, copiedBytes, requestRoutes);
+                  new PartitionCopier(source, node, target, problems, copiedBytes, requestRoutes);
               startTask(copier::copyPartitions);
               return copier;
             });
@@ -73,13 +81,13 @@ public final class Mirror {
 
   /**
    * Returns when all topics are promoted, or with {@code once} when the target has all records and
-   * committed offsets that the source had at the start. Only such a run gives up after a timeout.
+   * committed offsets that the source had at the start. Only such a run gives up after a timeout. A
+   * topic that cannot be copied fails the run only when no other one has anything left to copy.
    */
-  public MirrorReport runMirror(boolean once, Consumer<MirrorReport> listener)
-      throws InterruptedException {
-    startTask(() -> followTopics(once));
+  public MirrorReport runMirror(Consumer<MirrorReport> listener) throws InterruptedException {
+    startTask(this::followTopics);
     long progressNanos = System.nanoTime();
-    long offsetSum = 0;
+    long progress = 0;
     try {
       while (true) {
         try {
@@ -88,10 +96,9 @@ public final class Mirror {
         } catch (TimeoutException _) {
           listener.accept(createReport());
         }
-        long previousSum = offsetSum;
-        offsetSum =
-            topics.listPartitions().stream().mapToLong(MirroredPartition::getEndOffset).sum();
-        if (offsetSum != previousSum) {
+        long previousProgress = progress;
+        progress = catchUp.computeProgress();
+        if (progress != previousProgress) {
           progressNanos = System.nanoTime();
         } else if (once && System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
           throw new MirrorException(
@@ -110,29 +117,21 @@ public final class Mirror {
     }
   }
 
-  private void followTopics(boolean once) throws InterruptedException {
+  private void followTopics() throws InterruptedException {
     try (SourceConnection connection = source.openConnection()) {
       waitForSource(connection);
-      ProblemLog.Step step =
-          () -> {
-            long stepStartNanos = System.nanoTime();
-            boolean complete = topics.mirrorTopics(source.readTopics(connection, topicNames));
-            if (complete) {
-              topicsCompletionTime.setTime(stepStartNanos);
-            }
-            return complete;
-          };
-      repeatUntilComplete(step);
-      if (topics.isFenced()) {
+      while (!problems.tryStep(() -> runRound(connection))) {
+        Thread.sleep(RETRY_DELAY);
+      }
+      if (topics.getLatestRound().fenced()) {
         throw new MirrorException(
             "the topics were promoted, so they take no more records from the source. Name other topics with --topic, or delete these in the target to copy them again");
       }
       startTask(this::followRoutes);
       startTask(once ? this::finishWhenCaughtUp : this::followOffsets);
-      while (!topics.isFenced()) {
-        Thread.sleep(TOPIC_INTERVAL);
-        var _ = problems.tryStep(step);
-        copiers.requestRefresh();
+      while (!topics.getLatestRound().fenced()) {
+        Thread.sleep(firstCompleteRound.isDone() ? TOPIC_INTERVAL : FIRST_TOPIC_INTERVAL);
+        var _ = problems.tryStep(() -> runRound(connection));
       }
     }
     if (once) {
@@ -141,10 +140,59 @@ public final class Mirror {
     completion.complete(true);
   }
 
+  private boolean runRound(SourceConnection connection) throws IOException, InterruptedException {
+    TopicMirror.Round round = topics.mirrorTopics(connection);
+    var _ = problems.tryStep(this::assignPartitions);
+    if (round.complete() && !round.fenced()) {
+      topicsCompletionTime.setTime(round.startNanos());
+      firstCompleteRound.complete(round);
+      if (!once && listCopiedPartitions().isEmpty()) {
+        throwFailures(collectFailures());
+      }
+    }
+    return true;
+  }
+
+  private boolean assignPartitions() throws IOException {
+    copiers.assignPartitions(this::listCopiedPartitions);
+    return true;
+  }
+
+  private List<MirroredPartition> listCopiedPartitions() {
+    return topics.getLatestRound().partitions().stream()
+        .filter(partition -> problems.findFailure(partition) == null)
+        .toList();
+  }
+
+  private Map<String, String> collectFailures() {
+    TopicMirror.Round round = topics.getLatestRound();
+    Map<String, String> failuresByName = new TreeMap<>(round.failuresByName());
+    for (MirroredPartition partition : round.partitions()) {
+      String failure = problems.findFailure(partition);
+      if (failure != null) {
+        failuresByName.put(partition.getSourcePartition().topic(), failure);
+      }
+    }
+    return failuresByName;
+  }
+
+  private static void throwFailures(Map<String, String> failuresByName) {
+    if (failuresByName.size() > 1) {
+      throw new MirrorException(
+          "%d topics cannot be mirrored:%n%s"
+              .formatted(
+                  failuresByName.size(),
+                  String.join("." + System.lineSeparator(), failuresByName.values())));
+    }
+    if (!failuresByName.isEmpty()) {
+      throw new MirrorException(failuresByName.values().iterator().next());
+    }
+  }
+
   /** A wrong address or protocol fails at once, instead of being retried for ever. */
   private void waitForSource(SourceConnection connection) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT.toNanos();
-    while (!problems.tryStep(() -> source.readTopics(connection, topicNames) != null)) {
+    while (!problems.tryStep(() -> source.readView(connection, topicNames) != null)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new MirrorException(
             "%s. Check --source, and whether --source-config has the source's security.protocol"
@@ -154,63 +202,34 @@ public final class Mirror {
     }
   }
 
+  /** Finds a new leader sooner than the next round does. */
   private void followRoutes() throws InterruptedException {
     try (SourceConnection connection = source.openConnection()) {
       while (true) {
-        boolean complete =
+        copiers.waitForRefresh(!problems.tryStep(this::assignPartitions));
+        var _ =
             problems.tryStep(
                 () -> {
-                  copiers.assignPartitions(
-                      topics.listPartitions(), source.readTopics(connection, topicNames));
+                  SourceView view = source.readViewOfOneNode(connection, topicNames);
+                  listCopiedPartitions().forEach(partition -> partition.updateLeader(view));
                   return true;
                 });
-        copiers.waitForRefresh(!complete);
       }
     }
   }
 
   private void followOffsets() throws InterruptedException {
-    while (true) {
-      var _ = problems.tryStep(() -> offsets.mirrorOffsets(topics.listPartitions()));
-      Thread.sleep(OFFSET_INTERVAL);
+    try (SourceConnection connection = source.openConnection()) {
+      while (true) {
+        var _ = problems.tryStep(() -> offsets.mirrorOffsets(connection, listCopiedPartitions()));
+        Thread.sleep(OFFSET_INTERVAL);
+      }
     }
   }
 
   private void finishWhenCaughtUp() throws InterruptedException {
-    List<MirroredPartition> partitions = topics.listPartitions();
-    // These include open transactions, whose commit can be acknowledged already.
-    Map<TopicPartition, Long> endOffsets = new HashMap<>();
-    repeatUntilComplete(
-        () -> {
-          endOffsets.putAll(
-              source.readOffsets(
-                  partitions.stream().map(MirroredPartition::getSourcePartition).toList(),
-                  OffsetSpec.latest()));
-          return true;
-        });
-    for (MirroredPartition partition : partitions) {
-      long endOffset = requireNonNull(endOffsets.get(partition.getSourcePartition()));
-      repeatUntilComplete(
-          () -> {
-            if (partition.getEndOffset() >= endOffset) {
-              return true;
-            }
-            if (!topics.listPartitions().contains(partition)) {
-              throw new MirrorException(
-                  "the topic of partition %s was deleted or promoted before the mirror had caught up"
-                      .formatted(partition.getName()));
-            }
-            return false;
-          });
-    }
-    repeatUntilComplete(() -> offsets.mirrorOffsets(partitions));
+    throwFailures(catchUp.waitUntilCaughtUp(firstCompleteRound.join()));
     completion.complete(true);
-  }
-
-  private void repeatUntilComplete(ProblemLog.Step step) throws InterruptedException {
-    while (!problems.tryStep(step)) {
-      Thread.sleep(RETRY_DELAY);
-    }
   }
 
   /** A failure of {@code task} ends the mirror. */
@@ -226,7 +245,8 @@ public final class Mirror {
   }
 
   private MirrorReport createReport() {
-    List<MirroredPartition> partitions = topics.listPartitions();
+    List<MirroredPartition> partitions = listCopiedPartitions();
+    Map<String, String> failuresByName = collectFailures();
     MirroredPartition slowest = null;
     // A topic that the mirror fails to add counts once its regular discovery is overdue.
     Long topicsAgeMillis = topicsCompletionTime.findAgeMillis();
@@ -250,9 +270,10 @@ public final class Mirror {
         copiedBytes.sum(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         partitions.stream().mapToLong(MirroredPartition::getOffsetLag).sum(),
-        lagMillis,
-        offsets.findLagMillis(),
+        failuresByName.isEmpty() ? lagMillis : null,
+        failuresByName.isEmpty() ? offsets.findLagMillis() : null,
         slowest == null ? null : slowest.getName(),
-        problems.findRecentProblem());
+        failuresByName.values().stream().findFirst().orElseGet(problems::findRecentProblem),
+        failuresByName);
   }
 }

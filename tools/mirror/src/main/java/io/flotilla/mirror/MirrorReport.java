@@ -1,5 +1,6 @@
 package io.flotilla.mirror;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,11 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagOffsets the offsets that the source had beyond the target's, when it last answered
  * @param lagMs the target has all that the source had this long ago. Null until this run has caught
- *     up once
+ *     up once, and while a topic has failed
  * @param committedOffsetsLagMs the age of the mirrored offsets of the consumer groups, or likewise
  *     null
  * @param slowestPartition the partition with {@code lagMs}
  * @param problem why the mirror has retried lately
+ * @param failedTopics by name, why topics are not copied
  */
 public record MirrorReport(
     long topicCount,
@@ -23,4 +25,5 @@ public record MirrorReport(
     @Nullable Long lagMs,
     @Nullable Long committedOffsetsLagMs,
     @Nullable String slowestPartition,
-    @Nullable String problem) {}
+    @Nullable String problem,
+    Map<String, String> failedTopics) {}

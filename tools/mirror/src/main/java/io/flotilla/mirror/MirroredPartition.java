@@ -2,23 +2,40 @@ package io.flotilla.mirror;
 
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.log.Topic;
-import java.util.Map;
+import io.flotilla.common.log.TopicSetting;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** A partition of the source, its copy in the target, and how far that lags. Thread-safe. */
 final class MirroredPartition {
-  private final SourceTopic sourceTopic;
+  /** Settings that were not read for longer can have had other values meanwhile. */
+  private static final long MAX_SETTINGS_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Uuid sourceTopicId;
+  private final UUID importId;
   private final TopicPartition sourcePartition;
   private final PartitionKey targetKey;
   private final int partitionId;
-  private volatile boolean compacted;
+
+  private SourceTopic.Leader leader = SourceTopic.Leader.NONE;
+  private long leaderNanos = System.nanoTime();
+
+  private boolean compacted;
+  private long deleteRetentionMillis = -1;
+  private long settingsReadNanos;
+  private long settingsUnchangedSinceNanos;
+  private boolean createdByThisRun;
 
   /** Negative until the source is known to continue the target's log. */
   private long endOffset = -1;
 
   private long sourceEndOffset = -1;
+
+  /** The records that supersede those which the copy has skipped are below this offset. */
+  private long supersedingEndOffset;
 
   private final CompletionTime completionTime = new CompletionTime();
 
@@ -27,8 +44,12 @@ final class MirroredPartition {
 
   private long pendingNanos;
 
+  /** The latest time at which the target had no value that a tombstone of the source deleted. */
+  private @Nullable Long tombstonesCopiedNanos;
+
   MirroredPartition(SourceTopic sourceTopic, Topic targetTopic, int index) {
-    this.sourceTopic = sourceTopic;
+    sourceTopicId = sourceTopic.topicId();
+    importId = sourceTopic.importId();
     sourcePartition = new TopicPartition(sourceTopic.name(), index);
     targetKey = new PartitionKey(targetTopic.topicId(), index);
     partitionId = targetTopic.partitionIds()[index];
@@ -43,7 +64,7 @@ final class MirroredPartition {
   }
 
   Uuid getSourceTopicId() {
-    return sourceTopic.topicId();
+    return sourceTopicId;
   }
 
   PartitionKey getTargetKey() {
@@ -54,36 +75,103 @@ final class MirroredPartition {
     return partitionId;
   }
 
-  boolean isCompacted() {
+  /** Returns whether the name of the partition means no other topic in {@code view}. */
+  boolean isIdentifiedBy(SourceView view) {
+    return view.hasOnlyTopic(sourcePartition.topic(), importId);
+  }
+
+  synchronized SourceTopic.Leader getLeader() {
+    return leader;
+  }
+
+  String describeMissingLeader() {
+    return "partition %s has no leader at the source".formatted(getName());
+  }
+
+  /** Only a later, complete view lowers the epoch, as after a rollback of the whole source. */
+  synchronized void updateLeader(SourceView view) {
+    SourceTopic topic = view.findTopic(sourcePartition.topic(), importId);
+    SourceTopic.Leader reported =
+        topic == null ? SourceTopic.Leader.NONE : topic.getLeader(sourcePartition.partition());
+    if (!reported.equals(leader)
+        && (!reported.isOlderThan(leader)
+            || (view.isComplete() && view.getStartNanos() - leaderNanos > 0))) {
+      leader = reported;
+      leaderNanos = System.nanoTime();
+    }
+  }
+
+  synchronized boolean isCompacted() {
     return compacted;
   }
 
-  void setCompacted(boolean value) {
-    compacted = value;
+  /** {@code targetTopic} has the settings that the source had at {@code readNanos}. */
+  synchronized void updateSettings(Topic targetTopic, long readNanos) {
+    compacted = targetTopic.isCompacted();
+    long retentionMillis = targetTopic.getLongSetting(TopicSetting.DELETE_RETENTION_MS);
+    if (retentionMillis != deleteRetentionMillis
+        || readNanos - settingsReadNanos > MAX_SETTINGS_AGE_NANOS) {
+      settingsUnchangedSinceNanos = readNanos;
+    }
+    deleteRetentionMillis = retentionMillis;
+    settingsReadNanos = readNanos;
   }
 
-  /** Returns null if {@code topics} has no leader, or another topic of the same name. */
-  SourceTopic.@Nullable Leader findLeader(Map<String, SourceTopic> topics) {
-    SourceTopic topic = topics.get(sourceTopic.name());
-    return topic == null || !topic.importId().equals(sourceTopic.importId())
-        ? null
-        : topic.leadersByIndex().get(sourcePartition.partition());
+  /** Returns whether the source still has each tombstone that it has got since {@code nanos}. */
+  synchronized boolean retainsTombstonesSince(long nanos, long nowNanos) {
+    return nowNanos - nanos < TimeUnit.MILLISECONDS.toNanos(deleteRetentionMillis)
+        && nanos - settingsUnchangedSinceNanos >= 0
+        && nowNanos - settingsReadNanos <= MAX_SETTINGS_AGE_NANOS;
+  }
+
+  /** Returns whether the source still has each tombstone that deletes a value of the target. */
+  synchronized boolean retainsUncopiedTombstones(long nowNanos) {
+    return tombstonesCopiedNanos != null && retainsTombstonesSince(tombstonesCopiedNanos, nowNanos);
+  }
+
+  /** The target had no record at {@code nanos}. */
+  synchronized void recordEmptyCopy(long nanos) {
+    tombstonesCopiedNanos = nanos;
+  }
+
+  synchronized void markCreatedByThisRun() {
+    createdByThisRun = true;
+  }
+
+  /** Returns whether the copy can still begin at a later start offset of the source. */
+  synchronized boolean isBeforeFirstCopy() {
+    return createdByThisRun && endOffset < 0;
+  }
+
+  /** The copy skips records that the cleaner has removed for later ones below that offset. */
+  synchronized void requireEndOffset(long offset) {
+    supersedingEndOffset = Math.max(supersedingEndOffset, offset);
   }
 
   /** The source ended at {@code newSourceEndOffset} or below at {@code requestNanos}. */
   synchronized void recordProgress(long newEndOffset, long newSourceEndOffset, long requestNanos) {
     endOffset = Math.max(endOffset, newEndOffset);
     sourceEndOffset = newSourceEndOffset;
-    if (endOffset >= sourceEndOffset) {
-      completionTime.setTime(requestNanos);
+    if (coversOffset(sourceEndOffset)) {
+      recordCompletion(requestNanos);
       pendingEndOffset = -1;
-    } else if (endOffset >= pendingEndOffset) {
+    } else if (pendingEndOffset < 0 || coversOffset(pendingEndOffset)) {
       if (pendingEndOffset >= 0) {
-        completionTime.setTime(pendingNanos);
+        recordCompletion(pendingNanos);
       }
       pendingEndOffset = sourceEndOffset;
       pendingNanos = requestNanos;
     }
+  }
+
+  private void recordCompletion(long nanos) {
+    completionTime.setTime(nanos);
+    tombstonesCopiedNanos = nanos;
+  }
+
+  /** Returns whether the target has each record below {@code offset}, or one that supersedes it. */
+  synchronized boolean coversOffset(long offset) {
+    return endOffset >= Math.max(offset, supersedingEndOffset);
   }
 
   synchronized long getEndOffset() {

@@ -1,25 +1,27 @@
 package io.flotilla.mirror;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.flotilla.backup.ClusterClient;
-import io.flotilla.backup.store.BackupException;
 import io.flotilla.common.backup.BackupRequest;
-import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.consumer.ConsumerGroupService;
 import io.flotilla.common.consumer.ConsumerGroupService.CommittedOffset;
 import io.flotilla.common.consumer.ConsumerGroupService.PartitionKey;
 import io.flotilla.common.consumer.OffsetsTopic;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,21 +33,39 @@ final class OffsetMirror {
   /** Unchanged offsets are written again, so that those of an idle consumer do not expire. */
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /**
+   * The offsets to write for one group.
+   *
+   * @param mirrored whether the group has any commit for a mirrored partition
+   * @param complete false if a partition has not been compared with its source yet
+   */
+  private record Changes(
+      Map<MirroredPartition, CommittedOffset> offsets, boolean mirrored, boolean complete) {}
+
   private final SourceCluster source;
-  private final ClusterClient target;
+  private final SourceGroups sourceGroups;
+  private final TargetGroups target;
+  private final boolean once;
   private final ProblemLog problems;
 
   /** By group ID, what the target had in its latest response. */
   private final Map<String, Map<PartitionKey, CommittedOffset>> targetOffsets = new HashMap<>();
 
-  private int[] coordinatorPartitionIds = {};
+  /** By group ID, the latest time at which the source had the offsets that the target has. */
+  private final Map<String, Long> completionNanos = new HashMap<>();
+
+  /** The groups that can have mirrored offsets. Null until the target has listed its own. */
+  private @Nullable Set<String> knownIds;
+
   private long renewedAtNanos = System.nanoTime();
   private final CompletionTime completionTime = new CompletionTime();
   private volatile int groupCount;
 
-  OffsetMirror(SourceCluster source, ClusterClient target, ProblemLog problems) {
+  OffsetMirror(SourceCluster source, ClusterClient target, boolean once, ProblemLog problems) {
     this.source = source;
-    this.target = target;
+    sourceGroups = new SourceGroups(problems, /* requiresStableOffsets= */ once);
+    this.target = new TargetGroups(target);
+    this.once = once;
     this.problems = problems;
   }
 
@@ -59,55 +79,140 @@ final class OffsetMirror {
     return completionTime.findAgeMillis();
   }
 
-  /** Returns whether the target has all offsets that the source had at the start of this call. */
-  boolean mirrorOffsets(List<MirroredPartition> partitions)
+  /** Returns whether the target has all offsets that the source had at the first call, or later. */
+  boolean mirrorOffsets(SourceConnection connection, Collection<MirroredPartition> partitions)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    SourceView view = source.readView(connection, Set.of(OffsetsTopic.NAME));
+    long startNanos = view.getStartNanos();
+    if (knownIds == null) {
+      var _ =
+          problems.tryStep(
+              () -> {
+                knownIds = target.listGroupIds();
+                return true;
+              });
+    }
+    SourceGroups.Listing listing =
+        sourceGroups.readGroups(connection, view, requireNonNullElse(knownIds, Set.of()));
+    if (listing.complete()) {
+      targetOffsets.keySet().retainAll(listing.listedIds());
+      completionNanos.keySet().retainAll(listing.listedIds());
+    }
     boolean renewing = startNanos - renewedAtNanos > RENEWAL_INTERVAL_NANOS;
     Map<TopicPartition, MirroredPartition> partitionsBySource =
         partitions.stream()
             .collect(Collectors.toMap(MirroredPartition::getSourcePartition, Function.identity()));
-    Map<String, Map<TopicPartition, OffsetAndMetadata>> sourceOffsets =
-        source.readCommittedOffsets();
-    targetOffsets.keySet().retainAll(sourceOffsets.keySet());
-    boolean complete = true;
-    int mirroredCount = 0;
-    for (Map.Entry<String, Map<TopicPartition, OffsetAndMetadata>> group :
-        sourceOffsets.entrySet()) {
-      Map<PartitionKey, CommittedOffset> stored =
-          targetOffsets.computeIfAbsent(group.getKey(), _ -> new HashMap<>());
-      Map<PartitionKey, CommittedOffset> offsets = new HashMap<>();
-      for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : group.getValue().entrySet()) {
-        MirroredPartition partition = partitionsBySource.get(entry.getKey());
-        if (partition == null || entry.getValue() == null) {
-          continue;
-        }
-        if (partition.getEndOffset() < 0) {
-          complete = false;
-        } else {
-          offsets.put(partition.getTargetKey(), convertOffset(entry.getValue(), partition, stored));
-        }
+    Map<String, Changes> changesByGroup = new HashMap<>();
+    listing
+        .commitsByGroup()
+        .forEach(
+            (groupId, commits) ->
+                changesByGroup.put(
+                    groupId, findChanges(groupId, commits, partitionsBySource, renewing)));
+    groupCount = (int) changesByGroup.values().stream().filter(Changes::mirrored).count();
+    // A commit names its topic, which the source can have created again before it.
+    Set<MirroredPartition> changedPartitions = new HashSet<>();
+    changesByGroup.values().forEach(changes -> changedPartitions.addAll(changes.offsets.keySet()));
+    Set<MirroredPartition> identifiedPartitions =
+        changedPartitions.isEmpty()
+            ? Set.of()
+            : source.selectIdentifiedPartitions(connection, changedPartitions);
+    for (Map.Entry<String, Changes> group : changesByGroup.entrySet()) {
+      if (problems.tryStep(
+              () -> writeOffsets(group.getKey(), group.getValue(), identifiedPartitions))
+          && completionNanos.put(group.getKey(), startNanos) == null) {
+        problems.recordStep();
       }
-      if (!offsets.isEmpty() && !OffsetsTopic.isValidGroupId(group.getKey())) {
-        // The target refuses such a group's consumers too, so none can begin at a wrong offset.
-        problems.reportWarning(
-            "group '%.80s' is not mirrored: its ID has %d characters, and the target takes 1 to %d"
-                .formatted(
-                    group.getKey(), group.getKey().length(), OffsetsTopic.MAX_GROUP_ID_CHARACTERS));
-        continue;
-      }
-      mirroredCount += offsets.isEmpty() ? 0 : 1;
-      if (!renewing) {
-        offsets.entrySet().removeIf(entry -> isSettled(group.getKey(), entry, stored));
-      }
-      complete &= writeOffsets(group.getKey(), offsets, stored);
     }
-    groupCount = mirroredCount;
     renewedAtNanos = renewing ? startNanos : renewedAtNanos;
-    if (complete) {
-      completionTime.setTime(startNanos);
+    return checkPermissions(listing, partitions) && recordCompletion(listing, startNanos);
+  }
+
+  private boolean recordCompletion(SourceGroups.Listing listing, long startNanos) {
+    long maxAgeNanos = 0;
+    for (String groupId : listing.listedIds()) {
+      Long nanos = completionNanos.get(groupId);
+      if (!listing.commitsByGroup().containsKey(groupId) && (nanos == null || !once)) {
+        problems.recordProblem(
+            "the source does not report the offsets of group '%.80s'".formatted(groupId));
+      }
+      if (nanos == null) {
+        return false;
+      }
+      maxAgeNanos = Math.max(maxAgeNanos, startNanos - nanos);
     }
-    return complete;
+    if (listing.complete()) {
+      completionTime.setTime(startNanos - maxAgeNanos);
+    }
+    return listing.complete();
+  }
+
+  /** Returns whether the source shows each group that has mirrored offsets. */
+  private boolean checkPermissions(
+      SourceGroups.Listing listing, Collection<MirroredPartition> partitions)
+      throws IOException, InterruptedException {
+    Set<String> groupIds = knownIds;
+    if (groupIds == null) {
+      return false;
+    }
+    listing.listedIds().stream().filter(OffsetsTopic::isValidGroupId).forEach(groupIds::add);
+    for (String groupId : listing.deniedIds()) {
+      if (listing.listedIds().contains(groupId)
+          || target.hasMirroredOffset(
+              groupId,
+              partitions.stream()
+                  .map(MirroredPartition::getTargetKey)
+                  .collect(Collectors.toSet()))) {
+        MirrorException denial =
+            SourceCluster.createDenial(
+                "read the offsets of group '%.80s'".formatted(groupId),
+                Errors.GROUP_AUTHORIZATION_FAILED.exception());
+        if (once) {
+          throw denial;
+        }
+        problems.recordProblem(String.valueOf(denial.getMessage()));
+        return false;
+      }
+    }
+    if (listing.complete() && !partitions.isEmpty()) {
+      groupIds.retainAll(listing.listedIds());
+    }
+    return true;
+  }
+
+  private Changes findChanges(
+      String groupId,
+      Map<TopicPartition, SourceGroups.Commit> commits,
+      Map<TopicPartition, MirroredPartition> partitionsBySource,
+      boolean renewing) {
+    Map<PartitionKey, CommittedOffset> stored =
+        targetOffsets.computeIfAbsent(groupId, _ -> new HashMap<>());
+    Map<MirroredPartition, CommittedOffset> offsets = new HashMap<>();
+    boolean complete = true;
+    for (Map.Entry<TopicPartition, SourceGroups.Commit> entry : commits.entrySet()) {
+      MirroredPartition partition = partitionsBySource.get(entry.getKey());
+      if (partition != null && partition.getEndOffset() < 0) {
+        complete = false;
+      } else if (partition != null) {
+        offsets.put(partition, convertOffset(entry.getValue(), partition, stored));
+      }
+    }
+    if (!offsets.isEmpty() && !OffsetsTopic.isValidGroupId(groupId)) {
+      // The target refuses such a group's consumers too, so none can begin at a wrong offset.
+      problems.reportWarning(
+          "group '%.80s' is not mirrored: its ID has %d characters, and the target takes 1 to %d"
+              .formatted(groupId, groupId.length(), OffsetsTopic.MAX_GROUP_ID_CHARACTERS));
+      offsets.clear();
+    }
+    boolean mirrored = !offsets.isEmpty();
+    if (!renewing) {
+      offsets
+          .entrySet()
+          .removeIf(
+              entry ->
+                  isSettled(groupId, stored.get(entry.getKey().getTargetKey()), entry.getValue()));
+    }
+    return new Changes(offsets, mirrored, complete);
   }
 
   /**
@@ -115,7 +220,7 @@ final class OffsetMirror {
    * promotion. A stored one is not beyond them, although this mirror can know a lower end.
    */
   private static CommittedOffset convertOffset(
-      OffsetAndMetadata offset,
+      SourceGroups.Commit offset,
       MirroredPartition partition,
       Map<PartitionKey, CommittedOffset> stored) {
     CommittedOffset previous = stored.get(partition.getTargetKey());
@@ -128,51 +233,41 @@ final class OffsetMirror {
 
   /** Returns whether the target has {@code offset}, or one that a mirror does not replace. */
   private boolean isSettled(
-      String groupId,
-      Map.Entry<PartitionKey, CommittedOffset> offset,
-      Map<PartitionKey, CommittedOffset> stored) {
-    CommittedOffset current = stored.get(offset.getKey());
+      String groupId, @Nullable CommittedOffset current, CommittedOffset offset) {
     if (current != null && current.leaderEpoch() != ConsumerGroupService.MIRRORED_LEADER_EPOCH) {
       problems.reportWarning(
           "group '%s' has committed in the target, and the mirror leaves those offsets as they are"
               .formatted(groupId));
       return true;
     }
-    return offset.getValue().equals(current);
+    return offset.equals(current);
   }
 
-  /** Updates {@code stored}, and returns whether all {@code offsets} are settled. */
+  /** Returns whether all offsets of the group are settled. */
   private boolean writeOffsets(
-      String groupId,
-      Map<PartitionKey, CommittedOffset> offsets,
-      Map<PartitionKey, CommittedOffset> stored)
+      String groupId, Changes changes, Set<MirroredPartition> identifiedPartitions)
       throws IOException, InterruptedException {
+    Map<PartitionKey, CommittedOffset> stored = requireNonNull(targetOffsets.get(groupId));
+    Map<PartitionKey, CommittedOffset> offsets = new HashMap<>();
+    changes.offsets.forEach(
+        (partition, offset) -> {
+          if (identifiedPartitions.contains(partition) && problems.findFailure(partition) == null) {
+            offsets.put(partition.getTargetKey(), offset);
+          }
+        });
     for (List<PartitionKey> keys :
         offsets.keySet().stream()
             .gather(Gatherers.windowFixed(BackupRequest.MAX_OFFSET_COUNT / 2))
             .toList()) {
-      var request =
-          new BackupRequest.MirrorOffsets(
-              groupId, selectOffsets(stored, keys), selectOffsets(offsets, keys));
-      int partitionId = getCoordinatorPartitionId(groupId);
-      BackupResponse response;
-      try {
-        response = target.tryLeader(partitionId, request);
-      } catch (BackupException e) {
-        response =
-            new BackupResponse.Failure(/* retriable= */ false, String.valueOf(e.getMessage()));
-      }
-      if (response instanceof BackupResponse.Failure failure) {
-        problems.recordProblem(
-            "cannot commit the offsets of group '%s' in the target (%s)"
-                .formatted(groupId, failure.message()));
-        target.refreshRoutes();
-        return false;
-      }
+      Map<PartitionKey, CommittedOffset> results =
+          target.writeOffsets(groupId, selectOffsets(stored, keys), selectOffsets(offsets, keys));
       keys.forEach(stored::remove);
-      stored.putAll(((BackupResponse.Offsets) response).offsets());
+      stored.putAll(results);
     }
-    return offsets.entrySet().stream().allMatch(entry -> isSettled(groupId, entry, stored));
+    return changes.complete
+        && offsets.size() == changes.offsets.size()
+        && offsets.entrySet().stream()
+            .allMatch(entry -> isSettled(groupId, stored.get(entry.getKey()), entry.getValue()));
   }
 
   private static Map<PartitionKey, CommittedOffset> selectOffsets(
@@ -180,12 +275,5 @@ final class OffsetMirror {
     return keys.stream()
         .filter(offsets::containsKey)
         .collect(Collectors.toMap(Function.identity(), key -> requireNonNull(offsets.get(key))));
-  }
-
-  private int getCoordinatorPartitionId(String groupId) throws IOException, InterruptedException {
-    if (coordinatorPartitionIds.length == 0) {
-      coordinatorPartitionIds = target.createOffsetsTopic().partitionIds();
-    }
-    return coordinatorPartitionIds[OffsetsTopic.getPartitionIndex(groupId)];
   }
 }

@@ -13,17 +13,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -33,21 +29,20 @@ import org.apache.kafka.common.requests.FetchResponse;
  * conditional, so a partition that has two copiers for a while takes no harm.
  */
 final class PartitionCopier {
-  private static final int MAX_FETCH_BYTES = 4 * BackupRequest.MAX_BATCH_BYTES;
-  private static final int MAX_PARTITION_BYTES = 2 * BackupRequest.MAX_BATCH_BYTES;
-  private static final int MAX_WAIT_MILLIS = 100;
-  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
   private static final long RETRY_DELAY_MILLIS = 50;
 
   /** Collects a steady load into larger imports. It does not delay a backlog. */
   private static final long MIN_CYCLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The partitions of one leader, with their leader epochs. */
-  record Assignment(Node node, Map<MirroredPartition, Optional<Integer>> leaderEpochs) {
-    static final Assignment NONE = new Assignment(Node.noNode(), Map.of());
+  private static final long UNCONFIRMED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long TARGET_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private interface CursorStep {
+    void runStep() throws IOException, InterruptedException;
   }
 
   private final SourceCluster source;
+  private final SourceNode node;
   private final TargetLogs target;
   private final ProblemLog problems;
   private final LongAdder copiedBytes;
@@ -57,15 +52,18 @@ final class PartitionCopier {
   /** By partition ID, the time before which it is left out after a failure. */
   private final Map<Integer, Long> retryNanos = new HashMap<>();
 
-  private volatile Assignment assignment = Assignment.NONE;
+  private long targetCheckNanos = System.nanoTime();
+  private volatile Map<MirroredPartition, SourceTopic.Leader> assignment = Map.of();
 
   PartitionCopier(
       SourceCluster source,
+      SourceNode node,
       ClusterClient target,
       ProblemLog problems,
       LongAdder copiedBytes,
       Runnable requestRoutes) {
     this.source = source;
+    this.node = node;
     this.target = new TargetLogs(target, problems);
     this.problems = problems;
     this.copiedBytes = copiedBytes;
@@ -73,15 +71,16 @@ final class PartitionCopier {
   }
 
   /** Thread-safe. */
-  void setAssignment(Assignment newAssignment) {
+  void setAssignment(Map<MirroredPartition, SourceTopic.Leader> newAssignment) {
     assignment = newAssignment;
   }
 
   /** Ends only with an exception. */
   void copyPartitions() throws InterruptedException {
     try (SourceConnection connection = source.openConnection()) {
+      var logs = new SourceLogs(connection, problems);
       while (true) {
-        if (!problems.tryStep(() -> runCycle(connection, assignment))) {
+        if (!problems.tryStep(() -> runCycle(logs))) {
           cursors.clear();
           requestRoutes.run();
           Thread.sleep(RETRY_DELAY_MILLIS);
@@ -90,14 +89,18 @@ final class PartitionCopier {
     }
   }
 
-  private boolean runCycle(SourceConnection connection, Assignment current)
-      throws IOException, InterruptedException {
+  private boolean runCycle(SourceLogs logs) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     retryNanos.values().removeIf(nanos -> startNanos - nanos >= 0);
-    updateCursors(current);
+    if (startNanos - targetCheckNanos > TARGET_CHECK_INTERVAL_NANOS) {
+      // An idle partition has no import that would show a loss in the target.
+      cursors.keySet().retainAll(target.readEndOffsets(List.copyOf(cursors.keySet())).keySet());
+      targetCheckNanos = startNanos;
+    }
+    updateCursors(assignment);
     List<PartitionCursor> fetched = new ArrayList<>(cursors.values());
     fetched.removeIf(cursor -> retryNanos.containsKey(cursor.getPartition().getPartitionId()));
-    long sizeBytes = fetched.isEmpty() ? 0 : copyBatches(connection, current.node(), fetched);
+    long sizeBytes = fetched.isEmpty() ? 0 : copyBatches(logs, fetched);
     long delayNanos = startNanos + MIN_CYCLE_NANOS - System.nanoTime();
     Thread.sleep(
         Duration.ofNanos(
@@ -105,44 +108,52 @@ final class PartitionCopier {
     return true;
   }
 
-  private void updateCursors(Assignment current) throws IOException, InterruptedException {
+  private void updateCursors(Map<MirroredPartition, SourceTopic.Leader> leaders)
+      throws IOException, InterruptedException {
     cursors
         .values()
         .removeIf(
-            cursor -> {
-              Optional<Integer> epoch = current.leaderEpochs().get(cursor.getPartition());
-              return !current.leaderEpochs().containsKey(cursor.getPartition())
-                  || !cursor.hasLeaderEpoch(requireNonNull(epoch));
-            });
+            cursor ->
+                !cursor.getLeader().equals(leaders.get(cursor.getPartition()))
+                    || problems.findFailure(cursor.getPartition()) != null);
     List<MirroredPartition> added =
-        current.leaderEpochs().keySet().stream()
+        leaders.keySet().stream()
             .filter(partition -> !cursors.containsKey(partition.getPartitionId()))
             .filter(partition -> !retryNanos.containsKey(partition.getPartitionId()))
+            .filter(partition -> problems.findFailure(partition) == null)
             .toList();
+    long requestNanos = System.nanoTime();
     Map<Integer, TargetLogs.LogEnd> logEnds =
         target.readLogEnds(added.stream().map(MirroredPartition::getPartitionId).toList());
     for (MirroredPartition partition : added) {
       TargetLogs.LogEnd logEnd = logEnds.get(partition.getPartitionId());
       if (logEnd == null) {
         delayPartition(partition.getPartitionId());
-      } else {
-        cursors.put(
-            partition.getPartitionId(),
-            new PartitionCursor(
-                partition,
-                requireNonNull(current.leaderEpochs().get(partition)),
-                logEnd.endOffset(),
-                logEnd.tail()));
+        continue;
       }
+      if (logEnd.tail() == null) {
+        partition.recordEmptyCopy(requestNanos);
+      }
+      cursors.put(
+          partition.getPartitionId(),
+          new PartitionCursor(partition, requireNonNull(leaders.get(partition)), logEnd));
     }
   }
 
   /** Returns the size of the fetched batches. */
-  private long copyBatches(SourceConnection connection, Node node, List<PartitionCursor> fetched)
+  private long copyBatches(SourceLogs logs, List<PartitionCursor> fetched)
       throws IOException, InterruptedException {
+    // The source fills its response in the order of the request.
+    Collections.rotate(fetched, ThreadLocalRandom.current().nextInt(fetched.size()));
+    Map<TopicPartition, FetchRequest.PartitionData> positions = new LinkedHashMap<>();
+    for (PartitionCursor cursor : fetched) {
+      positions.put(
+          cursor.getPartition().getSourcePartition(),
+          cursor.createFetch(SourceLogs.MAX_PARTITION_BYTES));
+    }
     long requestNanos = System.nanoTime();
     Map<TopicPartition, FetchResponseData.PartitionData> results =
-        fetchBatches(connection, node, fetched);
+        logs.fetchBatches(node, positions);
     List<BatchImport> imports = new ArrayList<>();
     List<PartitionCursor> advanced = new ArrayList<>();
     List<PartitionCursor> outOfRange = new ArrayList<>();
@@ -152,55 +163,54 @@ final class PartitionCopier {
           results.get(cursor.getPartition().getSourcePartition());
       Errors error = data == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(data.errorCode());
       if (data != null && error == Errors.NONE) {
-        imports.addAll(cursor.createImports(data));
-        advanced.add(cursor);
+        if (tryCursorStep(cursor, () -> imports.addAll(cursor.createImports(data)))) {
+          advanced.add(cursor);
+        }
         sizeBytes += FetchResponse.recordsSize(data);
       } else if (error == Errors.OFFSET_OUT_OF_RANGE && !cursor.hasFetched()) {
         outOfRange.add(cursor);
       } else {
-        closeCursor(cursor.getPartition(), error);
+        problems.recordReadError(cursor.getPartition(), error);
+        closeCursor(cursor);
       }
     }
-    target.commitImports(imports, this::confirmImport).forEach(this::delayPartition);
+    commitImports(imports);
     advanced.forEach(cursor -> cursor.reportProgress(requestNanos));
-    handleMissingOffsets(outOfRange);
+    for (PartitionCursor cursor : advanced) {
+      if (cursor.isComparisonNeeded()) {
+        tryCursorStep(cursor, () -> compareKeys(logs, cursor));
+      }
+    }
+    handleMissingOffsets(logs, outOfRange);
     return sizeBytes;
   }
 
-  private Map<TopicPartition, FetchResponseData.PartitionData> fetchBatches(
-      SourceConnection connection, Node node, List<PartitionCursor> fetched) throws IOException {
-    // The source fills its response in the order of the request.
-    Collections.rotate(fetched, ThreadLocalRandom.current().nextInt(fetched.size()));
-    Map<TopicPartition, FetchRequest.PartitionData> positions = new LinkedHashMap<>();
-    Map<Uuid, String> topicNames = new HashMap<>();
-    for (PartitionCursor cursor : fetched) {
-      MirroredPartition partition = cursor.getPartition();
-      positions.put(partition.getSourcePartition(), cursor.createFetch(MAX_PARTITION_BYTES));
-      topicNames.put(partition.getSourceTopicId(), partition.getSourcePartition().topic());
+  /** The target refuses a whole request for one invalid batch, which must stop only its topic. */
+  private void commitImports(List<BatchImport> imports) throws IOException, InterruptedException {
+    try {
+      target.commitImports(imports, this::confirmImport).forEach(this::delayPartition);
+    } catch (IOException e) {
+      if (!ProblemLog.isRefusal(e)) {
+        throw e;
+      }
+      Map<Integer, List<BatchImport>> importsById =
+          imports.stream().collect(Collectors.groupingBy(BatchImport::partitionId));
+      if (importsById.size() > 1) {
+        for (List<BatchImport> partitionImports : importsById.values()) {
+          commitImports(partitionImports);
+        }
+        return;
+      }
+      // A refusal of the mirror itself also refuses a query.
+      var _ = target.readEndOffsets(List.copyOf(importsById.keySet()));
+      MirroredPartition partition =
+          requireNonNull(cursors.get(imports.getFirst().partitionId())).getPartition();
+      problems.failTopic(
+          partition,
+          new MirrorException(
+              "the target refuses partition %s: %s".formatted(partition.getName(), e.getMessage()),
+              e));
     }
-    short maxVersion =
-        topicNames.containsKey(Uuid.ZERO_UUID)
-            ? LAST_VERSION_WITH_TOPIC_NAMES
-            : ApiKeys.FETCH.latestVersion();
-    var response =
-        (FetchResponse)
-            connection.callNode(
-                node,
-                FetchRequest.Builder.forConsumer(
-                        maxVersion, MAX_WAIT_MILLIS, /* minBytes= */ 1, positions)
-                    .isolationLevel(IsolationLevel.READ_COMMITTED)
-                    .setMaxBytes(MAX_FETCH_BYTES));
-    if (response.error() != Errors.NONE) {
-      throw SourceCluster.convertFailure("fetch", response.error().exception());
-    }
-    Map<TopicPartition, FetchResponseData.PartitionData> results = new HashMap<>();
-    for (FetchResponseData.FetchableTopicResponse topic : response.data().responses()) {
-      String name = topic.topic().isEmpty() ? topicNames.get(topic.topicId()) : topic.topic();
-      topic
-          .partitions()
-          .forEach(data -> results.put(new TopicPartition(name, data.partitionIndex()), data));
-    }
-    return results;
   }
 
   private void confirmImport(BatchImport batchImport, long endOffset) {
@@ -208,28 +218,82 @@ final class PartitionCopier {
     copiedBytes.add(batchImport.batches().length);
   }
 
-  private void handleMissingOffsets(List<PartitionCursor> outOfRange)
+  private void compareKeys(SourceLogs logs, PartitionCursor cursor)
       throws IOException, InterruptedException {
-    if (outOfRange.isEmpty()) {
-      return;
-    }
-    Map<TopicPartition, Long> startOffsets =
-        source.readOffsets(
-            outOfRange.stream().map(cursor -> cursor.getPartition().getSourcePartition()).toList(),
-            OffsetSpec.earliest());
+    MirroredPartition partition = cursor.getPartition();
+    TopicPartition name = partition.getSourcePartition();
+    cursor.compareKeys(
+        offset -> {
+          FetchResponseData.PartitionData data =
+              logs.fetchBatches(
+                      node,
+                      Map.of(name, cursor.createFetch(offset, SourceLogs.MAX_PARTITION_BYTES)))
+                  .get(name);
+          Errors error = data == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(data.errorCode());
+          if (data == null || error != Errors.NONE) {
+            throw SourceCluster.convertFailure(
+                "read partition " + partition.getName(), error.exception());
+          }
+          problems.recordProblem(
+              "the source can have removed tombstones of partition %s, so the mirror compares its keys"
+                  .formatted(partition.getName()));
+          problems.recordStep();
+          return data;
+        },
+        offset -> {
+          problems.recordStep();
+          return target.readChunk(partition.getPartitionId(), offset);
+        });
+  }
+
+  private void handleMissingOffsets(SourceLogs logs, List<PartitionCursor> outOfRange)
+      throws IOException, InterruptedException {
+    Map<MirroredPartition, Long> startOffsets =
+        logs.readStartOffsets(outOfRange.stream().map(PartitionCursor::getPartition).toList());
     for (PartitionCursor cursor : outOfRange) {
-      cursor.handleMissingOffset(
-          requireNonNull(startOffsets.get(cursor.getPartition().getSourcePartition())));
+      Long startOffset = startOffsets.get(cursor.getPartition());
+      if (startOffset == null) {
+        closeCursor(cursor);
+      } else {
+        tryCursorStep(cursor, () -> cursor.handleMissingOffset(startOffset));
+      }
     }
   }
 
-  private void closeCursor(MirroredPartition partition, Errors error) {
-    problems.recordProblem(
-        String.valueOf(
-            SourceCluster.convertFailure("read partition " + partition.getName(), error.exception())
-                .getMessage()));
-    cursors.remove(partition.getPartitionId());
-    delayPartition(partition.getPartitionId());
+  /**
+   * Returns false after closing the cursor. A deposed leader lacks records too, so a failure stops
+   * the topic only if all nodes of the source then confirm the cursor's leader.
+   */
+  private boolean tryCursorStep(PartitionCursor cursor, CursorStep step)
+      throws IOException, InterruptedException {
+    MirroredPartition partition = cursor.getPartition();
+    try {
+      step.runStep();
+      return true;
+    } catch (MirrorException failure) {
+      closeCursor(cursor);
+      try (SourceConnection connection = source.openConnection()) {
+        SourceView view =
+            source.readView(connection, Set.of(partition.getSourcePartition().topic()));
+        partition.updateLeader(view);
+        if (view.isComplete()
+            && partition.isIdentifiedBy(view)
+            && partition.getLeader().equals(cursor.getLeader())) {
+          problems.failTopic(partition, failure);
+        } else {
+          problems.recordProblem(
+              "%s does not continue the copy of partition %s, and can be its former leader"
+                  .formatted(node, partition.getName()));
+          retryNanos.put(partition.getPartitionId(), System.nanoTime() + UNCONFIRMED_DELAY_NANOS);
+        }
+      }
+      return false;
+    }
+  }
+
+  private void closeCursor(PartitionCursor cursor) {
+    cursors.remove(cursor.getPartition().getPartitionId());
+    delayPartition(cursor.getPartition().getPartitionId());
     requestRoutes.run();
   }
 

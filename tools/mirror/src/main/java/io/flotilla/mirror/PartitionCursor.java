@@ -2,11 +2,13 @@ package io.flotilla.mirror;
 
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -18,79 +20,116 @@ import org.jspecify.annotations.Nullable;
  * copies nothing until the source has shown the target's last record again. Confined to one thread.
  */
 final class PartitionCursor {
-  private final MirroredPartition partition;
-  private final Optional<Integer> leaderEpoch;
+  /** Half of the shortest gap of a recovery, which can begin below the target's end. */
+  private static final long MAX_CLEANED_OFFSET_COUNT = 250_000_000_000L;
 
-  /** That of the target. */
+  interface FetchFunction {
+    FetchResponseData.PartitionData fetchBatches(long offset)
+        throws IOException, InterruptedException;
+  }
+
+  private final MirroredPartition partition;
+  private final SourceTopic.Leader leader;
+
+  /** Those of the target. */
+  private final long startOffset;
+
   private long endOffset;
 
-  /** The source's start offset, while the target still ends at 0. */
+  /** A later start offset of the source, before the first copy. */
   private long firstOffset;
 
   private long importedStartOffset;
-  private long sourceEndOffset = -1;
-  private TailSearch.@Nullable Tail uncheckedTail;
+  private long sourceStartOffset;
+
+  /** Open transactions end the readable records at or below the acknowledged ones. */
+  private long readableEndOffset = -1;
+
+  private long acknowledgedEndOffset = -1;
+  private final boolean hasTail;
+  private RecordStream.@Nullable Summary uncheckedTail;
+
+  /** Whether another mirror has imported records, and has possibly skipped cleaned ones. */
+  private boolean overtaken;
+
+  private boolean comparisonNeeded;
+  private @Nullable KeyComparison comparison;
 
   PartitionCursor(
-      MirroredPartition partition,
-      Optional<Integer> leaderEpoch,
-      long endOffset,
-      TailSearch.@Nullable Tail tail) {
+      MirroredPartition partition, SourceTopic.Leader leader, TargetLogs.LogEnd logEnd) {
     this.partition = partition;
-    this.leaderEpoch = leaderEpoch;
-    this.endOffset = endOffset;
-    uncheckedTail = tail;
+    this.leader = leader;
+    startOffset = logEnd.startOffset();
+    endOffset = logEnd.endOffset();
+    uncheckedTail = logEnd.tail();
+    hasTail = uncheckedTail != null;
+    overtaken = endOffset > partition.getEndOffset();
   }
 
   MirroredPartition getPartition() {
     return partition;
   }
 
-  boolean hasLeaderEpoch(Optional<Integer> epoch) {
-    return leaderEpoch.equals(epoch);
+  SourceTopic.Leader getLeader() {
+    return leader;
   }
 
   /** Returns whether a fetch has succeeded. */
   boolean hasFetched() {
-    return sourceEndOffset >= 0;
+    return readableEndOffset >= 0;
   }
 
   /** With an unchecked tail, the first fetch only shows that the source has not become shorter. */
   FetchRequest.PartitionData createFetch(int maxBytes) {
+    return createFetch(
+        getFetchOffset(), uncheckedTail != null && getFetchOffset() == endOffset ? 1 : maxBytes);
+  }
+
+  FetchRequest.PartitionData createFetch(long offset, int maxBytes) {
     return new FetchRequest.PartitionData(
         partition.getSourceTopicId(),
-        getFetchOffset(),
+        offset,
         FetchRequest.INVALID_LOG_START_OFFSET,
-        uncheckedTail != null && getFetchOffset() == endOffset ? 1 : maxBytes,
-        leaderEpoch);
+        maxBytes,
+        leader.leaderEpoch());
   }
 
   private long getFetchOffset() {
-    return uncheckedTail != null && sourceEndOffset > uncheckedTail.offset()
+    return uncheckedTail != null && readableEndOffset > uncheckedTail.offset()
         ? uncheckedTail.offset()
         : Math.max(endOffset, firstOffset);
   }
 
   /** Handles a source that lacks the offset of the first fetch. */
-  void handleMissingOffset(long sourceStartOffset) {
-    if (endOffset == 0) {
-      firstOffset = sourceStartOffset;
+  void handleMissingOffset(long newSourceStartOffset) {
+    if (newSourceStartOffset > endOffset && !hasTail && partition.isBeforeFirstCopy()) {
+      firstOffset = newSourceStartOffset;
       return;
     }
     throw createDivergence(
-        sourceStartOffset > endOffset
+        newSourceStartOffset > endOffset
             ? "it starts at offset %d, so it has deleted the records from offset %d before they were mirrored"
-                .formatted(sourceStartOffset, endOffset)
+                .formatted(newSourceStartOffset, endOffset)
             : "it ends below offset %d, which the mirror has reached".formatted(endOffset));
   }
 
   /** Returns the imports that continue the target's log with the result of {@link #createFetch}. */
   List<BatchImport> createImports(FetchResponseData.PartitionData data) {
     long fetchOffset = getFetchOffset();
-    sourceEndOffset = data.lastStableOffset() >= 0 ? data.lastStableOffset() : data.highWatermark();
-    TailSearch.Tail tail = uncheckedTail;
+    if (!hasTail
+        && !hasFetched()
+        && 0 <= data.logStartOffset()
+        && data.logStartOffset() < startOffset) {
+      throw createDivergence(
+          "it starts at offset %d, below the mirrored start offset %d, and no mirrored record is left to compare"
+              .formatted(data.logStartOffset(), startOffset));
+    }
+    sourceStartOffset = Math.max(0, data.logStartOffset());
+    readableEndOffset = getReadableEndOffset(data);
+    acknowledgedEndOffset = data.highWatermark();
+    RecordStream.Summary tail = uncheckedTail;
     if (tail != null) {
-      if (tail.offset() < data.logStartOffset()
+      if (tail.offset() < sourceStartOffset
           || (tail.offset() == fetchOffset && checkTail(tail, convertBatches(data, fetchOffset)))) {
         uncheckedTail = null;
       } else {
@@ -99,10 +138,66 @@ final class PartitionCursor {
     }
     long minOffset = Math.max(endOffset, firstOffset);
     BatchConverter.Result converted = convertBatches(data, minOffset);
-    long startOffset = endOffset == 0 ? minOffset : Math.min(data.logStartOffset(), endOffset);
-    return converted.endOffset() == endOffset && startOffset <= importedStartOffset
+    if (!converted.gaps().isEmpty() || (overtaken && partition.isCompacted())) {
+      partition.requireEndOffset(readableEndOffset);
+    }
+    overtaken = false;
+    comparisonNeeded = mayHideTombstone(converted.gaps());
+    long newStartOffset =
+        firstOffset > endOffset ? firstOffset : Math.min(sourceStartOffset, endOffset);
+    return comparisonNeeded
+            || (converted.endOffset() == endOffset && newStartOffset <= importedStartOffset)
         ? List.of()
-        : divideBatches(converted, Math.max(0, startOffset));
+        : divideBatches(converted, newStartOffset);
+  }
+
+  private static long getReadableEndOffset(FetchResponseData.PartitionData data) {
+    return data.lastStableOffset() >= 0 ? data.lastStableOffset() : data.highWatermark();
+  }
+
+  /** Returns whether one of {@code gaps} can have had the tombstone of a mirrored value. */
+  private boolean mayHideTombstone(List<OffsetRange> gaps) {
+    long nowNanos = System.nanoTime();
+    if (gaps.isEmpty() || partition.retainsUncopiedTombstones(nowNanos)) {
+      return false;
+    }
+    return comparison == null
+        || gaps.stream().anyMatch(comparison::needsRecordIn)
+        || (gaps.getLast().endOffset() > comparison.getComparedEnd().offset()
+            && !partition.retainsTombstonesSince(comparison.getComparedEnd().nanos(), nowNanos));
+  }
+
+  /** Returns whether the cursor advances only after {@link #compareKeys}. */
+  boolean isComparisonNeeded() {
+    return comparisonNeeded;
+  }
+
+  /** Throws if the target has a key whose tombstone the source has already removed. */
+  void compareKeys(FetchFunction source, KeyComparison.LogReader target)
+      throws IOException, InterruptedException {
+    var newComparison =
+        new KeyComparison(
+            offset -> {
+              FetchResponseData.PartitionData data = source.fetchBatches(offset);
+              BatchConverter.Result converted = convertBatches(data, offset);
+              return new KeyComparison.Chunk(
+                  converted.batches(),
+                  converted.endOffset(),
+                  !converted.gaps().isEmpty(),
+                  data.logStartOffset(),
+                  getReadableEndOffset(data));
+            },
+            target,
+            new OffsetRange(sourceStartOffset, endOffset));
+    OptionalLong deletedOffset = newComparison.findDeletedRecord();
+    if (deletedOffset.isPresent()) {
+      throw MirrorException.createForDivergence(
+          partition.getSourcePartition().topic(),
+          "partition %s of the source has deleted the key of the mirrored record at offset %d, and has removed its tombstone before it was mirrored, because the mirror lagged by more than delete.retention.ms"
+              .formatted(partition.getName(), deletedOffset.getAsLong()));
+    }
+    comparison = newComparison;
+    comparisonNeeded = false;
   }
 
   /** Takes the end offset that the target has reported after {@code batchImport}. */
@@ -111,32 +206,34 @@ final class PartitionCursor {
     if (newEndOffset >= batchImport.endOffset()) {
       importedStartOffset = batchImport.startOffset();
     }
+    overtaken = newEndOffset > batchImport.endOffset();
   }
 
   /** {@code requestNanos} is the time before the latest fetch. */
   void reportProgress(long requestNanos) {
-    if (uncheckedTail == null) {
-      partition.recordProgress(endOffset, sourceEndOffset, requestNanos);
+    if (uncheckedTail == null && !(overtaken && partition.isCompacted())) {
+      partition.recordProgress(endOffset, acknowledgedEndOffset, requestNanos);
     }
   }
 
   /** Returns false if {@code converted} does not reach the tail. */
-  private boolean checkTail(TailSearch.Tail tail, BatchConverter.Result converted) {
+  private boolean checkTail(RecordStream.Summary tail, BatchConverter.Result converted) {
     if (converted.endOffset() == tail.offset()) {
       return false;
     }
-    List<TailSearch.Tail> records =
+    List<RecordStream.Summary> records = new ArrayList<>();
+    RecordStream.summarizeRecords(
         converted.batches().stream()
             .takeWhile(batch -> RecordBatches.getBaseOffset(batch, 0) < endOffset)
-            .flatMap(batch -> BatchConverter.listRecords(batch).stream())
-            .filter(record -> record.offset() < endOffset)
-            .map(TailSearch.Tail::describeRecord)
-            .toList();
-    // The cleaner of either cluster can have removed any other record, and the source's this one.
-    if (partition.isCompacted()
-        ? records.stream()
-            .anyMatch(record -> record.offset() == tail.offset() && !record.equals(tail))
-        : !records.equals(List.of(tail))) {
+            .toList(),
+        record -> {
+          // The target's cleaner can have removed later records.
+          if (record.offset() == tail.offset()
+              || (record.offset() < endOffset && !partition.isCompacted())) {
+            records.add(record);
+          }
+        });
+    if (!records.equals(wasCleaned(tail, converted.gaps()) ? List.of() : List.of(tail))) {
       throw createDivergence(
           "it no longer has the mirrored record at offset %d, or has others after it"
               .formatted(tail.offset()));
@@ -144,7 +241,18 @@ final class PartitionCursor {
     return true;
   }
 
-  private List<BatchImport> divideBatches(BatchConverter.Result converted, long startOffset) {
+  /**
+   * A truncated log is filled again without a gap, so a gap is the cleaner's work, whatever the
+   * policy is now. The exception is the long one with which Flotilla continues after a loss.
+   */
+  private boolean wasCleaned(RecordStream.Summary tail, List<OffsetRange> gaps) {
+    return !gaps.isEmpty()
+        && gaps.getFirst().startOffset() == tail.offset()
+        && (tail.hasKey() || partition.isCompacted())
+        && gaps.getFirst().endOffset() - endOffset <= MAX_CLEANED_OFFSET_COUNT;
+  }
+
+  private List<BatchImport> divideBatches(BatchConverter.Result converted, long newStartOffset) {
     List<BatchImport> imports = new ArrayList<>();
     List<byte[]> batches = converted.batches();
     int index = 0;
@@ -162,7 +270,7 @@ final class PartitionCursor {
           new BatchImport(
               partition.getPartitionId(),
               imports.isEmpty() ? endOffset : imports.getLast().endOffset(),
-              startOffset,
+              newStartOffset,
               index == batches.size()
                   ? converted.endOffset()
                   : RecordBatches.getEndOffset(batches.get(index - 1), 0),
@@ -177,7 +285,7 @@ final class PartitionCursor {
       return BatchConverter.convertBatches(data, minOffset);
     } catch (KafkaException e) {
       throw new MirrorException(
-          "cannot mirror partition %s from offset %d: %s. Select the other topics with --topic"
+          "cannot mirror partition %s from offset %d: %s"
               .formatted(partition.getName(), minOffset, e.getMessage()),
           e);
     }

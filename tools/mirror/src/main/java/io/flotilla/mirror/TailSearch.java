@@ -3,11 +3,8 @@ package io.flotilla.mirror;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.RecordBatches;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.zip.CRC32C;
-import org.apache.kafka.common.record.internal.Record;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the last record of a partition of the target, which can end in a gap. */
@@ -17,32 +14,11 @@ final class TailSearch {
 
   private final int partitionId;
   private final long endOffset;
+  private long startOffset;
   private long windowStartOffset;
   private long nextOffset;
-  private @Nullable Tail tail;
+  private RecordStream.@Nullable Summary tail;
   private boolean complete;
-
-  /** The position and the content of a record. */
-  record Tail(long offset, int checksum) {
-    static Tail describeRecord(Record record) {
-      return new Tail(
-          record.offset(),
-          Objects.hash(
-              record.timestamp(),
-              computeChecksum(record.key()),
-              computeChecksum(record.value()),
-              Arrays.hashCode(record.headers())));
-    }
-
-    private static long computeChecksum(@Nullable ByteBuffer bytes) {
-      if (bytes == null) {
-        return -1;
-      }
-      var checksum = new CRC32C();
-      checksum.update(bytes);
-      return checksum.getValue();
-    }
-  }
 
   TailSearch(int partitionId, long endOffset) {
     this.partitionId = partitionId;
@@ -56,9 +32,9 @@ final class TailSearch {
     return complete;
   }
 
-  /** After the completion, returns null only if the partition has no record. */
-  @Nullable Tail findTail() {
-    return tail;
+  /** Needs the completion. */
+  TargetLogs.LogEnd getLogEnd() {
+    return new TargetLogs.LogEnd(startOffset, endOffset, tail);
   }
 
   BackupRequest.Position getPosition() {
@@ -71,7 +47,8 @@ final class TailSearch {
     if (batches.length == 0 && nextOffset >= data.startOffset()) {
       return false;
     }
-    nextOffset = Math.max(nextOffset, data.startOffset());
+    startOffset = data.startOffset();
+    nextOffset = Math.max(nextOffset, startOffset);
     byte[] lastBatch = null;
     for (int position = 0; position < batches.length; ) {
       int endPosition = position + RecordBatches.getSizeBytes(batches, position);
@@ -84,7 +61,7 @@ final class TailSearch {
       position = endPosition;
     }
     if (lastBatch != null) {
-      tail = Tail.describeRecord(BatchConverter.listRecords(lastBatch).getLast());
+      RecordStream.summarizeRecords(List.of(lastBatch), record -> tail = record);
     }
     if (nextOffset >= endOffset) {
       complete = tail != null || windowStartOffset <= data.startOffset();

@@ -6,6 +6,7 @@ import io.flotilla.backup.ClusterClient;
 import io.flotilla.common.backup.BackupRequest;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
+import io.flotilla.common.log.RecordBatches;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Single attempts at the logs of the target. The caller repeats what fails. */
 record TargetLogs(ClusterClient cluster, ProblemLog problems) {
-  /** The end of a partition, and its last record if it has any. */
-  record LogEnd(long endOffset, TailSearch.@Nullable Tail tail) {}
+  /** The bounds of a partition, and its last record if it has any. */
+  record LogEnd(long startOffset, long endOffset, RecordStream.@Nullable Summary tail) {}
 
   /**
    * Passes each import that a leader has answered to {@code listener}, with the partition's end
@@ -53,14 +54,49 @@ record TargetLogs(ClusterClient cluster, ProblemLog problems) {
     return failedIds;
   }
 
+  /** Returns the batch that has {@code offset}, or the next one, and some further ones. */
+  KeyComparison.Chunk readChunk(int partitionId, long offset)
+      throws IOException, InterruptedException {
+    var position = new BackupRequest.Position(partitionId, offset, BackupRequest.MAX_BATCH_BYTES);
+    if (cluster.tryLeader(partitionId, new BackupRequest.ReadBatches(List.of(position)))
+            instanceof BackupResponse.Partitions(List<BackupResponse.PartitionData> results)
+        && !results.isEmpty()) {
+      BackupResponse.PartitionData data = results.getFirst();
+      byte[] batches = data.batches();
+      long nextOffset = data.startOffset();
+      for (int index = 0;
+          index < batches.length;
+          index += RecordBatches.getSizeBytes(batches, index)) {
+        nextOffset = RecordBatches.getEndOffset(batches, index);
+      }
+      if (nextOffset > offset) {
+        return new KeyComparison.Chunk(
+            List.of(batches),
+            nextOffset,
+            /* hasGap= */ false,
+            data.startOffset(),
+            data.endOffset());
+      }
+    }
+    cluster.refreshRoutes();
+    throw new IOException("cannot read the mirrored records in the target");
+  }
+
   /** Omits the partitions that are unavailable. */
-  Map<Integer, LogEnd> readLogEnds(List<Integer> partitionIds)
+  Map<Integer, Long> readEndOffsets(List<Integer> partitionIds)
       throws IOException, InterruptedException {
     Map<Integer, Long> endOffsets = new HashMap<>();
     var _ =
         commitImports(
             partitionIds.stream().map(BatchImport::createQuery).toList(),
             (query, endOffset) -> endOffsets.put(query.partitionId(), endOffset));
+    return endOffsets;
+  }
+
+  /** Omits the partitions that are unavailable. */
+  Map<Integer, LogEnd> readLogEnds(List<Integer> partitionIds)
+      throws IOException, InterruptedException {
+    Map<Integer, Long> endOffsets = readEndOffsets(partitionIds);
     Map<Integer, TailSearch> searches = new HashMap<>();
     endOffsets.forEach((id, endOffset) -> searches.put(id, new TailSearch(id, endOffset)));
     for (List<TailSearch> ledSearches :
@@ -72,11 +108,10 @@ record TargetLogs(ClusterClient cluster, ProblemLog problems) {
       runSearches(ledSearches, searches);
     }
     Map<Integer, LogEnd> logEnds = new HashMap<>();
-    endOffsets.forEach(
-        (id, endOffset) -> {
-          TailSearch search = requireNonNull(searches.get(id));
+    searches.forEach(
+        (id, search) -> {
           if (search.isComplete()) {
-            logEnds.put(id, new LogEnd(endOffset, search.findTail()));
+            logEnds.put(id, search.getLogEnd());
           }
         });
     return logEnds;

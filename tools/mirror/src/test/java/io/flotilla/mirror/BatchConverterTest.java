@@ -3,9 +3,13 @@ package io.flotilla.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.RecordBatches;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.TimestampType;
@@ -14,6 +18,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 final class BatchConverterTest {
@@ -35,6 +40,7 @@ final class BatchConverterTest {
 
     assertThat(listRecords(result)).extracting(Record::offset).containsExactly(0L, 1L, 6L, 7L);
     assertThat(result.endOffset()).isEqualTo(10);
+    assertThat(result.gaps()).isEmpty();
     RecordBatch first = parseBatch(result.batches().getFirst());
     first.ensureValid();
     assertThat(first.isTransactional()).isFalse();
@@ -48,6 +54,7 @@ final class BatchConverterTest {
 
     assertThat(listRecords(result)).extracting(Record::offset).containsExactly(8L, 9L);
     assertThat(parseBatch(result.batches().getFirst()).baseOffset()).isEqualTo(8);
+    assertThat(result.gaps()).containsExactly(new OffsetRange(6, 8));
   }
 
   @Test
@@ -91,6 +98,41 @@ final class BatchConverterTest {
   }
 
   @Test
+  void divisionOfRepetitiveBatchEndsEarly() {
+    byte[] value = new byte[800_000];
+    new Random(1).nextBytes(value);
+    Compression codec = Compression.zstd().level(12).build();
+    long[] offsets = LongStream.range(0, 20).toArray();
+    SourceLog log =
+        new SourceLog().addBatch(codec, TimestampType.LOG_APPEND_TIME, -1, value, offsets);
+    List<Record> records = new ArrayList<>();
+
+    for (long offset = 0; offset < offsets.length; ) {
+      BatchConverter.Result result = BatchConverter.convertBatches(log.createResponse(), offset);
+      assertThat(result.batches()).hasSizeBetween(1, 5);
+      assertThat(result.gaps()).isEmpty();
+      records.addAll(listRecords(result));
+      offset = result.endOffset();
+    }
+
+    assertThat(records.stream().mapToLong(Record::offset).toArray()).isEqualTo(offsets);
+    assertThat(records).extracting(Record::value).containsOnly(ByteBuffer.wrap(value));
+  }
+
+  @Test
+  void negativeTimestampIsEncodedAgain() {
+    FetchResponseData.PartitionData data = new SourceLog().addRecords(0, 1).createResponse();
+    byte[] batch = Utils.toArray(((MemoryRecords) data.records()).buffer());
+    ByteBuffer.wrap(batch).putLong(27, -86_400_000); // The base timestamp.
+    RecordBatches.setMaxTimestamp(batch, -86_400_000);
+    data.setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(batch)));
+
+    assertThat(listRecords(BatchConverter.convertBatches(data, 1)))
+        .extracting(Record::timestamp)
+        .containsExactly(-86_400_000L);
+  }
+
+  @Test
   void oversizedRecordIsRefused() {
     assertThatThrownBy(() -> convertValues(new byte[1 << 20], 5)).hasMessageContaining("offset 5");
   }
@@ -115,7 +157,7 @@ final class BatchConverterTest {
 
   private static List<Record> listRecords(BatchConverter.Result result) {
     return result.batches().stream()
-        .flatMap(batch -> BatchConverter.listRecords(batch).stream())
+        .flatMap(batch -> SourceLog.listRecords(batch).stream())
         .toList();
   }
 }

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.flotilla.common.backup.BackupResponse;
 import io.flotilla.common.log.BatchImport;
 import io.flotilla.common.log.RecordBatches;
-import io.flotilla.common.log.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.Record;
@@ -19,13 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** The target has the record at offset 4, and then a gap up to offset 7. */
 final class PartitionCursorTest {
-  private final MirroredPartition partition =
-      new MirroredPartition(
-          new SourceTopic("auth", Uuid.randomUuid(), UUID.randomUUID(), 1, Map.of()),
-          new Topic("auth", UUID.randomUUID(), new int[] {9}),
-          0);
-  private final PartitionCursor cursor =
-      new PartitionCursor(partition, Optional.of(1), 7, findTail());
+  private static final SourceTopic.Leader LEADER = new SourceTopic.Leader(null, Optional.of(1));
+
+  private MirroredPartition partition = SourceLog.createPartition(Map.of());
+  private PartitionCursor cursor = createCursor();
 
   @Test
   void copyContinuesAfterSourceShowsLastRecord() {
@@ -40,14 +34,14 @@ final class PartitionCursorTest {
 
     assertThat(batchImport.expectedEndOffset()).isEqualTo(7);
     assertThat(batchImport.endOffset()).isEqualTo(9);
-    assertThat(BatchConverter.listRecords(batchImport.batches()))
+    assertThat(SourceLog.listRecords(batchImport.batches()))
         .extracting(Record::offset)
         .containsExactly(7L, 8L);
   }
 
   @Test
   void otherRecordAtLastOffsetIsRefused() {
-    partition.setCompacted(true);
+    compactTopic();
     assertRefusal(
         new SourceLog()
             .addBatch(Compression.NONE, TimestampType.CREATE_TIME, -1, new byte[] {99}, 4)
@@ -66,8 +60,37 @@ final class PartitionCursorTest {
 
   @Test
   void compactedRecordIsNoLoss() {
-    partition.setCompacted(true);
+    compactTopic();
+    partition.recordEmptyCopy(System.nanoTime());
     assertThat(fetchTwice(new SourceLog().addRecords(500)).getFirst().endOffset()).isEqualTo(501);
+  }
+
+  @Test
+  void recordInGapOfRecoveryIsRefused() {
+    compactTopic();
+    assertRefusal(new SourceLog().addRecords(500_000_000_000L));
+  }
+
+  @Test
+  void openTransactionCountsAsLag() {
+    var data = new SourceLog().addRecords(3, 4).addCommit(1).addCommit(2).createResponse();
+    data.setHighWatermark(1000);
+    cursor.createImports(data);
+    cursor.createImports(data);
+    cursor.reportProgress(System.nanoTime());
+
+    assertThat(partition.getOffsetLag()).isEqualTo(993);
+    assertThat(partition.findLagMillis()).isNull();
+  }
+
+  @Test
+  void copyWithoutRecordsRefusesOtherStartOffset() {
+    var empty = new PartitionCursor(partition, LEADER, new TargetLogs.LogEnd(0, 0, null));
+    assertThatThrownBy(() -> empty.handleMissingOffset(60))
+        .hasMessageContaining("deleted the records from offset 0");
+    var expired = new PartitionCursor(partition, LEADER, new TargetLogs.LogEnd(7, 7, null));
+    assertThatThrownBy(() -> expired.createImports(new SourceLog().addRecords(7).createResponse()))
+        .hasMessageContaining("below the mirrored start offset 7");
   }
 
   @Test
@@ -76,6 +99,15 @@ final class PartitionCursorTest {
         .hasMessageContaining("ends below offset 7");
     assertThatThrownBy(() -> cursor.handleMissingOffset(8))
         .hasMessageContaining("deleted the records from offset 7");
+  }
+
+  private void compactTopic() {
+    partition = SourceLog.createPartition(Map.of("cleanup.policy", "compact"));
+    cursor = createCursor();
+  }
+
+  private PartitionCursor createCursor() {
+    return new PartitionCursor(partition, LEADER, findLogEnd());
   }
 
   private void assertRefusal(SourceLog log) {
@@ -88,7 +120,7 @@ final class PartitionCursorTest {
     return cursor.createImports(log.createResponse());
   }
 
-  private static TailSearch.Tail findTail() {
+  private static TargetLogs.LogEnd findLogEnd() {
     byte[] batch =
         BatchConverter.convertBatches(new SourceLog().addRecords(3, 4).createResponse(), 0)
             .batches()
@@ -99,6 +131,6 @@ final class PartitionCursorTest {
           search.getPosition().offset() < 5 ? batch : RecordBatches.createEmptyBatch(6, 1);
       search.handleData(new BackupResponse.PartitionData(9, 0, 7, batches));
     }
-    return search.findTail();
+    return search.getLogEnd();
   }
 }

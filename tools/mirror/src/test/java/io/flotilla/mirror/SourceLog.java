@@ -1,9 +1,14 @@
 package io.flotilla.mirror;
 
+import io.flotilla.common.log.Retention;
+import io.flotilla.common.log.Topic;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
@@ -12,7 +17,9 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 
 /** Builds the response of a fetch. The value of each record is its offset, unless one is given. */
@@ -51,6 +58,25 @@ final class SourceLog {
     return addBytes(builder.build());
   }
 
+  SourceLog addRecord(long offset, SimpleRecord record) {
+    return addBytes(MemoryRecords.withRecords(offset, Compression.NONE, record));
+  }
+
+  static List<Record> listRecords(byte[] batches) {
+    return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).records());
+  }
+
+  static MirroredPartition createPartition(Map<String, String> settings) {
+    Topic topic =
+        new Topic("auth", UUID.randomUUID(), new int[] {9})
+            .withConfiguration(Retention.FOREVER, settings);
+    var partition =
+        new MirroredPartition(
+            new SourceTopic("auth", new Uuid(1, 1), new UUID(1, 1), List.of()), topic, 0);
+    partition.updateSettings(topic, System.nanoTime());
+    return partition;
+  }
+
   SourceLog addCommit(long producerId) {
     return addMarker(producerId, ControlRecordType.COMMIT);
   }
@@ -64,6 +90,7 @@ final class SourceLog {
     return new FetchResponseData.PartitionData()
         .setLogStartOffset(0)
         .setLastStableOffset(endOffset)
+        .setHighWatermark(endOffset)
         .setAbortedTransactions(aborts)
         .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes.toByteArray())));
   }

@@ -84,17 +84,20 @@ public final class MirrorCommand implements Callable<Integer> {
     AdminConnection connection = admin.createConnection();
     MirrorReport report;
     try (var progress = new Progress();
-        var source = new SourceCluster(bootstrapServers, properties);
         EnvelopeClient client = admin.createEnvelopeClient()) {
+      var source = new SourceCluster(bootstrapServers, properties, /* strict= */ once);
       var target =
           new ClusterClient(
               ClusterClient.createTransport(client),
               BackupEndpoints.listKafkaAddresses(connection));
       report =
           new Mirror(
-                  source, target, topicNames, text -> System.err.println("warning: " + text + "."))
-              .runMirror(
+                  source,
+                  target,
+                  topicNames,
                   once,
+                  text -> System.err.println("warning: " + text + "."))
+              .runMirror(
                   once ? current -> progress.showStatus(formatLag(current)) : this::printReport);
     } catch (MirrorException e) {
       throw new CommandException(e.getMessage() + ".", e);
