@@ -1,4 +1,4 @@
-"""Both directories of node 2 return to earlier blocks, while node 1 has the only other copy."""
+"""Both directories of a voter return to earlier blocks, while a silent one has the only copy."""
 
 import time
 
@@ -29,10 +29,10 @@ def append_on_two_nodes(cluster):
     return acknowledged
 
 
-def check_no_loss(cluster, acknowledged):
-    """Node 1 returns unless nodes 2 and 3 serve without it within 15 s."""
+def check_no_loss(cluster, acknowledged, holder_id=1):
+    """The holder returns unless the other voters serve without it within 15 s."""
     if not wire.append_values(cluster, 0, wire.create_values("after-rollback", 20), 15):
-        cluster.start_nodes([1])
+        cluster.start_nodes([holder_id])
         poll_until(cluster.is_healthy, 20)
     stored = wire.read_values(cluster, 0)
     check_condition(stored, "The partition is unreadable")
@@ -119,3 +119,30 @@ def test_exits_in_short_partition(cluster):
     """Node 2 is idle at the snapshot. Node 3 is cut off for under 1 s, or 5 s in a control run."""
     acknowledged = roll_back_idle_voter(cluster, CONTACT_LOSS_SECONDS if cluster.is_control else 0)
     check_no_loss(cluster, acknowledged)
+
+
+@mark_ci
+def test_two_snapshots_among_five_voters(cluster):
+    """Nodes 1 to 3 acknowledge appends. Nodes 1 and 2 are rolled back, and node 3 starts last.
+
+    A control run rolls back only node 1, and only reboots node 2.
+    """
+    disks = {node_id: LoopFileSystem(cluster, node_id, 600) for node_id in (1, 2)}
+    for node_id, disk in disks.items():
+        cluster.nodes[node_id].state_directory = disk.mount_point / "state"
+        cluster.nodes[node_id].change_boot_id()
+    cluster.initialize(5, 1, replication_factor=5)
+    cluster.create_topic("auth")
+    check_condition(wire.append_values(cluster, 0, [b"first"]), "The first append failed")
+    snapshots = {node_id: disk.take_snapshot() for node_id, disk in disks.items()}
+    cluster.kill_nodes([4, 5])
+    acknowledged = wire.append_values(cluster, 0, wire.create_values("after-snapshot", 100))
+    check_condition(acknowledged, "Nodes 1 to 3 acknowledge no append")
+
+    cluster.kill_nodes([1, 2, 3])
+    for node_id, disk in disks.items():
+        if node_id == 1 or not cluster.is_control:
+            disk.mount_snapshot(snapshots[node_id])
+        cluster.nodes[node_id].change_boot_id()
+    cluster.start_nodes([1, 2, 4, 5])
+    check_no_loss(cluster, acknowledged, holder_id=3)

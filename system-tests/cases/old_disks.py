@@ -6,7 +6,7 @@ import time
 
 from harness import wire
 from harness.file_systems import copy_directory
-from harness.promise import check_equal, check_promise, mark_ci, mark_slow
+from harness.promise import check_equal, check_promise, mark_ci, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, wait_until
 
 
@@ -76,16 +76,25 @@ def check_service_after_restart(cluster, restart_voters):
     check_equal(wire.count_lost_values(acknowledged, wire.read_values(cluster, partition)), 0)
 
 
+def reboot_voter(cluster):
+    if not cluster.is_control:
+        cluster.nodes[5].change_boot_id()
+    cluster.start_nodes([5])
+
+
 @mark_ci
 def test_reboot_with_dead_voter(cluster):
-    def reboot_voter():
-        if not cluster.is_control:
-            cluster.nodes[5].change_boot_id()
-        cluster.start_nodes([5])
+    def reboot_and_confirm_voter():
+        reboot_voter(cluster)
         if not cluster.is_control:
             cluster.confirm_disk(5)
 
-    check_service_after_restart(cluster, reboot_voter)
+    check_service_after_restart(cluster, reboot_and_confirm_voter)
+
+
+@mark_expected_failure
+def test_unattended_reboot_with_dead_voter(cluster):
+    check_service_after_restart(cluster, lambda: reboot_voter(cluster))
 
 
 @mark_ci

@@ -6,7 +6,7 @@ import time
 from harness import network, wire
 from harness.file_systems import copy_directory
 from harness.promise import check_equal, check_promise, mark_ci, mark_slow
-from harness.support import check_condition, poll_until
+from harness.support import check_condition, poll_until, wait_until
 
 
 def initialize_cluster(cluster, node_count):
@@ -128,6 +128,7 @@ def test_volume_returns_to_former_machine(cluster):
         moved.change_boot_id()
     cluster.nodes[6].erase_directories("data", "state")
     cluster.start_nodes([5, 6])
+    cluster.confirm_disk(5)
     acknowledged |= check_append(cluster, partition, "the return of the volume")
     check_no_loss(cluster, partition, acknowledged)
 
@@ -204,3 +205,60 @@ def test_reboot_without_link_then_reboot(cluster):
     A control run omits the first reboot.
     """
     check_reboot_after_isolated_start(cluster, is_first_start_reboot=True)
+
+
+def check_explanation(cluster, explanation):
+    check_promise(
+        poll_until(lambda: explanation in str(cluster.list_problems()), 30),
+        f"a problem says '{explanation}'",
+        cluster.list_problems(),
+    )
+
+
+@mark_ci
+def test_reboot_of_only_voter(cluster):
+    cluster.initialize(1, 1)
+    cluster.create_topic("auth")
+    acknowledged = check_append(cluster, 0, "the initialization")
+    cluster.kill_nodes([1])
+    cluster.nodes[1].change_boot_id()
+    cluster.start_nodes([1])
+    check_explanation(cluster, "no other voter can verify them")
+    cluster.confirm_disk(1)
+    acknowledged |= check_append(cluster, 0, "the confirmation")
+    check_no_loss(cluster, 0, acknowledged)
+
+
+def test_reboot_beside_dead_fifth_voter(cluster):
+    """The group keeps its leader, so the problem concerns only the rebooted voter."""
+    cluster.initialize(5, 1, replication_factor=5)
+    cluster.create_topic("auth")
+    cluster.kill_nodes([4, 5])
+    cluster.nodes[4].change_boot_id()
+    cluster.start_nodes([4])
+    check_explanation(cluster, "do not vote: the disks of nodes 4 are not verified")
+    cluster.confirm_disk(4)
+    cluster.kill_nodes([3])
+    check_append(cluster, 0, "the confirmation")
+
+
+def test_lost_disk_during_replacement(cluster):
+    """After a power failure, node 2 starts empty. Node 4 is a learner, except in a control run."""
+    node_ids = [1, 2, 3, 4]
+    partition, acknowledged = initialize_cluster(cluster, 3)
+    cluster.append_megabytes("auth:0", 8)
+    cluster.add_nodes([4])
+    cluster.run_command("config set max_transfer_rate 256K")
+    if not cluster.is_control:
+        cluster.run_command("node replace 1 --with 4")
+        wait_until("node 4 is a learner", lambda: cluster.get_group()["learners"] == [4], 20)
+        wait_until("node 4 votes", lambda: 4 in cluster.get_status()["catalog"]["voters"], 20)
+    cluster.kill_nodes(node_ids)
+    for node_id in node_ids:
+        cluster.nodes[node_id].change_boot_id()
+    cluster.nodes[2].erase_directories("data", "state")
+    cluster.start_nodes(node_ids)
+    check_explanation(cluster, "for nodes 2, which run but report no log")
+    cluster.run_command("node confirm-disk 1 3 4 --yes")
+    acknowledged |= check_append(cluster, partition, "the confirmation")
+    check_no_loss(cluster, partition, acknowledged)

@@ -6,12 +6,9 @@ public enum DiskStatus {
   CURRENT,
   /**
    * The evidence that the state is current predates a reboot, which can have rolled back both. The
-   * replica waits for each silent voter until that is reported as lost.
+   * replica waits for all other voters, and never serves as an only voter.
    */
   REBOOTED,
-  /**
-   * The state can be a backup. The replica waits for each silent voter, also for a lost one, and
-   * reports no position meanwhile. It never serves as an only voter.
-   */
+  /** The state can be a backup. The replica waits likewise, and at first reports no position. */
   UNKNOWN_AGE
 }

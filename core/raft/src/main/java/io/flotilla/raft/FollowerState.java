@@ -138,11 +138,6 @@ final class FollowerState implements RoleState {
   }
 
   private void recordLeaderContact(Member sender) {
-    if (leader != null && !leader.equals(sender)) {
-      throw new RaftInvariantError(
-          "Two leaders in one term: term=%d leader=%s sender=%s"
-              .formatted(context.getTerm(), leader, sender));
-    }
     leader = sender;
     leaderSeen = true;
     leaderContactNanos = context.getNowNanos();

@@ -126,6 +126,8 @@ public sealed interface RaftMessage {
   /**
    * Answers the {@link StateRequest} with {@code startId}. A learner describes only the part of its
    * log that it knows to be committed.
+   *
+   * @param unverified whether the sender's log can lack entries that it has acknowledged
    */
   @Tag(0x5b7a4bd2)
   record StateResponse(
@@ -133,6 +135,7 @@ public sealed interface RaftMessage {
       long term,
       EntryId lastEntry,
       EntryId committedEntry,
-      Configuration configuration)
+      Configuration configuration,
+      @Since(5) boolean unverified)
       implements RaftMessage {}
 }

@@ -25,6 +25,9 @@ public interface RaftOutput {
   /** Returns whether all members understand a {@link RaftMessage.RelayRequest}. */
   boolean supportsRelays();
 
+  /** Returns whether all members understand {@link RaftMessage.StateResponse#unverified}. */
+  boolean supportsUnverifiedAnswers();
+
   /** Applies the next committed entry, of any payload type. It may not be durable locally yet. */
   void applyEntry(Entry entry);
 

@@ -92,11 +92,6 @@ public final class RaftReplica {
     flushDue = true;
   }
 
-  /** Reports that {@code voter} has lost its state, and so will not report its position. */
-  public void handleVoterLoss(Member voter) {
-    roles.getGuard().handleVoterLoss(voter);
-  }
-
   /** Continues as after a start with {@link DiskStatus#CURRENT}. */
   public void handleDiskConfirmation() {
     roles.getGuard().handleDiskConfirmation();
@@ -271,8 +266,8 @@ public final class RaftReplica {
   }
 
   /** Returns whether the replica's catch-up has repaired any rollback from before its start. */
-  public boolean isCaughtUpWithoutExcusedVoters() {
-    return roles.getGuard().isCaughtUpWithoutExcusedVoters();
+  public boolean isVerifiedByVoters() {
+    return roles.getGuard().isVerifiedByVoters();
   }
 
   /** Returns what has blocked this replica for the progress timeout, or recently deposed it. */

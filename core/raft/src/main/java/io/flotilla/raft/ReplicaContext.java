@@ -28,6 +28,16 @@ record ReplicaContext(
     return log.getConfiguration();
   }
 
+  /**
+   * A demoted voter campaigns until its demotion commits, since it may hold the only copy of it.
+   */
+  boolean isElectable() {
+    Configuration latest = log.getConfiguration();
+    return latest.isVoter(self)
+        || (!log.isConfigurationCommitted()
+            && log.getConfigurationAt(latest.index() - 1).isVoter(self));
+  }
+
   void enterTerm(long term, long votedFor) {
     backoff.recordTerm(term);
     writer.setHardState(new HardState(term, votedFor));

@@ -171,7 +171,7 @@ final class RoleMachine {
     if (isStopped()) {
       return;
     }
-    guard.advance(state.getLeader());
+    guard.advance();
     if (state instanceof FollowerState && isOnlyVoter()) {
       startCampaign(RaftMessage.VoteKind.PRE_VOTE);
     }
@@ -251,7 +251,8 @@ final class RoleMachine {
                   context.getTerm(),
                   requiredEntry,
                   guard.getReportedCommit(log.getEntryId(log.getCommitIndex())),
-                  log.getConfigurationAt(requiredEntry.index())));
+                  log.getConfigurationAt(requiredEntry.index()),
+                  !guard.isVerified() && context.output().supportsUnverifiedAnswers()));
     }
   }
 
@@ -308,7 +309,7 @@ final class RoleMachine {
    */
   private EntryId findEntryRequiredForVote() {
     RaftLog log = context.log();
-    if (isElectable()) {
+    if (context.isElectable()) {
       return log.getLastEntryId();
     }
     // A configuration is appended only after the commit of the previous one.
@@ -335,6 +336,7 @@ final class RoleMachine {
   }
 
   private boolean acceptLeader(Member sender, long term) {
+    guard.addRequester(sender);
     if (term < context.getTerm()) {
       context.outbox().addMessage(sender, new StaleTermNotice(context.getTerm()));
       return false;
@@ -343,10 +345,13 @@ final class RoleMachine {
       return false;
     }
     observeTerm(term);
-    if (state instanceof LeaderState) {
-      throw new RaftInvariantError(
-          "Two leaders in one term: term=%d self=%s sender=%s"
-              .formatted(term, context.self(), sender));
+    Member leader = state.getLeader();
+    if (leader != null && !leader.equals(sender)) {
+      // A majority has lost its votes. The next term deposes both leaders, and the replicas whose
+      // commits its leader contradicts then stop as diverged.
+      observeTerm(term + 1);
+      context.outbox().addMessage(sender, new StaleTermNotice(term + 1));
+      return false;
     }
     return true;
   }
@@ -354,7 +359,7 @@ final class RoleMachine {
   private boolean startCampaign(RaftMessage.VoteKind kind) {
     long term = context.getTerm() + 1;
     if (isStopped()
-        || !isElectable()
+        || !context.isElectable()
         || context.isDiskStalled()
         || !guard.permitsVote(term, context.log().getLastEntryId())) {
       return false;
@@ -364,17 +369,6 @@ final class RoleMachine {
     }
     changeState(new CandidateState(context, kind, term));
     return true;
-  }
-
-  /**
-   * A demoted voter campaigns until its demotion commits, since it may hold the only copy of it.
-   */
-  private boolean isElectable() {
-    RaftLog log = context.log();
-    Configuration latest = log.getConfiguration();
-    return latest.isVoter(context.self())
-        || (!log.isConfigurationCommitted()
-            && log.getConfigurationAt(latest.index() - 1).isVoter(context.self()));
   }
 
   private boolean isOnlyVoter() {

@@ -1,6 +1,5 @@
 package io.flotilla.raft;
 
-import io.flotilla.raft.RaftMessage.StaleTermNotice;
 import io.flotilla.raft.RaftMessage.StateRequest;
 import io.flotilla.raft.RaftMessage.StateResponse;
 import java.util.Comparator;
@@ -14,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Protects against a disk that has lost votes or entries, which the disk itself cannot show. After
- * each start the replica asks the voters for their positions. It stays passive until their answers
- * cover every quorum that it could have been part of, or, if its disk is current, for one election
- * timeout. It then casts no vote in a term that it heard of, and none for a log behind one that it
- * heard of.
+ * each start the replica asks the voters for their positions, and stays passive until {@link
+ * #hasEnoughAnswers}. It then casts no vote in a term that it heard of, and none for a log behind
+ * one that it heard of.
  */
 final class StartupGuard {
   /**
@@ -30,10 +28,7 @@ final class StartupGuard {
   private final long startId;
   private final Map<Member, Answer> answers = new LinkedHashMap<>();
 
-  /** The voters that the replica does not wait for. */
-  private final Set<Member> excusedVoters = new LinkedHashSet<>();
-
-  /** Candidates and starting replicas, which can be voters of a later configuration. */
+  /** Leaders, candidates and starting replicas, which can be voters of a later configuration. */
   private final Set<Member> requesters = new LinkedHashSet<>();
 
   private DiskStatus diskStatus;
@@ -42,9 +37,6 @@ final class StartupGuard {
   private long highestTerm;
   private EntryId highestCommittedEntry = EntryId.NONE;
   private boolean active;
-
-  /** Answers of a lower term are ignored; see {@link #fenceSilentLeader}. */
-  private long fenceTerm;
 
   /**
    * Whether the own log has reached every position that was heard, so that it is the only floor.
@@ -64,9 +56,19 @@ final class StartupGuard {
     return active;
   }
 
-  /** Restored disks must not verify each other, so each is silent until others have verified it. */
+  /**
+   * A majority of restored disks must not verify each other, so each is silent until a quorum of
+   * other replicas has answered it.
+   */
   boolean canReportPosition() {
-    return active || diskStatus != DiskStatus.UNKNOWN_AGE;
+    return active
+        || diskStatus != DiskStatus.UNKNOWN_AGE
+        || findLatestConfiguration().hasQuorum(answers::containsKey);
+  }
+
+  /** Returns whether the durable log has every entry that this replica has ever acknowledged. */
+  boolean isVerified() {
+    return caughtUp || diskStatus == DiskStatus.CURRENT;
   }
 
   /**
@@ -92,9 +94,9 @@ final class StartupGuard {
     return caughtUp;
   }
 
-  /** Returns whether the replica has caught up as {@link DiskStatus#UNKNOWN_AGE} requires. */
-  boolean isCaughtUpWithoutExcusedVoters() {
-    return caughtUp && diskStatus != DiskStatus.CURRENT && excusedVoters.isEmpty();
+  /** Returns whether the replica has caught up without presuming that its disk is current. */
+  boolean isVerifiedByVoters() {
+    return caughtUp && diskStatus != DiskStatus.CURRENT;
   }
 
   /**
@@ -107,7 +109,7 @@ final class StartupGuard {
 
   /** Records {@code response}, and returns false if it is obsolete. */
   boolean handleResponse(Member sender, StateResponse response) {
-    if (caughtUp || response.startId() != startId || response.term() < fenceTerm) {
+    if (caughtUp || response.startId() != startId) {
       return false;
     }
     // A learner is never elected, so its uncommitted entries would block every election.
@@ -132,13 +134,11 @@ final class StartupGuard {
 
   /** Returns the silent voters that can keep this replica from voting. */
   List<Member> listAwaitedVoters() {
-    return caughtUp
+    return isVerified()
         ? List.of()
         : Stream.concat(findLatestConfiguration().listVoters().stream(), answers.keySet().stream())
             .distinct()
-            .filter(
-                voter ->
-                    !voter.equals(context.self()) && !isExcused(voter) && !hasRecentAnswer(voter))
+            .filter(voter -> !voter.equals(context.self()) && !hasRecentAnswer(voter))
             .toList();
   }
 
@@ -149,19 +149,13 @@ final class StartupGuard {
     }
   }
 
-  void handleVoterLoss(Member voter) {
-    if (diskStatus == DiskStatus.REBOOTED) {
-      excusedVoters.add(voter);
-    }
-  }
-
   void handleDiskConfirmation() {
     if (!caughtUp) {
       diskStatus = DiskStatus.CURRENT;
     }
   }
 
-  void advance(@Nullable Member leader) {
+  void advance() {
     if (caughtUp) {
       return;
     }
@@ -171,13 +165,10 @@ final class StartupGuard {
       return;
     }
     long timeoutNanos = context.options().minElectionTimeoutNanos();
-    active =
-        active
-            || (hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos)
-                && !fenceSilentLeader(leader));
-    if (active) {
+    active = active || hasEnoughAnswers(nowNanos - startNanos >= timeoutNanos);
+    if (active && diskStatus == DiskStatus.CURRENT) {
       // The uncommitted tail of a voter that has since failed must not block every election.
-      answers.keySet().removeIf(voter -> isExcused(voter) && !hasRecentAnswer(voter));
+      answers.keySet().removeIf(voter -> !hasRecentAnswer(voter));
     }
     EntryId durableEntry = context.log().getEntryId(context.writer().getDurableIndex());
     caughtUp =
@@ -186,72 +177,54 @@ final class StartupGuard {
             && !durableEntry.isBehind(findHighestEntry());
     if (!caughtUp && nowNanos >= nextRequestNanos) {
       nextRequestNanos = nowNanos + context.options().heartbeatIntervalNanos();
-      sendRequests(leader);
+      sendRequests();
     }
   }
 
-  private void sendRequests(@Nullable Member leader) {
+  private void sendRequests() {
     Set<Member> recipients = new LinkedHashSet<>(findLatestConfiguration().listVoters());
     recipients.addAll(requesters);
-    if (leader != null) {
-      recipients.add(leader);
-    }
     recipients.remove(context.self());
     for (Member member : recipients) {
-      if (fenceTerm > 0) {
-        context.outbox().addMessage(member, new StaleTermNotice(fenceTerm));
-      }
       context.outbox().addMessage(member, new StateRequest(startId));
     }
   }
 
   /**
-   * With more than three voters, a silent leader can hold a lost acknowledgment of this replica,
-   * and complete a quorum with a voter that has already answered. Unless the leader has answered,
-   * this moves the voters to the next term, asks them again, and returns true.
+   * A disk that can be old needs the answers of all other voters, and of at least one. Each commit,
+   * also the one that ended a configuration, is on a majority of that configuration. Unless that
+   * whole majority was rolled back, one of its members either answers, and so names the next
+   * configuration, or has lost its replica and never answers.
    */
-  private boolean fenceSilentLeader(@Nullable Member leader) {
-    Configuration configuration = findLatestConfiguration();
-    if (fenceTerm > 0
-        || !configuration.isVoter(context.self())
-        || (leader != null && answers.containsKey(leader))
-        || areSilentVotersExcused(configuration)) {
-      return false;
-    }
-    fenceTerm = highestTerm + 1;
-    answers.clear();
-    return true;
-  }
-
   private boolean hasEnoughAnswers(boolean timedOut) {
     Configuration configuration = findLatestConfiguration();
-    if (configuration.listVoters().stream().noneMatch(this::isSilentPeer)) {
-      // Nothing can verify the restored disk of an only voter.
-      return diskStatus != DiskStatus.UNKNOWN_AGE || !answers.isEmpty();
-    }
-    boolean intersectsQuorums =
-        !hasSilentMajority(configuration.voters())
-            && !hasSilentMajority(configuration.outgoingVoters());
-    // A silent voter may be a leader or candidate that still counts a lost response of this
-    // replica. Unless it is paused, it gives up within the timeout.
+    List<Member> otherVoters =
+        configuration.listVoters().stream().filter(voter -> !voter.equals(context.self())).toList();
+    boolean allAnswered = answers.keySet().containsAll(otherVoters);
     if (diskStatus == DiskStatus.CURRENT) {
-      return timedOut || intersectsQuorums;
+      // A silent voter may be a leader or candidate that still counts a lost response of this
+      // replica. Unless it is paused, it gives up within the timeout.
+      return allAnswered
+          || timedOut
+          || !(hasSilentMajority(configuration.voters())
+              || hasSilentMajority(configuration.outgoingVoters()));
     }
-    return timedOut && (intersectsQuorums || isOnlyExcusedMinoritySilent(configuration));
+    boolean neededForElection = configuration.isVoter(context.self()) || context.isElectable();
+    return (neededForElection && allAnswered && !otherVoters.isEmpty())
+        || isConfirmedNonVoter(configuration);
   }
 
-  /** If a majority is silent, {@code configuration} can be outdated, and its successor intact. */
-  private boolean isOnlyExcusedMinoritySilent(Configuration configuration) {
-    return areSilentVotersExcused(configuration)
-        && configuration.hasQuorum(voter -> !isSilentPeer(voter));
-  }
-
-  private boolean areSilentVotersExcused(Configuration configuration) {
-    return configuration.listVoters().stream().filter(this::isSilentPeer).allMatch(this::isExcused);
-  }
-
-  private boolean isExcused(Member voter) {
-    return diskStatus == DiskStatus.CURRENT || excusedVoters.contains(voter);
+  /**
+   * A learner must be able to replace a dead voter. If a verified quorum has no promotion of it,
+   * none has committed, so no commit or election has depended on a write that it can have lost.
+   */
+  private boolean isConfirmedNonVoter(Configuration configuration) {
+    return !configuration.isVoter(context.self())
+        && configuration.hasQuorum(
+            voter -> {
+              Answer answer = answers.get(voter);
+              return answer != null && !answer.response.unverified();
+            });
   }
 
   private boolean hasRecentAnswer(Member voter) {
@@ -259,10 +232,6 @@ final class StartupGuard {
     return answer != null
         && context.getNowNanos() - answer.arrivalNanos
             <= context.options().minElectionTimeoutNanos();
-  }
-
-  private boolean isSilentPeer(Member voter) {
-    return !voter.equals(context.self()) && !answers.containsKey(voter);
   }
 
   private boolean hasSilentMajority(List<Member> voters) {

@@ -124,6 +124,19 @@ final class ElectionTest extends ScenarioBase {
     assertThat(leader.replica.getTerm()).isEqualTo(initialTerm);
   }
 
+  @ParameterizedTest(name = "receivedByLeader={0}")
+  @ValueSource(booleans = {true, false})
+  void secondLeaderOfTermEndsThatTerm(boolean receivedByLeader) {
+    var heartbeat = new RaftMessage.Heartbeat(initialTerm, 0, EntryId.NONE, 0, 0);
+    TestHost recipient = receivedByLeader ? leader : follower;
+
+    recipient.replica.handleMessage(otherFollower.member, heartbeat, group.getNowNanos());
+    group.runFor(TestGroup.SETTLE_MILLIS);
+
+    assertThat(group.waitForLeader().replica.getTerm()).isGreaterThan(initialTerm + 1);
+    group.commitCommand(group.waitForLeader());
+  }
+
   @Test
   void transferToLearnerIsRefused() {
     assertThat(leader.replica.transferLeadership(group.addLearner().member)).isFalse();

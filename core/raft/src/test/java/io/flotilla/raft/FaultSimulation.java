@@ -256,19 +256,23 @@ final class FaultSimulation {
     return status.regressed() || group.getHost(status.member()).destroyed;
   }
 
-  /**
-   * Ends the wait of rebooted replicas for a destroyed, regressed or empty one, as their hosts do.
-   */
-  private void reportLostVoters() {
-    for (TestHost lost : group.hosts) {
-      if (lost.destroyed
-          || lost.getStatus().lifecycle() == Lifecycle.REGRESSED
-          || lost.replica.getLastIndex() == 0) {
-        group.hosts.stream()
-            .filter(TestHost::isRunning)
-            .forEach(host -> host.replica.handleVoterLoss(lost.member));
+  /** Confirms each intact disk that waits for a destroyed, regressed or empty voter. */
+  private void confirmDisksBesideLostVoters() {
+    for (TestHost host : group.hosts) {
+      if (host.isRunning()
+          && host.diskStatus == DiskStatus.REBOOTED
+          && host.replica.listAwaitedVoters().stream()
+              .map(group::getHost)
+              .anyMatch(FaultSimulation::hasLostReplica)) {
+        host.replica.handleDiskConfirmation();
       }
     }
+  }
+
+  private static boolean hasLostReplica(TestHost host) {
+    return host.destroyed
+        || host.getStatus().lifecycle() == Lifecycle.REGRESSED
+        || host.replica.getLastIndex() == 0;
   }
 
   private void verifyLiveness() {
@@ -280,7 +284,7 @@ final class FaultSimulation {
     group.runFor(TestGroup.SETTLE_MILLIS * 2);
     group.runUntil(
         () -> {
-          reportLostVoters();
+          confirmDisksBesideLostVoters();
           TestHost leader = group.findLeader();
           if (leader != null && group.nowMillis % 100 == 0) {
             changeMembership(leader, false);

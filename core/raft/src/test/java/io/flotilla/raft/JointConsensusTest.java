@@ -200,7 +200,8 @@ final class JointConsensusTest extends ScenarioBase {
     for (TestHost host : List.of(leader, follower, learner)) {
       host.diskStatus = diskStatus;
       host.restart();
-      host.replica.handleVoterLoss(otherFollower.member);
+      group.runFor(10);
+      host.replica.handleDiskConfirmation();
     }
     network.heal();
     group.runFor(TestGroup.SETTLE_MILLIS);

@@ -7,6 +7,7 @@ import io.flotilla.raft.RaftMessage.Heartbeat;
 import io.flotilla.raft.RaftMessage.StateResponse;
 import io.flotilla.raft.RaftMessage.VoteRequest;
 import io.flotilla.raft.RaftMessage.VoteResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -148,11 +149,12 @@ final class StartupTest extends ScenarioBase {
     assertThat(group.findLeader()).isNull();
   }
 
-  @Test
-  void onlyVoterOfUnknownAgeServesOnlyAfterConfirmation() {
+  @ParameterizedTest(name = "diskStatus={0}")
+  @EnumSource(names = {"REBOOTED", "UNKNOWN_AGE"})
+  void onlyVoterWithUnverifiedDiskServesOnlyAfterConfirmation(DiskStatus diskStatus) {
     TestGroup single = TestGroup.createSettled(1);
     TestHost voter = single.findLeader();
-    voter.diskStatus = DiskStatus.UNKNOWN_AGE;
+    voter.diskStatus = diskStatus;
     voter.restart();
     single.runFor(LONG_OUTAGE_MILLIS);
     assertThat(single.findLeader()).isNull();
@@ -217,7 +219,7 @@ final class StartupTest extends ScenarioBase {
   }
 
   @Test
-  void pausedLeaderOfFiveCannotCommitWithLostAcknowledgment() {
+  void entryThatPausedLeaderOfFiveCommitsWithLostAcknowledgmentSurvives() {
     TestGroup five = TestGroup.createSettled(5);
     TestHost paused = five.findLeader();
     TestHost restored = five.listFollowers().get(0);
@@ -235,7 +237,7 @@ final class StartupTest extends ScenarioBase {
     restored.restartFromBackup(backup);
     five.network.dropRules.add(
         packet -> packet.message() instanceof VoteRequest || packet.recipient().equals(paused));
-    five.runUntil(() -> restored.getStatus().lifecycle() == Lifecycle.ACTIVE);
+    five.runFor(3 * TestGroup.SETTLE_MILLIS);
 
     five.network.heal();
     five.network.isolateHosts(paused, delayed);
@@ -245,8 +247,60 @@ final class StartupTest extends ScenarioBase {
     paused.paused = false;
     five.runFor(100);
 
-    assertThat(paused.replica.getCommitIndex()).isLessThan(index);
-    five.commitCommand(five.waitForLeaderOtherThan(paused));
+    assertThat(paused.replica.getCommitIndex()).isEqualTo(index);
+    paused.crash();
+    five.runFor(3 * TestGroup.SETTLE_MILLIS);
+    assertThat(five.findLeader()).isNull();
+
+    five.network.heal();
+    assertThat(five.waitForLeader()).isSameAs(delayed);
+  }
+
+  @Test
+  void twoRestoredVotersOfFiveCatchUp() {
+    TestGroup five = TestGroup.createSettled(5);
+    List<TestHost> restored = five.listFollowers().subList(0, 2);
+    for (TestHost host : restored) {
+      host.diskStatus = DiskStatus.UNKNOWN_AGE;
+      host.restart();
+    }
+
+    five.runFor(TestGroup.SETTLE_MILLIS);
+
+    assertThat(restored).allMatch(host -> host.replica.isVerifiedByVoters());
+  }
+
+  @ParameterizedTest(name = "diskStatus={0}")
+  @EnumSource(names = {"REBOOTED", "UNKNOWN_AGE"})
+  void learnerWithUnverifiedDiskReplacesDeadVoter(DiskStatus diskStatus) {
+    otherFollower.destroy();
+    TestHost learner = group.addLearner();
+    learner.diskStatus = diskStatus;
+    learner.restart();
+    group.runFor(TestGroup.SETTLE_MILLIS);
+
+    startReplacement(otherFollower, learner);
+    group.runFor(200);
+    follower.crash();
+
+    assertThat(group.commitCommand(leader)).isEqualTo(group.history.getLastIndex());
+  }
+
+  @Test
+  void copyOfFormerOnlyVoterIsNotVerifiedByRemovedVoter() {
+    TestGroup pair = TestGroup.createSettled(2);
+    TestHost copied = pair.findLeader();
+    TestHost removed = pair.listFollowers().getFirst();
+    RaftState staleState = removed.disk.getDurableState();
+    copied.replica.removeVoter(copied.getConfigurationIndex(), removed.member);
+    pair.runFor(200);
+    copied.diskStatus = DiskStatus.UNKNOWN_AGE;
+    copied.restart();
+    removed.restartFromBackup(staleState);
+
+    pair.runFor(3 * TestGroup.SETTLE_MILLIS);
+
+    assertThat(copied.getStatus().lifecycle()).isEqualTo(Lifecycle.STARTING);
   }
 
   private void rebootMajorityWithoutLeader() {

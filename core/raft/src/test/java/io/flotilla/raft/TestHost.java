@@ -170,6 +170,11 @@ final class TestHost implements RaftOutput {
   }
 
   @Override
+  public boolean supportsUnverifiedAnswers() {
+    return true;
+  }
+
+  @Override
   public void applyEntry(Entry entry) {
     group.invariants.forEach(invariant -> invariant.checkAppliedEntry(this, entry));
     group.history.addEntry(entry, replica.getTerm());

@@ -35,6 +35,12 @@ import org.slf4j.LoggerFactory;
 
 /** A running node with its directories, threads and three ports. */
 public final class Server implements AutoCloseable {
+  /**
+   * A system property by which {@code flotilla local} lets this start count as confirmed after a
+   * reboot. Its nodes share one disk, so a snapshot rolls back all of them, which no wait detects.
+   */
+  public static final String CONFIRM_REBOOT_PROPERTY = "flotilla.confirmReboot";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 23;
 
@@ -174,7 +180,11 @@ public final class Server implements AutoCloseable {
             starter.waitUntilStartable(
                 options.upgradeWithoutNodeIds(), () -> startable.complete(true)));
     startable.join();
-    return nodeThread.callAndWait(starter::startNode);
+    Node started = nodeThread.callAndWait(starter::startNode);
+    if (Boolean.getBoolean(CONFIRM_REBOOT_PROPERTY)) {
+      nodeThread.execute(started.getDiskVerifier()::confirmReboot);
+    }
+    return started;
   }
 
   private NodeOptions createNodeOptions() {

@@ -127,7 +127,8 @@ public final class ClusterRun {
       workloads.startWorkload(new LateRequestWorkload(cluster));
     }
     if (!upgraded && random.nextInt(4) == 0) {
-      operator.enableReplicationFactorChanges();
+      operator.enableReplicationFactorChanges(faults::mayHaveLatentDamage);
+      faults.setVoterCountBound(operator::getMinReplicationFactor);
     }
     workloads.startClients();
     if (!faultFree && random.nextBoolean()) {

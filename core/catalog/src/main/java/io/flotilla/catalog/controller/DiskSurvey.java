@@ -14,14 +14,24 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Which voters of leaderless groups are closed or have an unverified disk. Needs no catalog. */
+/** Which voters are closed or have an unverified disk. Needs no catalog. */
 public record DiskSurvey(Map<Integer, DiskConfirmation.Report> reportsByNode) {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   /** Runs {@code callback} at once if every group of {@code status} has a leader. */
   public static void surveyVoters(
       Messenger messenger, AdminResponse.Status status, Consumer<DiskSurvey> callback) {
+    surveyVoters(messenger, status, /* laggingNodeIds= */ List.of(), callback);
+  }
+
+  /** Asks the voters of the groups without a leader, and {@code laggingNodeIds}. */
+  static void surveyVoters(
+      Messenger messenger,
+      AdminResponse.Status status,
+      List<Integer> laggingNodeIds,
+      Consumer<DiskSurvey> callback) {
     Set<Integer> nodeIds = new TreeSet<>(status.stale() ? status.catalog().voters() : List.of());
+    nodeIds.addAll(laggingNodeIds);
     status.groups().stream()
         .filter(group -> group.leader() == null)
         .forEach(group -> nodeIds.addAll(group.voters()));
@@ -43,6 +53,17 @@ public record DiskSurvey(Map<Integer, DiskConfirmation.Report> reportsByNode) {
             report.replicas().stream()
                 .anyMatch(
                     replica -> replica.groupId() == groupId && causes.contains(replica.cause())));
+  }
+
+  /** Returns the nodes of the voters that the replicas of {@code groupId} wait for. */
+  List<Integer> listAwaitedNodeIds(int groupId) {
+    return reportsByNode.values().stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(replica -> replica.groupId() == groupId)
+        .flatMap(replica -> replica.awaitedNodeIds().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   List<Integer> listClosedNodeIds(int groupId) {

@@ -14,6 +14,8 @@ import java.util.Set;
  */
 record OutageDiagnosis(String cause, String nextCommand) {
   private static final String STATUS_COMMAND = "flotilla status --problems";
+  static final Set<WaitCause> CONFIRMABLE_CAUSES =
+      Set.of(WaitCause.REBOOT, WaitCause.POSSIBLE_COPY);
 
   /** {@code remainingBytes} are those that the running voters have yet to copy. */
   static OutageDiagnosis diagnoseGroup(
@@ -53,17 +55,9 @@ record OutageDiagnosis(String cause, String nextCommand) {
               .formatted(formatList(rolledBackIds), formatList(downIds)),
           recoveryCommand);
     }
-    List<Integer> confirmableIds =
-        disks.listWaitingNodeIds(groupId, Set.of(WaitCause.REBOOT, WaitCause.POSSIBLE_COPY));
+    List<Integer> confirmableIds = disks.listWaitingNodeIds(groupId, CONFIRMABLE_CAUSES);
     if (!confirmableIds.isEmpty()) {
-      return new OutageDiagnosis(
-          describeUnverifiedDisks(
-              confirmableIds,
-              disks.listWaitingNodeIds(groupId, Set.of(WaitCause.POSSIBLE_COPY)),
-              downIds),
-          confirmableIds.stream()
-              .map(String::valueOf)
-              .collect(joining(" ", "flotilla node confirm-disk ", "")));
+      return diagnoseUnverifiedDisks(groupId, confirmableIds, downIds, disks);
     }
     String cause =
         "an election is running, or most of nodes %s are down, unreachable or have lost their data. If they all run and reach each other and this lasts, only a recovery ends it ('flotilla group recover')"
@@ -76,18 +70,33 @@ record OutageDiagnosis(String cause, String nextCommand) {
         STATUS_COMMAND);
   }
 
-  private static String describeUnverifiedDisks(
-      List<Integer> nodeIds, List<Integer> copyIds, List<Integer> downIds) {
-    String wait =
-        downIds.isEmpty()
-            ? "the other voters. Check that they reach each other"
-            : "nodes %s. Start them".formatted(formatList(downIds));
+  /** The replicas on {@code nodeIds} wait for one of {@link #CONFIRMABLE_CAUSES}. */
+  static OutageDiagnosis diagnoseUnverifiedDisks(
+      int groupId, List<Integer> nodeIds, List<Integer> downIds, DiskSurvey disks) {
     String cause =
-        "the disks of nodes %s are not verified since their start, so each of those voters waits without a timeout for %s, or confirm each disk that was not restored from a backup or snapshot, which discards nothing"
-            .formatted(formatList(nodeIds), wait);
-    return copyIds.isEmpty()
-        ? cause
-        : "%s. The files of nodes %s were copied, have a new owner or mode, or lack their state directory. If most voters were restored from backups, confirm none of those: only a recovery ends it ('flotilla group recover')"
-            .formatted(cause, formatList(copyIds));
+        "the disks of nodes %s are not verified since their start, %s each disk that was not restored from a backup or snapshot, which discards nothing"
+            .formatted(
+                formatList(nodeIds), describeWait(disks.listAwaitedNodeIds(groupId), downIds));
+    List<Integer> copyIds = disks.listWaitingNodeIds(groupId, Set.of(WaitCause.POSSIBLE_COPY));
+    return new OutageDiagnosis(
+        copyIds.isEmpty()
+            ? cause
+            : "%s. The files of nodes %s were copied, have a new owner or mode, or lack their state directory. If most voters were restored from backups, confirm none of those: only a recovery ends it ('flotilla group recover')"
+                .formatted(cause, formatList(copyIds)),
+        nodeIds.stream()
+            .map(String::valueOf)
+            .collect(joining(" ", "flotilla node confirm-disk ", "")));
+  }
+
+  private static String describeWait(List<Integer> awaitedIds, List<Integer> downIds) {
+    if (awaitedIds.isEmpty() && downIds.isEmpty()) {
+      return "and no other voter can verify them: an only voter cannot tell a reboot from a snapshot that predates further voters. Confirm";
+    }
+    String wait = "so each of those voters waits without a timeout for nodes %s";
+    return downIds.isEmpty()
+        ? (wait
+                + ", which run but report no log. If they have started with empty directories or have lost their replica, only a confirmation ends the wait. Check that they reach each other, or confirm")
+            .formatted(formatList(awaitedIds))
+        : (wait + ". Start them with their directories, or confirm").formatted(formatList(downIds));
   }
 }

@@ -48,7 +48,22 @@ final class ProblemReporter {
 
   void listProblems(Messenger.Callback<AdminResponse> callback) {
     DiskSurvey.surveyVoters(
-        messenger, status.createStatus(), disks -> callback.handleResponse(collectProblems(disks)));
+        messenger,
+        status.createStatus(),
+        context.getNodeGroupTable().listGroups().stream()
+            .flatMap(group -> listLaggingNodeIds(group).stream())
+            .toList(),
+        disks -> callback.handleResponse(collectProblems(disks)));
+  }
+
+  private List<Integer> listLaggingNodeIds(CatalogGroup group) {
+    NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
+    return leader == null
+        ? List.of()
+        : leader.leadership().configuration().listVoters().stream()
+            .filter(voter -> !leader.isCurrent(voter))
+            .map(Member::nodeId)
+            .toList();
   }
 
   private AdminResponse collectProblems(DiskSurvey disks) {
@@ -83,7 +98,10 @@ final class ProblemReporter {
         .getNodeGroupTable()
         .listNodes()
         .forEach(node -> addDivergedReplicas(problems, node.getNodeId()));
-    context.getNodeGroupTable().listGroups().forEach(group -> addVoterProblems(problems, group));
+    context
+        .getNodeGroupTable()
+        .listGroups()
+        .forEach(group -> addVoterProblems(problems, group, disks));
     context
         .getOperations()
         .listUnfinished()
@@ -277,7 +295,7 @@ final class ProblemReporter {
     }
   }
 
-  private void addVoterProblems(ProblemCollector problems, CatalogGroup group) {
+  private void addVoterProblems(ProblemCollector problems, CatalogGroup group, DiskSurvey disks) {
     NodeMonitor.Leader leader = context.nodes().findLeader(group.groupId());
     if (leader == null) {
       return;
@@ -298,9 +316,26 @@ final class ProblemReporter {
           partitions,
           "flotilla status");
     }
+    List<Integer> unverifiedIds =
+        disks.listWaitingNodeIds(group.groupId(), OutageDiagnosis.CONFIRMABLE_CAUSES);
+    if (!unverifiedIds.isEmpty()) {
+      List<Integer> downIds =
+          disks.listAwaitedNodeIds(group.groupId()).stream()
+              .filter(context.nodes()::isDown)
+              .toList();
+      var diagnosis =
+          OutageDiagnosis.diagnoseUnverifiedDisks(group.groupId(), unverifiedIds, downIds, disks);
+      problems.addProblem(
+          AdminResponse.ProblemKind.VOTER_BEHIND,
+          "Voters of %s do not vote: %s".formatted(name, diagnosis.cause()),
+          partitions,
+          diagnosis.nextCommand());
+    }
     for (Member voter : leader.leadership().configuration().listVoters()) {
       String cause = findVoterProblem(group, leader, voter);
-      if (context.isUp(voter.nodeId()) && cause != null) {
+      if (context.isUp(voter.nodeId())
+          && cause != null
+          && !unverifiedIds.contains(voter.nodeId())) {
         problems.addProblem(
             AdminResponse.ProblemKind.VOTER_BEHIND,
             "The replica of %s on node %d %s".formatted(name, voter.nodeId(), cause),

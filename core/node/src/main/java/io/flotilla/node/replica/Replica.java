@@ -287,8 +287,13 @@ public final class Replica implements ReplicatedLog, LocalReplica {
 
   /** Like {@link #getMissingBytes}, and also counts the bytes that precede this replica's start. */
   public long requestLearnerVerification(SegmentExtent segment) {
+    return requestCompleteCopy(segment, startSequence);
+  }
+
+  /** Like {@link #requestVerification}, and also counts the bytes that the store lacks. */
+  public long requestCompleteCopy(SegmentExtent segment, long copyStartSequence) {
     return Math.max(0, segment.sizeBytes() - context.getStore().getLength(segment.id()))
-        + requestVerification(segment, startSequence);
+        + requestVerification(segment, copyStartSequence);
   }
 
   /** Returns the bytes of the stored segments that are missing, unverified or under repair. */
@@ -490,6 +495,11 @@ public final class Replica implements ReplicatedLog, LocalReplica {
     @Override
     public boolean supportsRelays() {
       return context.getMessenger().getFormatVersion() >= 4;
+    }
+
+    @Override
+    public boolean supportsUnverifiedAnswers() {
+      return context.getMessenger().getFormatVersion() >= 5;
     }
 
     @Override

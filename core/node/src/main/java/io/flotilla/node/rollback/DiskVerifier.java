@@ -44,6 +44,7 @@ public final class DiskVerifier {
   private final Wal wal;
   private final IoExecutor executor;
   private final StartRegistration registration;
+  private final RebootSettingCheck rebootSetting;
   private Supplier<List<? extends LocalReplica>> replicas = List::of;
   private VerificationState state;
   private StartRecord startRecord;
@@ -69,6 +70,7 @@ public final class DiskVerifier {
     startRecord = files.getInitialRecord();
     knownCounter = files.getPreviousCounter();
     rollbackAssumed = files.canBeBackup();
+    rebootSetting = new RebootSettingCheck(messenger, () -> startRecord.autoConfirmReboots());
     registration =
         new StartRegistration(messenger, runtime.getScheduler(), this::handlePeerCounter);
   }
@@ -82,7 +84,8 @@ public final class DiskVerifier {
     scheduler.scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::registerWithCatalogVoters);
     scheduler.scheduleRepeatedly(CATALOG_RETRY_INTERVAL_NANOS, () -> requestGroupIdLimit(catalog));
     scheduler.scheduleRepeatedly(WARNING_INTERVAL_NANOS, this::logWaitingReplicas);
-    new LostVoterDetector(messenger, cluster, replicas, () -> state).start(scheduler);
+    scheduler.scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::applyStoredRebootSetting);
+    rebootSetting.serveQueries(() -> cluster.getLocalNode().directoryId());
     new PeerStartCounters(messenger, runtime.getDataDisk(), executor).serveRegistrations();
     registerStartCounter();
     messenger.serve(
@@ -203,9 +206,35 @@ public final class DiskVerifier {
 
   /** Stores the cluster setting, so that it applies to a start without a catalog. */
   public void setAutoConfirmReboots(boolean enabled) {
-    if (enabled != startRecord.autoConfirmReboots()) {
+    if (enabled) {
+      confirmReboot();
+    }
+    saveState(state, startRecord.withAutoConfirmReboots(enabled));
+  }
+
+  private void applyStoredRebootSetting() {
+    for (LocalReplica replica : replicas.get()) {
+      if (getStatus(replica) == DiskStatus.REBOOTED) {
+        rebootSetting.runIfVotersAgree(replica, () -> confirmRebootOf(replica));
+      }
+    }
+  }
+
+  private void confirmRebootOf(LocalReplica replica) {
+    if (getStatus(replica) == DiskStatus.REBOOTED && replicas.get().contains(replica)) {
+      LOGGER.info(
+          "The disk counts as current after a reboot: auto_confirm_reboots=true groupId={}",
+          replica.getGroupId());
       saveState(
-          enabled ? state.confirmReboot() : state, startRecord.withAutoConfirmReboots(enabled));
+          state.markVerified(replica.getGroupId(), replica.getMember().replicaId()), startRecord);
+      releaseCurrentReplicas();
+    }
+  }
+
+  /** Ends the waits that only a reboot has caused, but none for a sign of a copy or a rollback. */
+  public void confirmReboot() {
+    if (!state.equals(state.confirmReboot())) {
+      saveState(state.confirmReboot(), startRecord);
       releaseCurrentReplicas();
     }
   }
@@ -277,7 +306,7 @@ public final class DiskVerifier {
             + " with the other voters: it lacks {}",
         missingState);
     for (LocalReplica replica : replicas.get()) {
-      if (!beforeStart || !replica.getRaft().isCaughtUpWithoutExcusedVoters()) {
+      if (!beforeStart || !replica.getRaft().isVerifiedByVoters()) {
         replica.getRaft().handleDiskRollback();
         replica.requestFlush();
       }

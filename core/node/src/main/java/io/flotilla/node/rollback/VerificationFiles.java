@@ -150,11 +150,7 @@ public final class VerificationFiles {
     }
     previousStartId = lastStart == null ? NO_START_ID : lastStart.startId;
     VerificationState state = stored == null ? VerificationState.CURRENT : stored.state;
-    boolean confirmed = runIndex >= 0 && initialRecord.autoConfirmReboots();
-    if (confirmed && !provenCurrent) {
-      LOGGER.info("The disk counts as current after a reboot: auto_confirm_reboots=true");
-    }
-    initialState = provenCurrent || confirmed ? state : state.addReboot();
+    initialState = provenCurrent ? state : state.addReboot();
   }
 
   private void recoverStartRecord(boolean provenCurrent) throws IOException {

@@ -91,7 +91,7 @@ public final class SimulatedCluster {
   /** Switches {@code node} off permanently without telling the cluster, and adds a spare. */
   public void destroyNode(SimulatedNode node) {
     machineDestroyed = true;
-    node.destroyMachine();
+    node.decommission();
     addNodes(1);
   }
 

@@ -33,9 +33,8 @@ public final class SimulatedNode {
   private int startCount;
   private long lastSyncNanos;
   private boolean decommissioned;
-  private boolean destroyed;
+  private boolean retired;
   private boolean lost;
-  private boolean replaced;
   private String zone = "";
 
   SimulatedNode(SimulatedCluster cluster, int nodeId) {
@@ -183,38 +182,25 @@ public final class SimulatedNode {
     machine.losePower();
   }
 
-  void destroyMachine() {
-    destroyed = true;
+  /** Like {@link #decommission}, after the cluster has retired the node. */
+  public void retire() {
+    retired = true;
     decommission();
   }
 
-  /** Returns whether the machine is gone without the retirement of its node. */
-  public boolean isDestroyed() {
-    return destroyed || lost;
-  }
-
-  /** Starts a destroyed node again, with empty directories. */
-  public void replaceMachine() {
-    decommissioned = false;
-    destroyed = false;
-    lost = false;
-    replaced = true;
-    machine.getDataDisk().erase();
-    machine.getStateDisk().erase();
-    start();
-  }
-
-  /** Returns whether the member of {@code groupId} on this node is gone with its machine. */
-  public boolean hasLostMember(int groupId) {
-    return isDecommissioned()
-        || (replaced && findNode() != null && !getReplicaStatuses().containsKey(groupId));
+  public boolean isRetired() {
+    return retired;
   }
 
   /** Starts a process unless one is running or the machine is decommissioned. */
   public void start() {
-    if (isDecommissioned() || machine.findProcess() != null) {
-      return;
+    if (!isDecommissioned() && machine.findProcess() == null) {
+      startProcess();
     }
+  }
+
+  /** Requires that no process is running. */
+  public void startProcess() {
     cluster.getLog().recordEvent("Node start: nodeId={}", nodeId);
     startActions.forEach(Runnable::run);
     startActions.clear();

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Lets a leader commit with one follower only, rolls that follower's disk back, and then removes
  * the leader for seconds instead of the other follower. The two followers form a majority without
- * the committed entries, and the restored one restarts repeatedly meanwhile.
+ * the committed entries, and the restored one restarts repeatedly meanwhile. Of five voters, two
+ * are isolated and two are rolled back.
  */
 final class DecidingVoterFault implements Fault {
   private record Roles(SimulatedNode leader, SimulatedNode restored, Runnable healFollower) {}
@@ -48,12 +49,45 @@ final class DecidingVoterFault implements Fault {
       return;
     }
     Backup recent = Backup.copyDisks(followers.getFirst());
+    int lossCount = Math.min(followers.size() / 2, gate.getToleratedLossCount());
     var roles =
         new Roles(
             cluster.getNode(group.leader().nodeId()),
             followers.getFirst(),
-            network.isolateNodes(List.of(followers.getLast())));
-    cluster.scheduleWithin(100, 900, () -> rollBackDisk(roles, recent));
+            network.isolateNodes(
+                followers.subList(followers.size() - lossCount, followers.size())));
+    Runnable secondRollback = lossCount > 1 ? prepareSecondRollback(followers.get(1)) : () -> {};
+    cluster.scheduleWithin(
+        100,
+        900,
+        () -> {
+          if (gate.getToleratedLossCount() == 0) {
+            roles.healFollower.run();
+          } else {
+            secondRollback.run();
+            rollBackDisk(roles, recent);
+          }
+        });
+  }
+
+  /** The backup is recent, because two voters can be a majority of an earlier membership. */
+  private Runnable prepareSecondRollback(SimulatedNode node) {
+    Backup recent = Backup.copyDisks(node);
+    return () -> {
+      if (gate.getToleratedLossCount() > 1) {
+        Restore restore =
+            cluster.getRandom().nextBoolean()
+                ? Restore.MACHINE_SNAPSHOT
+                : cluster.pickElement(List.of(Restore.values()));
+        cluster
+            .getLog()
+            .recordEvent(
+                "Fault second rolled-back disk: nodeId={} restore={}", node.getNodeId(), restore);
+        gate.markOutdated(node);
+        restore.restoreBackup(node.getMachine(), recent);
+        node.start();
+      }
+    };
   }
 
   private void rollBackDisk(Roles roles, Backup recent) {

@@ -6,7 +6,9 @@ import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
+import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.raft.Member;
+import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -44,10 +46,14 @@ final class DiskOperator {
 
   private void pollNodes() {
     for (SimulatedNode node : cluster.listNodes()) {
+      List<WaitingReplica> waitingReplicas = node.listWaitingReplicas();
       if (gate.canBeOutdated(node)) {
+        if (!waitingReplicas.isEmpty()
+            && waitingReplicas.stream().allMatch(replica -> isRecovered(node, replica))) {
+          confirmDisk(node);
+        }
         continue;
       }
-      List<WaitingReplica> waitingReplicas = node.listWaitingReplicas();
       waitingReplicas.forEach(replica -> checkWait(node, replica));
       if (node.isRunningOnConfirmedDisk()) {
         String bootId = node.getMachine().getBootId();
@@ -58,6 +64,14 @@ final class DiskOperator {
       }
     }
     cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, this::pollNodes);
+  }
+
+  /**
+   * No loss follows a recovery, so its replica is current although the node was restored before.
+   */
+  private static boolean isRecovered(SimulatedNode node, WaitingReplica waiting) {
+    RaftStatus status = node.getReplicaStatuses().get(waiting.groupId());
+    return status != null && Recovery.getGeneration(status.lastIndex()) > 0;
   }
 
   private void checkWait(SimulatedNode node, WaitingReplica waiting) {

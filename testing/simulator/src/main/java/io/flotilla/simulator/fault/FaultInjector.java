@@ -4,6 +4,7 @@ import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,6 @@ public final class FaultInjector {
     all.addAll(new ElectionFaults(cluster, targets, networkFaults).listFaults());
     this.lossGate = LossGate.install(cluster);
     DiskOperator.install(cluster, lossGate);
-    MachineReplacement.install(cluster, lossGate);
     Backups backups = Backups.install(cluster);
     this.fileRepairs = new FileRepairs(cluster, lossGate);
     all.addAll(new FileFaults(cluster, targets, lossGate, fileRepairs).listFaults());
@@ -69,6 +69,7 @@ public final class FaultInjector {
     this.decidingVoterFault = new DecidingVoterFault(cluster, networkFaults, lossGate, backups);
     this.repeatsDecidingVoterFault = random.nextInt(3) == 0;
     all.add(decidingVoterFault);
+    all.add(new FormerMemberFault(cluster));
     this.repeatsStaleTopologyFault = random.nextBoolean();
     this.continuousFaults =
         Stream.<Fault>of(
@@ -98,6 +99,11 @@ public final class FaultInjector {
     if (repeatsDecidingVoterFault) {
       scheduleDecidingVoterFault();
     }
+  }
+
+  /** {@code supplier} gives the fewest voters that the operator's requests can leave in a group. */
+  public void setVoterCountBound(IntSupplier supplier) {
+    lossGate.setVoterCountBound(supplier);
   }
 
   /** Returns whether a disk can have damage that its node has not noticed yet. */

@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the loss of synced data within the failure model: a loss begins only after the previous one
- * is repaired. At that time any number of nodes can be down, isolated or lagging.
+ * is repaired, and hits a minority of each group. At that time any number of nodes can be down,
+ * isolated or lagging.
  */
 final class LossGate {
   /** Longer than an election timeout, so that leaders have noticed the previous loss. */
@@ -25,6 +29,7 @@ final class LossGate {
   /** For each node that can lack synced writes, the start count from which it can notice that. */
   private final Map<SimulatedNode, Integer> outdatedNodes = new HashMap<>();
 
+  private IntSupplier voterCountBound = () -> Integer.MAX_VALUE;
   private long earliestRepairNanos;
   private boolean repaired;
   private boolean lossesForbidden;
@@ -54,6 +59,24 @@ final class LossGate {
     return permitted;
   }
 
+  void setVoterCountBound(IntSupplier bound) {
+    voterCountBound = bound;
+  }
+
+  /** Returns how many nodes are a minority of every present or requested membership. */
+  int getToleratedLossCount() {
+    int minVoterCount =
+        cluster.listNodes().stream()
+            .flatMap(node -> node.listReplicas().stream())
+            .map(replica -> replica.getRaft().getConfiguration())
+            .flatMap(
+                configuration -> Stream.of(configuration.voters(), configuration.outgoingVoters()))
+            .filter(voters -> !voters.isEmpty())
+            .mapToInt(List::size)
+            .reduce(voterCountBound.getAsInt(), Math::min);
+    return (minVoterCount - 1) / 2;
+  }
+
   void markOutdated(SimulatedNode node) {
     outdatedNodes.put(node, node.getStartCount());
     extendLoss();
@@ -81,7 +104,11 @@ final class LossGate {
 
   /** Like {@link #tryBeginLoss}, for damage that cannot look like an older log. */
   boolean tryBeginDetectableLoss(SimulatedNode node) {
-    if (lossesForbidden || !repaired || hasUnrepairedGroup() || node.isDecommissioned()) {
+    if (lossesForbidden
+        || !repaired
+        || hasUnrepairedGroup()
+        || node.isDecommissioned()
+        || getToleratedLossCount() == 0) {
       return false;
     }
     if (!cluster.isFullyReplicated()) {

@@ -46,6 +46,10 @@ public final class OperationRun {
     return finished;
   }
 
+  boolean changesReplicationFactor() {
+    return spec instanceof OperationSpec.SetReplicationFactor;
+  }
+
   boolean hasSucceeded() {
     return latest != null && latest.state() == OperationState.SUCCEEDED;
   }
@@ -164,8 +168,7 @@ public final class OperationRun {
       throw new PromiseViolation("Operation failed", "operation=" + operation);
     }
     if (operation.state() == OperationState.SUCCEEDED) {
-      OperatorWorkload.listRetiredNodes(spec)
-          .forEach(nodeId -> cluster.getNode(nodeId).decommission());
+      OperatorWorkload.listRetiredNodes(spec).forEach(nodeId -> cluster.getNode(nodeId).retire());
     }
   }
 }

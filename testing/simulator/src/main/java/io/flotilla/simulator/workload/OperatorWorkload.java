@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,7 @@ public final class OperatorWorkload implements Workload {
   private static final int MAX_NODE_COUNT = 8;
   private static final int MAX_CONCURRENT_OPERATIONS = 2;
 
-  /** The fault model presumes that every group tolerates the loss of one voter. */
-  private static final int MIN_REPLICATION_FACTOR = 3;
-
+  private static final int INITIAL_REPLICATION_FACTOR = 3;
   private static final int MAX_REPLICATION_FACTOR = 5;
 
   private final SimulatedCluster cluster;
@@ -44,6 +43,19 @@ public final class OperatorWorkload implements Workload {
 
   private boolean stopping;
   private boolean changesReplicationFactor;
+  private int minDrawnFactor;
+  private BooleanSupplier hasLatentDamage = () -> false;
+
+  /** The latest change of the replication factor. */
+  private @Nullable OperationRun factorChange;
+
+  /** Whether an earlier change can take effect after {@link #factorChange}. */
+  private boolean factorChangesOverlap;
+
+  private int requestedFactor = INITIAL_REPLICATION_FACTOR;
+
+  /** The lowest factor that can be in effect if {@link #factorChange} does not succeed. */
+  private int previousFactor = INITIAL_REPLICATION_FACTOR;
 
   /** The operation that restores the replication factor at the end. */
   private @Nullable OperationRun restoration;
@@ -55,8 +67,21 @@ public final class OperatorWorkload implements Workload {
     this.movesToLearners = cluster.getRandom().nextBoolean();
   }
 
-  /** Needs the latest format version. */
-  public void enableReplicationFactorChanges() {
+  /** Returns the lowest replication factor that is in effect or requested. */
+  public int getMinReplicationFactor() {
+    return factorChange != null && factorChange.hasSucceeded() && !factorChangesOverlap
+        ? requestedFactor
+        : Math.min(previousFactor, requestedFactor);
+  }
+
+  /**
+   * Needs the latest format version. No reduction verifies the WAL or a manifest, so the factor
+   * stays at 3 or more while {@code latentDamage} holds.
+   */
+  public void enableReplicationFactorChanges(BooleanSupplier latentDamage) {
+    hasLatentDamage = latentDamage;
+    // Two disks are lost together only while every group has five voters.
+    minDrawnFactor = cluster.getRandom().nextInt(3) == 0 ? MAX_REPLICATION_FACTOR : 1;
     changesReplicationFactor = true;
     cluster.addNodes(Math.max(0, MAX_REPLICATION_FACTOR + 1 - cluster.listNodes().size()));
   }
@@ -78,7 +103,7 @@ public final class OperatorWorkload implements Workload {
     if (runs.isEmpty()
         && changesReplicationFactor
         && (restoration == null || !restoration.hasSucceeded())) {
-      startOperation(new OperationSpec.SetReplicationFactor(MIN_REPLICATION_FACTOR));
+      startOperation(new OperationSpec.SetReplicationFactor(INITIAL_REPLICATION_FACTOR));
       restoration = runs.getLast();
     }
     return runs.isEmpty() ? null : runs.toString();
@@ -128,6 +153,12 @@ public final class OperatorWorkload implements Workload {
   private void startOperation(OperationSpec spec) {
     leavingNodeIds.addAll(listRetiredNodes(spec));
     var run = new OperationRun(cluster, spec);
+    if (spec instanceof OperationSpec.SetReplicationFactor(int factor)) {
+      previousFactor = getMinReplicationFactor();
+      requestedFactor = factor;
+      factorChangesOverlap = runs.stream().anyMatch(OperationRun::changesReplicationFactor);
+      factorChange = run;
+    }
     runs.forEach(run::markOverlapped);
     runs.add(run);
     run.start();
@@ -166,9 +197,13 @@ public final class OperatorWorkload implements Workload {
         return drawReplacement(status, nodeIds, node.id());
       }
     }
-    if (changesReplicationFactor && random.nextInt(3) == 0) {
+    if (changesReplicationFactor
+        && ((runs.isEmpty() && getMinReplicationFactor() < minDrawnFactor)
+            || random.nextInt(3) == 0)) {
+      int minFactor =
+          Math.max(minDrawnFactor, hasLatentDamage.getAsBoolean() ? INITIAL_REPLICATION_FACTOR : 1);
       return new OperationSpec.SetReplicationFactor(
-          random.nextInt(MIN_REPLICATION_FACTOR, MAX_REPLICATION_FACTOR + 1));
+          random.nextInt(minFactor, MAX_REPLICATION_FACTOR + 1));
     }
     boolean canRetire =
         nodeIds.size() > (changesReplicationFactor ? MAX_REPLICATION_FACTOR + 1 : MIN_NODE_COUNT);

@@ -163,7 +163,7 @@ public final class RecoveryOperator {
   }
 
   private boolean isPresent(int groupId, int nodeId) {
-    return !cluster.getNode(nodeId).hasLostMember(groupId)
+    return !cluster.getNode(nodeId).isDecommissioned()
         && cluster.getNode(nodeId).listWaitingReplicas().stream()
             .noneMatch(
                 replica -> replica.groupId() == groupId && replica.cause() != WaitCause.REBOOT);

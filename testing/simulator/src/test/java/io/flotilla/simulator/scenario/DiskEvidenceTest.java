@@ -250,7 +250,7 @@ final class DiskEvidenceTest {
   }
 
   @Test
-  void volumeThatReturnsToItsFormerMachineDoesNotWaitForLostVoter() {
+  void volumeThatReturnsToItsFormerMachineCanBeConfirmedBesideLostVoter() {
     crashProcesses(restarted);
     SimulatedDisk formerMemory = machine.getVolatileFiles().copy();
     cluster.restartAfterPowerLoss(List.of(restarted));
@@ -262,7 +262,7 @@ final class DiskEvidenceTest {
     cluster.startNode(holder);
     cluster.startNode(restarted);
 
-    assertGroupServes();
+    assertGroupServesOnlyAfterConfirmation(restarted);
   }
 
   @Test
@@ -406,7 +406,7 @@ final class DiskEvidenceTest {
   @ParameterizedTest(name = "rebooted={0}")
   @ValueSource(booleans = {false, true})
   void provenRollbackIsNotConfirmedEvenAfterAnotherReboot(boolean rebooted) {
-    setAutoConfirmReboots(1L);
+    cluster.setAutoConfirmReboots(1L);
     takeBackup();
     cluster.restartAfterPowerLoss(List.of(restarted));
     cluster.waitForFullReplication();
@@ -464,28 +464,44 @@ final class DiskEvidenceTest {
 
   @Test
   void settingConfirmsRebootsWithoutCatalogUntilItIsTurnedOff() {
-    setAutoConfirmReboots(1L);
+    cluster.setAutoConfirmReboots(1L);
     cluster.listNodes().forEach(node -> node.getMachine().losePower());
     cluster.listNodes().stream().filter(node -> !node.equals(holder)).forEach(cluster::startNode);
     assertGroupServes();
 
-    setAutoConfirmReboots(null);
+    cluster.setAutoConfirmReboots(null);
     cluster.restartAfterPowerLoss(List.of(restarted));
     assertGroupServesOnlyAfterConfirmation(restarted);
   }
 
   @Test
-  void settingDoesNotConfirmCopiedFiles() {
-    setAutoConfirmReboots(1L);
+  void snapshotFromBeforeSettingWasTurnedOffDoesNotVote() {
+    cluster.setAutoConfirmReboots(1L);
+    takeBackup();
+    cluster.setAutoConfirmReboots(null);
+    crashProcesses(follower);
+    client.appendBatches(3);
+    crashProcesses(holder);
+    restoreSnapshot(/* rebooted= */ true);
 
-    assertCopiedFilesDoNotVote();
+    assertNoLeaderUntilHolderReturns();
   }
 
-  private void setAutoConfirmReboots(Long value) {
-    cluster.executeAdminRequest(
-        new AdminRequest.SetSetting(ClusterSetting.AUTO_CONFIRM_REBOOTS, value),
-        AdminResponse.SettingList.class);
-    cluster.runFor(ofSeconds(2));
+  @Test
+  void settingConfirmsRebootsBesideEmptyVoter() {
+    cluster.setAutoConfirmReboots(1L);
+    cluster.listNodes().forEach(node -> node.getMachine().losePower());
+    holder.getMachine().getDataDisk().erase();
+    cluster.listNodes().forEach(cluster::startNode);
+
+    assertGroupServes();
+  }
+
+  @Test
+  void settingDoesNotConfirmCopiedFiles() {
+    cluster.setAutoConfirmReboots(1L);
+
+    assertCopiedFilesDoNotVote();
   }
 
   private AdminResponse.Failure requestConfirmation(Integer... nodeIds) {

@@ -49,6 +49,7 @@ final class DiskScenarioTest extends ScenarioBase {
     voters.getFirst().getMachine().getDataDisk().erase();
     voters.getFirst().getMachine().getStateDisk().erase();
     cluster.startNode(voters.getFirst());
+    cluster.confirmDisks(voters.subList(1, 3));
     assertThat(cluster.measureDuration(() -> cluster.waitForLeader(SOURCE))).isLessThan(MAX_PAUSE);
     assertThat(client.getOffsets(cluster.waitForLeader(SOURCE)).endOffset())
         .isEqualTo(client.getEndOffset());
@@ -159,6 +160,10 @@ final class DiskScenarioTest extends ScenarioBase {
     assertThat(client.getOffsets(damaged).error()).isEqualTo(LogError.NOT_LEADER);
 
     leader.start();
+    if (emptied || !markerLost) {
+      // The damaged node has discarded its replica, so it never answers the rebooted leader.
+      cluster.confirmDisks(List.of(leader));
+    }
     cluster.waitForFullReplication();
     assertLocalCopyIsComplete(damaged, SOURCE);
     // Without a marker or a leader that remembers the acknowledgment, a rollback equals a lag.

@@ -82,6 +82,10 @@ final class NewReplicaAfterRebootTest {
     holder.getMachine().getDataDisk().erase();
     holder.getMachine().getStateDisk().erase();
     cluster.startNode(holder);
+    cluster.runFor(ofSeconds(10));
+    assertHolderIsAwaited();
+
+    cluster.confirmDisks(List.of(restarted));
     cluster.waitForFullReplication();
   }
 

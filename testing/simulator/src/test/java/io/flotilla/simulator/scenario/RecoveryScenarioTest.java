@@ -106,6 +106,7 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
     assertThat(client.tryAppend(client.findLeader(), batch).error())
         .isEqualTo(LogError.UNAVAILABLE);
     cluster.restartAfterPowerLoss(List.of(voters.getFirst()));
+    cluster.confirmDisks(List.of(voters.getFirst()));
     waitForVoters(SOURCE);
     long moveId = submitMove(DESTINATION);
     cluster.runFor(ofSeconds(2));
@@ -223,6 +224,7 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
     resumePartitions();
     client.appendBatches(50);
     cluster.restartAfterPowerLoss(List.of(survivor));
+    cluster.confirmDisks(List.of(survivor));
   }
 
   @Test
@@ -241,6 +243,7 @@ class RecoveryScenarioTest extends RecoveryScenarioBase {
         cluster.restartAfterPowerLoss(
             lossCount == 4 ? cluster.listNodes() : List.of(voters.getFirst()));
       }
+      cluster.confirmDisks(List.of(voters.getFirst()));
       assertThat(recoverGroups()).isNotEmpty();
       resumePartitions();
       client.appendBatches(5);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ReplacedVoterTest {
   @ParameterizedTest(name = "seed={0} emptied={1}")
   @CsvSource({"1,false", "2,false", "3,true", "4,true"})
-  void replacedVoterIsNotExcused(long seed, boolean emptied) {
+  void replacedVoterIsAwaited(long seed, boolean emptied) {
     var cluster = ScenarioCluster.createWithTopic(seed, 6, 2);
     int groupId = cluster.findGroupWithoutCatalogMajority();
     ScenarioClient client = cluster.getClient(groupId - 1);

@@ -122,6 +122,14 @@ final class RestoredDiskTest {
     dataDisk.restoreFrom(persisted);
     cluster.getNetwork().heal();
     cluster.listNodes().stream().filter(node -> !node.equals(leader)).forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(3));
+    cluster.confirmDisks(List.of(laggingFollower));
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.findLeader(GROUP_ID)).isNull();
+
+    // A node that finds the loss by its state directory discards its replica, and never answers.
+    cluster.startNode(leader);
+    cluster.confirmDisks(List.of(leader));
 
     assertAcknowledgedAppendsSurvive();
   }
@@ -162,10 +170,14 @@ final class RestoredDiskTest {
   }
 
   @Test
-  void rebootedMajorityDoesNotWaitForVoterWithEmptiedDisk() {
+  void rebootedMajorityWaitsForVoterWithEmptiedDiskUntilConfirmation() {
     cluster.listNodes().forEach(node -> node.getMachine().losePower());
     dataDisk.erase();
     cluster.listNodes().forEach(cluster::startNode);
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.findLeader(GROUP_ID)).isNull();
+
+    cluster.confirmDisks(List.of(leader, laggingFollower));
 
     assertThat(cluster.measureDuration(() -> client.appendBatches(1))).isLessThan(ofSeconds(2));
     client.assertCompleteLog(client::findLeader);
@@ -178,8 +190,6 @@ final class RestoredDiskTest {
     cluster.runFor(ofSeconds(60));
     assertThat(cluster.findLeader(GROUP_ID)).isNull();
 
-    leader.getMachine().getDataDisk().erase();
-    leader.getMachine().getStateDisk().erase();
     cluster.startNode(leader);
     assertThat(cluster.measureDuration(() -> cluster.waitForLeader(GROUP_ID)))
         .isLessThan(ofSeconds(2));

@@ -14,6 +14,7 @@ import io.flotilla.cluster.protocol.Topology;
 import io.flotilla.common.log.Topic;
 import io.flotilla.common.messaging.Endpoint;
 import io.flotilla.common.messaging.Messenger;
+import io.flotilla.common.runtime.ClusterSetting;
 import io.flotilla.node.context.NodeTuning;
 import io.flotilla.node.group.DataGroup;
 import io.flotilla.node.replica.Replica;
@@ -214,6 +215,14 @@ final class ScenarioCluster {
     return executeAdminRequest(
         new AdminRequest.ConfirmDisks(nodes.stream().map(SimulatedNode::getNodeId).toList()),
         AdminResponse.DisksConfirmed.class);
+  }
+
+  /** Null restores the default. Returns when the running nodes have stored the value. */
+  void setAutoConfirmReboots(Long value) {
+    executeAdminRequest(
+        new AdminRequest.SetSetting(ClusterSetting.AUTO_CONFIRM_REBOOTS, value),
+        AdminResponse.SettingList.class);
+    runFor(ofSeconds(2));
   }
 
   void runFor(Duration duration) {

@@ -53,20 +53,14 @@ final class UnnoticedRollbackTest {
     assertNoLeaderUntilHolderReturns();
   }
 
-  /** Only a disk without a known rollback may continue without a voter that is reported as lost. */
   @Test
-  void lateStartCounterSuspendsVoterThatExcusedLostVoter() {
+  void formerMachineWaitsForErasedHolderAfterReboot() {
     createCluster(6);
     returnToFormerMachine();
     holder.getMachine().getDataDisk().erase();
     frames.dropFrames(frame -> frame.hasEndpoint("register-start") && isAddressedToNonVoter(frame));
-    frames.dropFrames(frame -> frame.hasEndpoint("create-replica"));
     cluster.restartAfterPowerLoss(List.of(restored));
     cluster.startNode(holder);
-    cluster.waitUntil(() -> getLifecycle() == Lifecycle.ACTIVE);
-
-    frames.stopDropping();
-    frames.dropFrames(frame -> frame.hasEndpoint("create-replica"));
     cluster.runFor(ofSeconds(10));
 
     assertThat(getLifecycle()).isEqualTo(Lifecycle.STARTING);
@@ -103,6 +97,22 @@ final class UnnoticedRollbackTest {
     client.appendBatches(3);
     snapshots.restoreNodes(cluster);
     cluster.restartAfterPowerLoss(cluster.listNodes());
+
+    expectLeaderWithoutAppends();
+  }
+
+  /** Expected failure: the follower was down when the setting was turned off. */
+  @Test
+  void snapshotWithRebootSettingVotesBesideVoterThatMissedItsEnd() {
+    createCluster(3);
+    cluster.setAutoConfirmReboots(1L);
+    var snapshots = new MemorySnapshots(List.of(restored));
+    follower.getMachine().crashProcess();
+    cluster.setAutoConfirmReboots(null);
+    client.appendBatches(3);
+    holder.getMachine().crashProcess();
+    snapshots.restoreNodes(cluster);
+    cluster.restartAfterPowerLoss(List.of(restored, follower));
 
     expectLeaderWithoutAppends();
   }

@@ -4,6 +4,7 @@ import io.flotilla.cli.admin.AdminConnection;
 import io.flotilla.cli.console.CommandException;
 import io.flotilla.cli.console.Deadline;
 import io.flotilla.cli.console.Progress;
+import io.flotilla.server.Server;
 import io.flotilla.server.transport.HostAndPort;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -235,11 +236,12 @@ public final class LocalCluster {
     // Compiling at start-up takes about 5 s of CPU per node (journal/experiments/jvm-warm-up.md).
     boolean compilesEagerly = settings.nodeCount() < Runtime.getRuntime().availableProcessors();
     String javaOptions =
-        "-Xmx%dm -XX:ActiveProcessorCount=%d -XX:%sAOTCompileEagerly %s"
+        "-Xmx%dm -XX:ActiveProcessorCount=%d -XX:%sAOTCompileEagerly -D%s=true %s"
             .formatted(
                 settings.nodeHeapMegabytes(),
                 settings.nodeProcessorCount(),
                 compilesEagerly ? "+" : "-",
+                Server.CONFIRM_REBOOT_PROPERTY,
                 String.join(" ", extraJavaOptions));
     for (LocalNode node : nodes) {
       node.startProcess(commandPrefix, javaOptions, seeds);

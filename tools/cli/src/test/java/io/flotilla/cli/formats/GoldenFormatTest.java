@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 
 /** Pins every encoded type. {@code -Dgolden.update} rewrites the file of the latest version. */
 final class GoldenFormatTest {
-  /** Release 0.3 tolerates no answer to these endpoints, and an outdated file. */
+  /** Earlier releases tolerate no answer to these endpoints, and an outdated file. */
   private static final List<String> UNUSED_ENCODINGS =
-      List.of("report-run ", "get-run-observations ", "WitnessedStarts.CODEC");
+      List.of("report-run ", "get-run-observations ", "voter-loss ", "WitnessedStarts.CODEC");
 
   private static GoldenFile goldenFile;
 
