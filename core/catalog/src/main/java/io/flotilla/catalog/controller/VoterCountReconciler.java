@@ -10,6 +10,7 @@ import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.catalog.state.Plan;
 import io.flotilla.catalog.state.Replacement;
 import io.flotilla.cluster.protocol.GroupRequest;
+import io.flotilla.cluster.protocol.GroupResponse;
 import io.flotilla.cluster.protocol.NodeInfo;
 import io.flotilla.cluster.protocol.NodeReport;
 import io.flotilla.raft.Member;
@@ -29,6 +30,9 @@ final class VoterCountReconciler {
 
   /** By group ID, why the last pass could not begin the next change. */
   private final Map<Integer, String> blockedReasons = new HashMap<>();
+
+  /** The latest removal of each group, if its leader has refused it. */
+  private final Map<GroupRequest.RemoveVoter, String> refusals = new HashMap<>();
 
   /** Created when a pass first needs it. */
   private @Nullable ReplicaPlacer placer;
@@ -98,15 +102,25 @@ final class VoterCountReconciler {
     Member outgoing = chooseOutgoingVoter(group, leader);
     String reason = findRemovalObstacle(group, leader, outgoing);
     if (reason == null) {
-      context
-          .steps()
-          .callLeader(
-              new GroupRequest.RemoveVoter(
-                  group.groupId(), group.configuration().index(), outgoing.replicaId()));
-    } else {
+      var request =
+          new GroupRequest.RemoveVoter(
+              group.groupId(), group.configuration().index(), outgoing.replicaId());
+      context.steps().callLeader(request, request, response -> recordRefusal(request, response));
+      reason = refusals.get(request);
+    }
+    if (reason != null) {
       blockedReasons.put(
           group.groupId(), "node %d remains a voter while %s".formatted(outgoing.nodeId(), reason));
     }
+  }
+
+  private @Nullable CatalogCommand recordRefusal(
+      GroupRequest.RemoveVoter request, GroupResponse response) {
+    refusals.keySet().removeIf(earlier -> earlier.groupId() == request.groupId());
+    if (response instanceof GroupResponse.Refused(String reason)) {
+      refusals.put(request, "the leader refuses its removal: " + reason);
+    }
+    return null;
   }
 
   /** A voter that is expected to return keeps its zone in the group, even while it is down. */

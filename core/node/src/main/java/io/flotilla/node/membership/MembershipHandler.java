@@ -11,6 +11,7 @@ import io.flotilla.common.runtime.Lane;
 import io.flotilla.common.runtime.Scheduler;
 import io.flotilla.node.host.ReplicaHost;
 import io.flotilla.node.replica.Replica;
+import io.flotilla.raft.Configuration;
 import io.flotilla.raft.Member;
 import io.flotilla.raft.MembershipResult;
 import io.flotilla.raft.RaftReplica;
@@ -29,7 +30,7 @@ public final class MembershipHandler {
    * Covers a round trip behind the entries of a busy group, and the learner's fsyncs. A late
    * response is as valid as a prompt one. The controller waits 1.5 s for the leader.
    */
-  private static final long READINESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
+  static final long READINESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
 
   private record ReadinessQuery(int groupId, long replicaId) {}
 
@@ -43,12 +44,14 @@ public final class MembershipHandler {
   private final Scheduler scheduler;
   private final Messenger messenger;
   private final SegmentStore store;
+  private final RemainingCopyCheck remainingCopies;
 
   public MembershipHandler(
       Scheduler scheduler, Messenger messenger, SegmentStore store, ReplicaHost host) {
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.store = store;
+    remainingCopies = new RemainingCopyCheck(scheduler, messenger, store, host);
     messenger.serve(
         READINESS,
         (_, query, responder) -> {
@@ -83,7 +86,7 @@ public final class MembershipHandler {
                     : raft.removeLearner(remove.configurationIndex(), learner)));
       }
       case GroupRequest.ReplaceVoter replace -> replaceVoter(replica, replace, responder);
-      case GroupRequest.RemoveVoter remove -> responder.accept(removeVoter(replica, remove));
+      case GroupRequest.RemoveVoter remove -> removeVoter(replica, remove, responder);
       case GroupRequest.TransferLeadership transfer -> {
         Member target = replica.getAppliedConfiguration().findMember(transfer.replicaId());
         responder.accept(
@@ -96,23 +99,48 @@ public final class MembershipHandler {
     replica.requestFlush();
   }
 
-  private static GroupResponse removeVoter(Replica replica, GroupRequest.RemoveVoter request) {
-    RaftReplica raft = replica.getRaft();
-    Member voter = raft.getConfiguration().findMember(request.replicaId());
-    MembershipResult result =
-        voter == null
-            ? MembershipResult.NOT_A_VOTER
-            : raft.removeVoter(request.configurationIndex(), voter);
+  private void removeVoter(
+      Replica replica, GroupRequest.RemoveVoter request, Consumer<GroupResponse> responder) {
+    Configuration configuration = replica.getRaft().getConfiguration();
+    Member voter = configuration.findMember(request.replicaId());
+    if (configuration.index() != request.configurationIndex()) {
+      responder.accept(convertResult(replica, MembershipResult.STALE_CONFIGURATION));
+    } else if (voter == null) {
+      responder.accept(convertResult(replica, MembershipResult.NOT_A_VOTER));
+    } else {
+      remainingCopies.findObstacle(
+          request.groupId(),
+          configuration,
+          voter,
+          obstacle ->
+              responder.accept(
+                  obstacle == null
+                      ? demoteVoter(replica, configuration.index(), voter)
+                      : new GroupResponse.Refused(obstacle)));
+    }
+  }
+
+  private static GroupResponse demoteVoter(Replica replica, long configurationIndex, Member voter) {
+    if (!replica.isLeading()) {
+      return replica.createRedirect();
+    }
+    MembershipResult result = replica.getRaft().removeVoter(configurationIndex, voter);
     if (result == MembershipResult.LEADER_WOULD_BE_DEMOTED) {
       resignLeadership(replica);
     }
+    replica.requestFlush();
     return convertResult(replica, result);
   }
 
   private void reportReadiness(ReplicaHost host, Replica replica, Consumer<Readiness> responder) {
     long appliedIndex = replica.getAppliedIndex();
     long copyBytesPerSecond = host.getCopyBytesPerSecond(replica.getGroupId());
-    new ReadinessCheck(scheduler, store, replica, host.getRemainingCopyBytes(replica.getGroupId()))
+    new ReadinessCheck(
+            scheduler,
+            store,
+            replica,
+            host.getRemainingCopyBytes(replica.getGroupId()),
+            replica::requestLearnerVerification)
         .start(
             missingBytes ->
                 responder.accept(new Readiness(appliedIndex, missingBytes, copyBytesPerSecond)));

@@ -11,17 +11,28 @@ import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
-/** Determines, in short tasks, what a learner lacks of the segments of its applied state. */
+/** Determines, in short tasks, what a replica lacks of the segments of its applied state. */
 final class ReadinessCheck {
   private final Scheduler scheduler;
   private final SegmentStore store;
   private final Replica replica;
+  private final ToLongFunction<SegmentExtent> verifier;
   private final List<SegmentId> unsyncedIds = new ArrayList<>();
   private long missingBytes;
 
-  /** {@code copyBytes} is what a running catch-up has yet to copy. */
-  ReadinessCheck(Scheduler scheduler, SegmentStore store, Replica replica, long copyBytes) {
+  /**
+   * @param copyBytes what a running catch-up has yet to copy
+   * @param verifier starts the scan that a segment needs, and returns its missing bytes
+   */
+  ReadinessCheck(
+      Scheduler scheduler,
+      SegmentStore store,
+      Replica replica,
+      long copyBytes,
+      ToLongFunction<SegmentExtent> verifier) {
+    this.verifier = verifier;
     this.scheduler = scheduler;
     this.store = store;
     this.replica = replica;
@@ -42,7 +53,7 @@ final class ReadinessCheck {
   }
 
   private void checkSegment(SegmentExtent segment) {
-    missingBytes += replica.requestLearnerVerification(segment);
+    missingBytes += verifier.applyAsLong(segment);
     // The bytes of an open segment are synced or can be replayed from the WAL.
     if (segment instanceof SegmentInfo
         && store.getDurableLength(segment.id()) < segment.sizeBytes()) {

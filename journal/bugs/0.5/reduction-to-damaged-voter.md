@@ -1,0 +1,19 @@
+# A reduction of the replication factor deleted the last intact copy
+
+**Found by** a model-made test of release 0.4. One bit had flipped in a segment of one of three voters, and nothing had read it. `resize --replication-factor 1` kept that voter,
+and ended in 0.1 s. None of the 100 acknowledged records was readable afterwards.
+
+**Cause.** The controller took a voter without *known* damage for intact. A learner verifies its copy before a promotion deletes another one, but a removal had no such step.
+
+**Fix.** If fewer than three voters remain, the leader removes one only after each of the others has scanned its segments, and repaired them from the voters that are still there
+(`RemainingCopyCheck`). The scan is bound to the configuration index, and starts anew after a minute without a request, so an earlier one proves nothing. The operation shows the remaining bytes as its `blocked_reason`.
+
+**Options.** The learners' check counts all that the running process has written as verified, so it would have missed this bit. A node of release 0.4 would have answered with that weaker
+check, so the scan has its own endpoint, and a reduction waits for such a node's upgrade. Three remaining voters need no scan, because a minority of the former ones cannot have all their copies.
+
+**Cost.** Each remaining voter reads its data once per removal, at half of its disk's time, so twice from 3 to 1.
+`resize --replication-factor 1 --wait` took 2.1 s with 1 MB, 9.7 s with 300 MB, and 33 s with 400 further partitions under 3,000 appends/s, in one run each, with all processes on 4 shared CPUs.
+
+**Limit.** The WAL and the manifest are not scanned. The next checkpoint replaces both.
+
+**Test.** `replication_factors.reduction_to_corrupt_voter`.
