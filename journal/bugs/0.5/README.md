@@ -34,3 +34,6 @@
 - [A mirror that had lost a grant reported no lag](mirror-revoked-grant.md)
 - [Under a Kafka quota the mirror never caught up](mirror-under-quota.md)
 - [A mirror without a stored record skipped records of the source](mirror-without-stored-record.md)
+- [A disk that can be old ended its own wait](old-disk-ends-its-own-wait.md)
+- [A reduction of the replication factor deleted the last intact copy](reduction-to-damaged-voter.md)
+- [Two leaders of one term stopped their nodes](two-leaders-in-one-term.md)
