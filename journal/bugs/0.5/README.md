@@ -37,3 +37,5 @@
 - [A disk that can be old ended its own wait](old-disk-ends-its-own-wait.md)
 - [A reduction of the replication factor deleted the last intact copy](reduction-to-damaged-voter.md)
 - [Two leaders of one term stopped their nodes](two-leaders-in-one-term.md)
+- [An idle kafkajs consumer fetched in a busy loop at a final gap](busy-loop-at-final-gap.md)
+- [`consumer lag` counted the gap of a restore or recovery](consumer-lag-across-gap.md)

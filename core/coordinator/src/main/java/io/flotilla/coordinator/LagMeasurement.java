@@ -187,11 +187,7 @@ public final class LagMeasurement {
             return;
           }
           LogService.Offsets bounds = boundsByKey.get(key);
-          Long lag =
-              bounds == null
-                  ? null
-                  : Math.max(
-                      0, bounds.endOffset() - Math.max(committed.offset(), bounds.startOffset()));
+          Long lag = bounds == null ? null : bounds.countOffsetsFrom(committed.offset());
           if (request.group() != null) {
             Long endOffset = bounds == null ? null : bounds.endOffset();
             rows.add(

@@ -20,7 +20,17 @@ public interface LogReader {
       long startOffset,
       long endOffset,
       byte[] batches,
-      @Nullable Route route) {}
+      @Nullable Route route) {
+    /**
+     * Returns 0 for the empty batch of a final gap. Some consumers fetch that repeatedly, so it
+     * must neither end a wait nor displace an oversized batch.
+     */
+    public int getRecordBytes() {
+      return batches.length > 0 && RecordBatches.getRecordCount(batches, 0) == 0
+          ? 0
+          : batches.length;
+    }
+  }
 
   /** Adds a partition or changes its position. A poll does not advance positions. */
   void setPosition(int partitionId, long offset, int maxBytes, int expectedLeaderEpoch);

@@ -1,6 +1,7 @@
 package io.flotilla.common.log;
 
 import io.flotilla.common.runtime.ClusterSetting;
+import io.flotilla.schema.Since;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,32 @@ public interface LogService extends PartitionService {
     long computeMaxTimestamp(byte[] batch, long minOffset) throws IOException;
   }
 
-  /** The bounds of a partition. {@code endOffset} is exclusive. Offsets are -1 after an error. */
-  record Offsets(LogError error, long startOffset, long endOffset, @Nullable Route route) {}
+  /**
+   * The bounds of a partition. {@code endOffset} is exclusive. Offsets are -1 after an error.
+   *
+   * @param resumeGaps the gaps that a recovery, a restore or a promotion has left between the
+   *     bounds
+   */
+  record Offsets(
+      LogError error,
+      long startOffset,
+      long endOffset,
+      @Nullable Route route,
+      @Since(Offsets.GAPS_FORMAT_VERSION) List<OffsetRange> resumeGaps) {
+    public static final int GAPS_FORMAT_VERSION = 5;
+
+    public Offsets(LogError error, long startOffset, long endOffset, @Nullable Route route) {
+      this(error, startOffset, endOffset, route, List.of());
+    }
+
+    /** Returns the number of offsets from {@code offset} to the end, without those gaps. */
+    public long countOffsetsFrom(long offset) {
+      return new OffsetRange(Math.clamp(offset, startOffset, endOffset), endOffset)
+          .subtractRanges(resumeGaps).stream()
+              .mapToLong(range -> range.endOffset() - range.startOffset())
+              .sum();
+    }
+  }
 
   /**
    * The result of a lookup by timestamp. {@code batch} is empty if none matches, or after an error.

@@ -42,10 +42,10 @@ final class PollResults {
     batchBytes = 0;
     for (ReadProtocol.Position position : positions) {
       LogReader.PartitionData data = dataByPartition.get(position.partitionId());
-      if (data == null || data.batches().length == 0) {
+      int sizeBytes = data == null ? 0 : data.getRecordBytes();
+      if (data == null || sizeBytes == 0) {
         continue;
       }
-      int sizeBytes = data.batches().length;
       if (batchBytes == 0
           || (sizeBytes <= position.maxBytes() && batchBytes + sizeBytes <= maxBytes)) {
         batchBytes += sizeBytes;

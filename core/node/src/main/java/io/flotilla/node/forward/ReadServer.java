@@ -40,7 +40,19 @@ final class ReadServer {
         (_, request, responder) ->
             context
                 .reads()
-                .getOffsets(request.partitionId(), request.expectedLeaderEpoch(), responder));
+                .getOffsets(
+                    request.partitionId(),
+                    request.expectedLeaderEpoch(),
+                    offsets ->
+                        responder.accept(
+                            context.messenger().getFormatVersion()
+                                    >= LogService.Offsets.GAPS_FORMAT_VERSION
+                                ? offsets
+                                : new LogService.Offsets(
+                                    offsets.error(),
+                                    offsets.startOffset(),
+                                    offsets.endOffset(),
+                                    offsets.route()))));
     messenger.serve(
         ReadProtocol.SEARCH, (_, request, responder) -> server.handleSearch(request, responder));
     messenger.serve(

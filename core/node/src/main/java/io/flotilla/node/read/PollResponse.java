@@ -167,10 +167,7 @@ final class PollResponse {
     long totalBytes = 0;
     for (int i = 0; i < partitions.size(); i++) {
       Cursor cursor = cursors.get(i);
-      byte[] batches = partitions.get(i).batches();
-      // Some consumers fetch an empty batch repeatedly, so it must not displace an oversized batch.
-      int sizeBytes =
-          batches.length > 0 && RecordBatches.getRecordCount(batches, 0) == 0 ? 0 : batches.length;
+      int sizeBytes = partitions.get(i).getRecordBytes();
       if (totalBytes > 0
           && sizeBytes > 0
           && (sizeBytes > cursor.maxBytes || totalBytes + sizeBytes > maxBytes)) {

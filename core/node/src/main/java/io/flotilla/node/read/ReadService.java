@@ -3,6 +3,8 @@ package io.flotilla.node.read;
 import io.flotilla.common.log.LogError;
 import io.flotilla.common.log.LogReader;
 import io.flotilla.common.log.LogService;
+import io.flotilla.common.log.OffsetRange;
+import io.flotilla.common.log.ResumeOffsets;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.common.runtime.NodeRuntime;
@@ -19,6 +21,7 @@ import io.flotilla.transfer.SegmentTransfer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,7 +80,15 @@ public final class ReadService {
                     LogError.NONE,
                     partition.getStartOffset(),
                     partition.getEndOffset(),
-                    group.getRoute(partitionId))));
+                    group.getRoute(partitionId),
+                    listResumeGaps(partition))));
+  }
+
+  private static List<OffsetRange> listResumeGaps(OwnedPartition partition) {
+    var bounds = new OffsetRange(partition.getStartOffset(), partition.getEndOffset());
+    return ResumeOffsets.endsAtResumeOffset(bounds)
+        ? partition.listGaps().stream().filter(ResumeOffsets::endsAtResumeOffset).toList()
+        : List.of();
   }
 
   /** See {@link LogService#hasLocalHistory}. */
