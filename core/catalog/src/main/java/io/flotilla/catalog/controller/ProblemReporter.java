@@ -173,10 +173,12 @@ final class ProblemReporter {
     for (NodeReport.DivergedReplica replica : context.nodes().listDivergedReplicas(nodeId)) {
       String groupName = NameFormatter.formatGroup(replica.groupId());
       String cause =
-          replica.isSuperseded()
-              ? "After a rollback, %s was a second owner of partitions, whose records its recovery gives up"
-                  .formatted(groupName)
-              : "A majority of %s has lost committed entries".formatted(groupName);
+          replica.groupId() == NodeReport.DivergedReplica.NO_GROUP
+              ? "A recovery has left out segments, which can have acknowledged records after their first 32 bytes"
+              : replica.isSuperseded()
+                  ? "After a rollback, %s was a second owner of partitions, whose records its recovery gives up"
+                      .formatted(groupName)
+                  : "A majority of %s has lost committed entries".formatted(groupName);
       problems.addProblem(
           AdminResponse.ProblemKind.REPLICA_DIVERGED,
           "%s. Node %d keeps its copy of them in %s of its data directory. %s"

@@ -60,6 +60,9 @@ public record NodeReport(
     /** Ends the directory of a second owner, which has only the partitions that it must give up. */
     public static final String SUPERSEDED_SUFFIX = "-superseded";
 
+    /** The group ID of the directory with single segments that a recovery has left out. */
+    public static final int NO_GROUP = -1;
+
     public boolean isSuperseded() {
       return directory.endsWith(SUPERSEDED_SUFFIX);
     }

@@ -352,7 +352,8 @@ public final class Checkpointer {
                       capture,
                       () -> manifest.apply(segments.openSegmentBytes()),
                       callback);
-          sync.accept(ids, () -> log.awaitDurable(write));
+          // After a restart from this manifest, no replay marks the dropped segments again.
+          sync.accept(ids, () -> store.awaitDurablePreservation(() -> log.awaitDurable(write)));
         });
   }
 

@@ -22,6 +22,7 @@ import io.flotilla.storage.segment.SegmentExtent;
 import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
+import io.flotilla.storage.segment.SurplusFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class DivergedReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergedReplicas.class);
   private static final long REMOVAL_POLL_NANOS = SECONDS.toNanos(1);
+  private static final long SET_ASIDE_POLL_NANOS = SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final ClusterInfo clusterInfo;
@@ -98,6 +100,22 @@ public final class DivergedReplicas {
     host.listReplicas().stream()
         .filter(replica -> !replica.getSupersededPartitionIds().isEmpty())
         .forEach(this::exportSupersededPartitions);
+    pollSetAsideSegments();
+  }
+
+  private void pollSetAsideSegments() {
+    executor.submit(
+        files::hasSetAsideSegments,
+        present -> {
+          String directory = SurplusFiles.RECOVERY_DIRECTORY;
+          if (present) {
+            replicasByDirectory.put(
+                directory, new DivergedReplica(DivergedReplica.NO_GROUP, directory, true));
+          } else {
+            replicasByDirectory.remove(directory);
+          }
+          scheduler.schedule(SET_ASIDE_POLL_NANOS, this::pollSetAsideSegments);
+        });
   }
 
   public List<DivergedReplica> listReplicas() {

@@ -8,6 +8,7 @@ import io.flotilla.node.persistence.Manifest;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import io.flotilla.storage.segment.SegmentId;
+import io.flotilla.storage.segment.SurplusFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.regex.Pattern;
  * manifest, and per partition a directory of files in Kafka's log format. All methods block.
  */
 final class ExportFiles {
-  private static final String ROOT = "diverged";
+  private static final String ROOT = SurplusFiles.DIVERGED_DIRECTORY;
   private static final Pattern NAME_PATTERN =
       Pattern.compile("group-(\\d{1,9})-replica-\\d+(" + DivergedReplica.SUPERSEDED_SUFFIX + ")?");
   private static final String PENDING_FILE = "/replica.pending";
@@ -93,6 +94,10 @@ final class ExportFiles {
       }
     }
     return partitionIds;
+  }
+
+  boolean hasSetAsideSegments() throws IOException {
+    return !SurplusFiles.listRecoveryFiles(disk).isEmpty();
   }
 
   boolean isExportComplete(String directory) throws IOException {

@@ -1,8 +1,10 @@
 package io.flotilla.node.divergence;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.flotilla.cluster.RouteTable;
+import io.flotilla.cluster.Topologies;
 import io.flotilla.common.log.OffsetRange;
 import io.flotilla.common.log.Route;
 import io.flotilla.common.messaging.Endpoint;
@@ -12,6 +14,8 @@ import io.flotilla.node.checkpoint.SegmentReferences;
 import io.flotilla.node.context.ClusterInfo;
 import io.flotilla.node.replica.Replica;
 import io.flotilla.node.replica.ReplicaTable;
+import io.flotilla.storage.segment.SegmentExtent;
+import io.flotilla.storage.segment.SegmentId;
 import io.flotilla.storage.segment.SegmentInfo;
 import io.flotilla.storage.segment.SegmentStore;
 import java.util.ArrayList;
@@ -67,31 +71,70 @@ final class GapSearch {
   }
 
   void compareWithGaps(Replica replica, Consumer<Result> callback) {
-    List<SegmentInfo> segments =
-        SegmentReferences.listNamedSegments(replica).stream()
-            .filter(segment -> store.getLength(segment.id()) > 0)
-            .toList();
+    List<SegmentInfo> segments = listLocalSegments(replica);
+    Set<Integer> nodeIds = new TreeSet<>(clusterInfo.listSourceNodes(replica.getGroupId()));
+    for (SegmentInfo segment : segments) {
+      Route route = routeTable.findRoute(segment.id().partitionId());
+      if (route != null) {
+        nodeIds.add(route.leaderNodeId());
+      }
+    }
+    queryGaps(segments, List.copyOf(nodeIds), _ -> {}, callback);
+  }
+
+  /**
+   * Keeps the copies of remote history that are in a gap from deletion. All nodes are asked,
+   * because the routes of a node that has just returned can be outdated.
+   */
+  void preserveHistoryInGaps(Replica replica, Consumer<Result> callback) {
+    if (replica.getAppliedIndex() == 0) {
+      callback.accept(Result.NO_OVERLAP);
+      return;
+    }
+    Set<SegmentId> ownIds =
+        replica.getGroup().listStoredSegments().stream().map(SegmentExtent::id).collect(toSet());
+    queryGaps(
+        listLocalSegments(replica).stream()
+            .filter(segment -> !ownIds.contains(segment.id()))
+            .toList(),
+        Topologies.listUnretiredNodeIds(clusterInfo.getTopology()),
+        store::preserveSegments,
+        callback);
+  }
+
+  private List<SegmentInfo> listLocalSegments(Replica replica) {
+    return SegmentReferences.listNamedSegments(replica).stream()
+        .filter(segment -> store.getLength(segment.id()) > 0)
+        .toList();
+  }
+
+  private void queryGaps(
+      List<SegmentInfo> segments,
+      List<Integer> nodeIds,
+      Consumer<List<SegmentId>> overlapListener,
+      Consumer<Result> callback) {
     if (segments.isEmpty()) {
       callback.accept(Result.NO_OVERLAP);
       return;
     }
     List<Integer> partitionIds =
         segments.stream().map(segment -> segment.id().partitionId()).distinct().toList();
-    Set<Integer> nodeIds = new TreeSet<>(clusterInfo.listSourceNodes(replica.getGroupId()));
-    for (int partitionId : partitionIds) {
-      Route route = routeTable.findRoute(partitionId);
-      if (route != null) {
-        nodeIds.add(route.leaderNodeId());
-      }
-    }
     messenger.callAll(
-        List.copyOf(nodeIds),
+        nodeIds,
         LIST_GAPS,
         new Query(partitionIds),
         TIMEOUT_NANOS,
         responses -> {
-          if (responses.values().stream()
-              .anyMatch(gaps -> segments.stream().anyMatch(gaps::overlapsSegment))) {
+          List<SegmentId> overlappingIds =
+              segments.stream()
+                  .filter(
+                      segment ->
+                          responses.values().stream()
+                              .anyMatch(gaps -> gaps.overlapsSegment(segment)))
+                  .map(SegmentInfo::id)
+                  .toList();
+          if (!overlappingIds.isEmpty()) {
+            overlapListener.accept(overlappingIds);
             callback.accept(Result.OVERLAP);
           } else if (responses.keySet().stream().allMatch(id -> id == messenger.getLocalNodeId())) {
             callback.accept(Result.NO_RESPONSE);

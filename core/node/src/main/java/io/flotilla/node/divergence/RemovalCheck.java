@@ -153,6 +153,15 @@ public final class RemovalCheck {
         });
   }
 
+  /**
+   * A snapshot can drop copied history without showing the gaps of its partition. {@code callback}
+   * gets false if no other node has answered.
+   */
+  public void prepareForSnapshot(Replica replica, Consumer<Boolean> callback) {
+    gapSearch.preserveHistoryInGaps(
+        replica, result -> callback.accept(result != GapSearch.Result.NO_RESPONSE));
+  }
+
   /** An entry that is not known to be committed is given up only by a leader of its generation. */
   private static boolean lacksEntriesOf(TermHistory history, Replica replica) {
     return history.excludesEntry(replica.getRaft().getCommittedEntry())

@@ -388,7 +388,18 @@ public final class ReplicaHost implements ReplicaOwner, ReplicaRemover {
               replica,
               () -> catchUps.remove(groupId));
       catchUps.put(groupId, catchUp);
-      catchUp.startRound(leaderNodeId);
+      removalCheck.prepareForSnapshot(
+          replica,
+          prepared -> {
+            if (!catchUp.equals(catchUps.get(groupId))) {
+              return;
+            }
+            if (prepared) {
+              catchUp.startRound(leaderNodeId);
+            } else {
+              cancelCatchUp(groupId);
+            }
+          });
     }
   }
 

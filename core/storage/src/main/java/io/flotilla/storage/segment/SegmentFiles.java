@@ -155,10 +155,7 @@ final class SegmentFiles {
    */
   String setAsideSuffix(StoredSegment segment, long position) throws IOException {
     String path = getPath(segment);
-    String surplusPath = path + SURPLUS_SUFFIX;
-    for (int number = 2; disk.exists(surplusPath); number++) {
-      surplusPath = path + "." + number + SURPLUS_SUFFIX;
-    }
+    String surplusPath = findFreeSurplusPath(path);
     if (position == 0) {
       disk.rename(path, surplusPath);
       disk.syncDirectory(DIRECTORY);
@@ -178,11 +175,28 @@ final class SegmentFiles {
   }
 
   void setAsideFile(StoredSegment segment) throws IOException {
-    if (disk.exists(getPath(segment))) {
-      LOGGER.warn(
-          "A segment can have records that its recovered group lacks, and is set aside: path={}",
-          setAsideSuffix(segment, 0));
+    if (!disk.exists(getPath(segment))) {
+      return;
     }
+    disk.createDirectory(SurplusFiles.DIVERGED_DIRECTORY);
+    disk.createDirectory(SurplusFiles.RECOVERY_DIRECTORY);
+    String surplusPath =
+        findFreeSurplusPath(
+            SurplusFiles.RECOVERY_DIRECTORY + "/" + getName(segment.id, segment.fileId));
+    disk.rename(getPath(segment), surplusPath);
+    disk.syncDirectory(SurplusFiles.RECOVERY_DIRECTORY);
+    disk.syncDirectory(DIRECTORY);
+    LOGGER.warn(
+        "A segment can have records that its recovered group lacks, and is set aside: path={}",
+        surplusPath);
+  }
+
+  private String findFreeSurplusPath(String prefix) throws IOException {
+    String surplusPath = prefix + SURPLUS_SUFFIX;
+    for (int number = 2; disk.exists(surplusPath); number++) {
+      surplusPath = prefix + "." + number + SURPLUS_SUFFIX;
+    }
+    return surplusPath;
   }
 
   private static void copyRange(

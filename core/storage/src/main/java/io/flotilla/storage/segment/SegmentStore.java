@@ -43,7 +43,15 @@ public final class SegmentStore {
   private final LongSupplier clusterId;
   private final SegmentFiles files;
   private final Inventory inventory;
-  private final PendingRepairs pendingRepairs;
+
+  /**
+   * The segments whose files have missing or corrupt bytes below their lengths, which a start
+   * cannot see. Its executor also runs the repairs, so each is durable before its removal.
+   */
+  private final DurableSegmentSet pendingRepairs;
+
+  /** The segments whose deletion sets their files aside. */
+  private final DurableSegmentSet preservedSegments;
 
   /** Runs raw reads, so that they delay no client and no sync. */
   private final IoExecutor bulkExecutor;
@@ -76,7 +84,10 @@ public final class SegmentStore {
     writer =
         new SegmentWriter(
             runtime.getScheduler(), options, writeExecutor, files, clusterId, this::handleWrite);
-    pendingRepairs = new PendingRepairs(runtime.getDataDisk(), writeExecutor, clusterId);
+    pendingRepairs =
+        new DurableSegmentSet(runtime.getDataDisk(), "pending-repairs", writeExecutor, clusterId);
+    preservedSegments =
+        new DurableSegmentSet(runtime.getDataDisk(), "preserved", removalExecutor, clusterId);
     IoExecutor syncExecutor = runtime.createIoExecutor("segment-sync");
     syncer =
         new SegmentSyncer(
@@ -99,6 +110,9 @@ public final class SegmentStore {
     reader = new SegmentReader(options, files, List.copyOf(readExecutors));
     nextFileId = inventory.getNextFileId();
     inventory.listEntries().forEach(this::loadEntry);
+    preservedSegments.listSegments().stream()
+        .filter(id -> !segments.containsKey(id))
+        .forEach(preservedSegments::removeSegment);
   }
 
   /**
@@ -392,18 +406,18 @@ public final class SegmentStore {
    * crash, a recently deleted segment can reappear with its earlier durable length.
    */
   public void delete(Collection<SegmentId> ids) {
-    List<SegmentId> preservedIds =
-        findSegments(ids).stream()
-            .filter(segment -> segment.preserved)
-            .map(segment -> segment.id)
-            .toList();
-    setAside(preservedIds);
+    setAside(ids.stream().filter(preservedSegments::containsSegment).toList());
     removeSegments(ids, syncer::commitDeletions);
   }
 
   /** Turns the deletion of the present copies of {@code ids} into {@link #setAside}. */
   public void preserveSegments(Collection<SegmentId> ids) {
-    findSegments(ids).forEach(segment -> segment.preserved = true);
+    findSegments(ids).forEach(segment -> preservedSegments.addSegment(segment.id));
+  }
+
+  /** Runs {@code callback}, possibly at once, when a restart would preserve the same segments. */
+  public void awaitDurablePreservation(Runnable callback) {
+    preservedSegments.awaitDurable(callback);
   }
 
   /**
@@ -413,14 +427,18 @@ public final class SegmentStore {
   public void deleteUrgently(Collection<SegmentId> ids) {
     for (SegmentId id : ids) {
       StoredSegment segment = segments.get(id);
-      if (segment != null && !segment.preserved && segment.durableLength == segment.getLength()) {
+      if (segment != null
+          && !preservedSegments.containsSegment(id)
+          && segment.durableLength == segment.getLength()) {
         removeFile(segment);
       }
     }
     delete(ids);
   }
 
-  /** Like {@link #delete}, but keeps the written bytes in files that the store ignores. */
+  /**
+   * Like {@link #delete}, but keeps the written bytes in {@link SurplusFiles#RECOVERY_DIRECTORY}.
+   */
   public void setAside(Collection<SegmentId> ids) {
     removeSegments(
         ids,
@@ -432,7 +450,10 @@ public final class SegmentStore {
                   }
                   return removed;
                 },
-                syncer::commitDeletions));
+                renamed -> {
+                  renamed.forEach(segment -> preservedSegments.removeSegment(segment.id));
+                  syncer.commitDeletions(renamed);
+                }));
   }
 
   private void removeSegments(Collection<SegmentId> ids, Consumer<List<StoredSegment>> callback) {

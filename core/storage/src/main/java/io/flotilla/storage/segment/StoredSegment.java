@@ -41,9 +41,6 @@ final class StoredSegment {
   /** The bytes that were written or verified at or after {@link #verifiedSequence}. */
   long verifiedLength = Long.MAX_VALUE;
 
-  /** Its deletion sets the file aside. */
-  boolean preserved;
-
   boolean deleted;
 
   StoredSegment(SegmentId id, long fileId, long durableLength, int pageBytes) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flotilla.catalog.admin.AdminRequest;
 import io.flotilla.catalog.admin.AdminResponse;
 import io.flotilla.catalog.admin.OperationSpec;
 import io.flotilla.common.log.LogError;
@@ -60,6 +61,45 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
     frames.stopDropping();
     cluster.runFor(CHECKPOINT_DURATION);
 
+    assertHistoryIsSetAside(voter, history);
+  }
+
+  @Test
+  void returningVoterSetsAsideHistoryAfterCrashBetweenCheckpointAndDeletion() {
+    cluster.addNodes(1);
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    List<SegmentInfo> history = recoverWithoutVoter(voter);
+    appendBeyondLogTail();
+
+    cluster.startNode(voter);
+    cluster.waitUntil(() -> cluster.isCaughtUp(voter, DESTINATION));
+    voter.getMachine().crashProcess();
+    cluster.startNode(voter);
+    cluster.runFor(CHECKPOINT_DURATION);
+    frames.stopDropping();
+
+    assertHistoryIsSetAside(voter, history);
+  }
+
+  @Test
+  void returningVoterSetsAsideHistoryOfPartitionThatHasMovedOn() {
+    cluster.addNodes(1);
+    SimulatedNode voter = stopOnlyVoterWithHistory();
+    frames.dropFrames(frame -> frame.hasEndpoint("learner-readiness"));
+    List<SegmentInfo> history = recoverWithoutVoter(voter);
+    appendBeyondLogTail();
+    activateMove(1);
+
+    cluster.startNode(voter);
+    cluster.runFor(ofSeconds(5));
+    frames.stopDropping();
+    cluster.runFor(CHECKPOINT_DURATION);
+
+    assertHistoryIsSetAside(voter, history);
+  }
+
+  private void assertHistoryIsSetAside(SimulatedNode voter, List<SegmentInfo> history) {
     assertThat(history)
         .isNotEmpty()
         .allSatisfy(
@@ -68,9 +108,22 @@ final class AbsentReplicaScenarioTest extends RecoveredHistoryScenarioBase {
                     .anyMatch(
                         path ->
                             path.matches(
-                                "segments/%d-%d-.*[.]surplus"
+                                ".*/%d-%d-.*[.]surplus"
                                     .formatted(
                                         client.getPartitionId(), segment.id().baseOffset()))));
+    cluster.runFor(ofSeconds(6));
+    assertThat(
+            cluster
+                .executeAdminRequest(
+                    new AdminRequest.ListProblems(), AdminResponse.ProblemList.class)
+                .problems())
+        .anyMatch(
+            problem ->
+                problem
+                    .cause()
+                    .contains(
+                        "Node %d keeps its copy of them in diverged/set-aside"
+                            .formatted(voter.getNodeId())));
   }
 
   @Test

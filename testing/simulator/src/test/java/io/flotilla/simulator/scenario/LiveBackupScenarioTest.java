@@ -121,7 +121,7 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
       throws IOException {
     List<String> expectedPaths =
         client.listSegmentFiles(voters.getFirst().getNodeId()).stream()
-            .map(path -> path + ".surplus")
+            .map(path -> path.replace("segments/", "diverged/set-aside/") + ".surplus")
             .toList();
     restoreBackups(_ -> false, /* erasesState= */ false);
     crashNodes(voters);
@@ -141,8 +141,8 @@ final class LiveBackupScenarioTest extends RecoveryScenarioBase {
     waitForVoters(SOURCE);
     cluster.runFor(CHECKPOINT_DURATION);
 
-    assertThat(client.listSegmentFiles(voters.getFirst().getNodeId()))
-        .isNotEmpty()
+    assertThat(expectedPaths).isNotEmpty();
+    assertThat(cluster.getDisk(voters.getFirst().getNodeId()).listAllFiles())
         .containsAll(expectedPaths);
     client.forgetBatchesFrom(0);
   }

@@ -6,18 +6,15 @@ import io.flotilla.common.runtime.IoExecutor;
 import io.flotilla.storage.file.AtomicFile;
 import io.flotilla.storage.file.FileFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
-/**
- * The segments whose files have missing or corrupt bytes below their lengths. The set is durable,
- * because a start cannot see such damage. If the set is lost, only reads and the scrubber find it.
- * Owned by the node thread.
- */
-final class PendingRepairs {
+/** A set of segments in a file, which is written in the background. Owned by the node thread. */
+final class DurableSegmentSet {
   private record Contents(List<SegmentId> segmentIds) {}
 
   private static final Codec<Contents> CODEC = Codec.create(Contents.class);
@@ -27,12 +24,14 @@ final class PendingRepairs {
   private final AtomicFile file;
   private final IoExecutor executor;
   private final LongSupplier clusterId;
+  private final List<Runnable> durabilityCallbacks = new ArrayList<>();
   private boolean writing;
   private boolean changedDuringWrite;
 
-  /** Blocks. {@code executor} also runs the repairs, so each is durable before its removal. */
-  PendingRepairs(Disk disk, IoExecutor executor, LongSupplier clusterId) throws IOException {
-    this.file = new AtomicFile(disk, SegmentFiles.DIRECTORY + "/pending-repairs", FORMAT);
+  /** Blocks. {@code name} is that of the file in the segments' directory. */
+  DurableSegmentSet(Disk disk, String name, IoExecutor executor, LongSupplier clusterId)
+      throws IOException {
+    this.file = new AtomicFile(disk, SegmentFiles.DIRECTORY + "/" + name, FORMAT);
     this.executor = executor;
     this.clusterId = clusterId;
     if (file.read() instanceof AtomicFile.Present present) {
@@ -42,6 +41,19 @@ final class PendingRepairs {
 
   List<SegmentId> listSegments() {
     return List.copyOf(segmentIds);
+  }
+
+  boolean containsSegment(SegmentId id) {
+    return segmentIds.contains(id);
+  }
+
+  /** Runs {@code callback}, possibly at once, when all additions are durable. */
+  void awaitDurable(Runnable callback) {
+    if (writing) {
+      durabilityCallbacks.add(callback);
+    } else {
+      callback.run();
+    }
   }
 
   /** Blocks until the addition is durable. */
@@ -84,6 +96,10 @@ final class PendingRepairs {
           writing = false;
           if (changedDuringWrite) {
             startWrite();
+          } else {
+            List<Runnable> callbacks = List.copyOf(durabilityCallbacks);
+            durabilityCallbacks.clear();
+            callbacks.forEach(Runnable::run);
           }
         });
   }
