@@ -8,7 +8,6 @@ import io.flotilla.cluster.protocol.DiskConfirmation.WaitCause;
 import io.flotilla.cluster.protocol.DiskConfirmation.WaitingReplica;
 import io.flotilla.cluster.protocol.Recovery;
 import io.flotilla.raft.Member;
-import io.flotilla.raft.RaftStatus;
 import io.flotilla.simulator.checker.PromiseViolation;
 import io.flotilla.simulator.cluster.ClientConnection;
 import io.flotilla.simulator.cluster.SimulatedCluster;
@@ -49,7 +48,7 @@ final class DiskOperator {
       List<WaitingReplica> waitingReplicas = node.listWaitingReplicas();
       if (gate.canBeOutdated(node)) {
         if (!waitingReplicas.isEmpty()
-            && waitingReplicas.stream().allMatch(replica -> isRecovered(node, replica))) {
+            && waitingReplicas.stream().allMatch(replica -> isRepaired(node, replica))) {
           confirmDisk(node);
         }
         continue;
@@ -66,12 +65,14 @@ final class DiskOperator {
     cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, this::pollNodes);
   }
 
-  /**
-   * No loss follows a recovery, so its replica is current although the node was restored before.
-   */
-  private static boolean isRecovered(SimulatedNode node, WaitingReplica waiting) {
-    RaftStatus status = node.getReplicaStatuses().get(waiting.groupId());
-    return status != null && Recovery.getGeneration(status.lastIndex()) > 0;
+  /** No loss follows a recovery, so its replica is current although the node was restored. */
+  private boolean isRepaired(SimulatedNode node, WaitingReplica waiting) {
+    return node.listReplicas().stream()
+        .filter(replica -> replica.getGroupId() == waiting.groupId())
+        .anyMatch(
+            replica ->
+                gate.isRepaired(replica.getMember())
+                    || Recovery.getGeneration(replica.getRaft().getLastIndex()) > 0);
   }
 
   private void checkWait(SimulatedNode node, WaitingReplica waiting) {

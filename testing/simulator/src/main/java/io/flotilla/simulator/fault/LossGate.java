@@ -2,9 +2,11 @@ package io.flotilla.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flotilla.raft.Member;
 import io.flotilla.simulator.cluster.SimulatedCluster;
 import io.flotilla.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,12 @@ final class LossGate {
 
   /** For each node that can lack synced writes, the start count from which it can notice that. */
   private final Map<SimulatedNode, Integer> outdatedNodes = new HashMap<>();
+
+  /** The start counts at the latest step of a loss. */
+  private final Map<SimulatedNode, Integer> startCountsAtLoss = new HashMap<>();
+
+  /** The replicas on outdated nodes that have caught up in a later process. */
+  private final Set<Member> repairedMembers = new HashSet<>();
 
   private IntSupplier voterCountBound = () -> Integer.MAX_VALUE;
   private long earliestRepairNanos;
@@ -102,6 +110,11 @@ final class LossGate {
     return outdatedNodes.containsKey(node);
   }
 
+  /** Returns whether {@code member}, which is on an outdated node, lacks no write any more. */
+  boolean isRepaired(Member member) {
+    return repairedMembers.contains(member);
+  }
+
   /** Like {@link #tryBeginLoss}, for damage that cannot look like an older log. */
   boolean tryBeginDetectableLoss(SimulatedNode node) {
     if (lossesForbidden
@@ -121,6 +134,8 @@ final class LossGate {
   /** Reports a further step of the current loss, within 2 s of the previous one. */
   void extendLoss() {
     repaired = false;
+    repairedMembers.clear();
+    cluster.listNodes().forEach(node -> startCountsAtLoss.put(node, node.getStartCount()));
     earliestRepairNanos = cluster.getNanoTime() + MIN_INTERVAL_NANOS;
   }
 
@@ -147,6 +162,12 @@ final class LossGate {
   }
 
   private void pollRepair() {
+    cluster.listNodes().stream()
+        .filter(this::canBeOutdated)
+        .filter(node -> node.getStartCount() > startCountsAtLoss.getOrDefault(node, 0))
+        .flatMap(node -> node.listReplicas().stream())
+        .filter(replica -> replica.getRaft().isCaughtUpSinceStart())
+        .forEach(replica -> repairedMembers.add(replica.getMember()));
     if ((!repaired || repairedGroupIds != null || hasOutdatedNode())
         && cluster.getNanoTime() >= earliestRepairNanos
         && cluster.listNodes().stream().allMatch(SimulatedNode::isRunningOnConfirmedDisk)
