@@ -39,3 +39,4 @@
 - [Two leaders of one term stopped their nodes](two-leaders-in-one-term.md)
 - [An idle kafkajs consumer fetched in a busy loop at a final gap](busy-loop-at-final-gap.md)
 - [`consumer lag` counted the gap of a restore or recovery](consumer-lag-across-gap.md)
+- [A returning voter deleted the last copy of history, and nothing reported set-aside records](history-dropped-by-returning-voter.md)
