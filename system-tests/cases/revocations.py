@@ -3,15 +3,16 @@
 import shutil
 import time
 
-from harness import backups, releases, wire
+from harness import backups, releases, users, wire
 from harness.certificates import (
     AUTHORITY_EXTENSIONS,
     concatenate_files,
     create_authority,
     get_certificate_status,
+    issue_operator_certificate,
     sign_certificate,
 )
-from harness.promise import check_equal, mark_ci
+from harness.promise import check_equal, mark_ci, mark_expected_failure
 from harness.support import check_condition, poll_until, wait_until
 
 
@@ -62,18 +63,18 @@ def test_certificates_of_deleted_user(cluster):
 
 @mark_ci
 def test_certificate_of_retired_node(cluster):
-    def reaches_catalog():
-        return cluster.call_admin("/v1/status", node_ids=[4]).get("stale") is False
+    def is_connected():
+        return reaches_catalog(cluster, 4)
 
     cluster.enable_tls()
     cluster.initialize(4, 1)
     cluster.run_command("node retire 4 --wait --yes")
-    check_equal(bool(poll_until(reaches_catalog, 10)), True)
+    check_equal(bool(poll_until(is_connected, 10)), True)
     if cluster.is_control:
         return
     cluster.run_command(f"tls revoke {cluster.tls_directory}/{cluster.nodes[4].host}.crt --yes")
-    check_equal(bool(poll_until(lambda: not reaches_catalog(), 10)), True)
-    check_equal(bool(poll_until(reaches_catalog, 5)), False)
+    check_equal(bool(poll_until(lambda: not is_connected(), 10)), True)
+    check_equal(bool(poll_until(is_connected, 5)), False)
     cluster.run_command("topic create later", node_ids=[1, 2, 3])
 
 
@@ -253,3 +254,104 @@ def test_continuous_backup_after_renewal(cluster):
     cluster.create_topic("auth")
     poll_until(lambda: count_backups() > earlier_count, 90, 1)
     check_equal(f"new_backup_count={count_backups() - earlier_count}", "new_backup_count=1")
+
+
+def reaches_catalog(cluster, node_id):
+    return cluster.call_admin("/v1/status", node_ids=[node_id]).get("stale") is False
+
+
+def test_certificate_of_stopped_retired_node(cluster):
+    """Node 5 shares the certificate of node 3, and node 6 keeps running."""
+
+    def list_connected_ids():
+        return [node_id for node_id in range(1, 7) if reaches_catalog(cluster, node_id)]
+
+    cluster.enable_tls(6)
+    directory, hosts = cluster.tls_directory, {n: cluster.get_node(n).host for n in range(1, 7)}
+    cluster.run_command(f"tls issue --directory {directory} --node {hosts[3]},{hosts[5]}")
+    for suffix in ("crt", "key"):
+        shutil.copy(directory / f"{hosts[3]}.{suffix}", directory / f"{hosts[5]}.{suffix}")
+    cluster.initialize(3, 1)
+    cluster.add_nodes([4, 5, 6])
+    cluster.run_command("node retire 4 5 6 --wait --yes")
+    cluster.stop_nodes([4, 5])
+    time.sleep(25)
+    cluster.start_nodes([4, 5])
+    wait_until("node 5 has joined", lambda: reaches_catalog(cluster, 5), 30)
+    time.sleep(3)
+    cluster.call_admin("/v1/users", users.encode_creation("intruder", "operator"), node_ids=[4])
+    user_list = cluster.require_admin("/v1/users", node_id=1)["users"]
+    check_equal((list_connected_ids(), user_list), ([1, 2, 3, 5, 6], []))
+    cluster.run_command("node reinstate 4", node_ids=[1])
+    check_equal(bool(poll_until(lambda: reaches_catalog(cluster, 4), 30)), True)
+
+
+def test_new_certificate_of_retired_host(cluster):
+    """It is issued between the retirement and the stop of the host's node."""
+    start_secure_cluster(cluster, 3)
+    cluster.add_nodes([4])
+    cluster.run_command("node retire 4 --wait --yes")
+    time.sleep(3)
+    node, directory = cluster.nodes[4], cluster.tls_directory
+    cluster.run_command(f"tls issue --directory {directory} --node {node.host}")
+    cluster.stop_nodes([4])
+    wait_until(
+        "the host is revoked",
+        lambda: any(cluster.nodes[n].find_log_lines(f"hosts=[{node.host}]") for n in (1, 2, 3)),
+        60,
+    )
+    cluster.start_nodes([4])
+    check_equal(bool(poll_until(lambda: reaches_catalog(cluster, 4), 30)), True)
+
+
+def test_connection_of_removed_authority(cluster):
+    """The connection of the operator 'admin', whose authority stays, is open for as long."""
+
+    def is_open(connection):
+        try:
+            return bool(connection.call_api(wire.METADATA, 2, wire.encode_array([])))
+        except (OSError, EOFError):
+            return False
+
+    cluster.enable_tls()
+    create_authority(cluster, "old")
+    sign_certificate(cluster, "old", "alice", "/OU=flotilla-operator/CN=alice", "1000")
+    concatenate_files(cluster, "remaining.crt", "ca.crt")
+    concatenate_files(cluster, "ca.crt", "ca.crt", "old.crt")
+    cluster.initialize(1, 1)
+    node = cluster.nodes[1]
+    with (
+        wire.KafkaConnection(node, tls_context=cluster.create_tls_context("alice")) as removed,
+        wire.KafkaConnection(node, tls_context=cluster.create_tls_context("admin")) as remaining,
+    ):
+        check_condition(is_open(removed) and is_open(remaining), "A certificate is refused")
+        concatenate_files(cluster, "ca.crt", "remaining.crt")
+        time.sleep(15)
+        check_equal((is_open(removed), is_open(remaining)), (False, True))
+
+
+@mark_expected_failure
+def test_issuer_with_clock_ahead(cluster):
+    """The validity of a certificate from before `user delete` begins 15 s after its issue."""
+    start_secure_cluster(cluster)
+    cluster.run_command("user create alice")
+    start_time = time.time() + 15
+    issue_operator_certificate(cluster.tls_directory, "alice", start_time + 3600, start_time)
+    cluster.run_command("user delete alice --yes")
+    time.sleep(max(0, start_time + 2 - time.time()))
+    check_equal(f"http_status={get_certificate_status(cluster, 'alice')}", "http_status=401")
+
+
+def test_retired_majority_reaches_catalog(cluster):
+    """Nodes 2 and 3 are lost, recovered and retired. Only the catalog can stop them."""
+    start_secure_cluster(cluster, 3)
+    cluster.add_nodes([4, 5])
+    cluster.kill_nodes([2, 3])
+    for group in ("catalog", 1):
+        cluster.recover_group(group, [1])
+    cluster.run_command("node retire 2 3 --wait --yes")
+    time.sleep(25)
+    cluster.start_nodes([2, 3])
+    cluster.require_admin("/v1/topics", {"names": ["later"]}, node_id=1)
+    has_topic = poll_until(lambda: "later" in str(cluster.call_admin("/v1/topics", None, [2])), 60)
+    check_equal(bool(has_topic), True)

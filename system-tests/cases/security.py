@@ -5,28 +5,15 @@ import http.client
 import json
 import socket
 import ssl
-import subprocess
 import time
 
 from confluent_kafka import admin
 
 from harness import network, users, wire
-from harness.promise import check_equal, mark_ci, mark_slow
+from harness.certificates import issue_operator_certificate
+from harness.promise import check_equal, mark_ci, mark_expected_failure, mark_slow
 from harness.support import check_condition, poll_until, start_thread, wait_until
 from harness.users import create_basic_headers
-
-AUTHORITY_CONFIGURATION = """[ca]
-default_ca=authority
-[authority]
-database=index
-new_certs_dir=.
-rand_serial=yes
-default_md=sha256
-policy=policy
-[policy]
-organizationalUnitName=supplied
-commonName=supplied
-"""
 
 
 def start_secure_cluster(cluster, node_count=3):
@@ -38,19 +25,6 @@ def start_secure_cluster(cluster, node_count=3):
 
 def connect_to_admin_port(node, timeout_seconds=5):
     return socket.create_connection((node.host, node.ports["admin"]), timeout=timeout_seconds)
-
-
-def issue_operator_certificate(directory, name, expiry_time):
-    """Uses openssl, because `flotilla tls issue` takes whole days."""
-    (directory / "ca.cnf").write_text(AUTHORITY_CONFIGURATION)
-    (directory / "index").touch()
-    for command in (
-        f"req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"
-        f" -out {name}.csr -subj /OU=flotilla-operator/CN={name}",
-        f"ca -batch -notext -config ca.cnf -cert ca.crt -keyfile ca.key -in {name}.csr"
-        f" -out {name}.crt -enddate {time.strftime('%y%m%d%H%M%SZ', time.gmtime(expiry_time))}",
-    ):
-        subprocess.run(["openssl", *command.split()], cwd=directory, check=True)
 
 
 @mark_ci
@@ -343,3 +317,40 @@ def test_invalid_entries_of_kafka_calls(cluster):
     futures = client.alter_user_scram_credentials(upsertions)
     results += [futures[name].exception(30) is None for name in [*names, "risk"]]
     check_equal(results, [True, False, False, False] * 2)
+
+
+@mark_slow
+@mark_expected_failure
+def test_removals_at_lone_node(cluster):
+    """Node 4 is cut off, lets its users expire, and is restarted."""
+
+    def get_http_status(certificate_name, headers):
+        context = cluster.create_tls_context(certificate_name)
+        return cluster.nodes[4].call_admin("/metrics", None, 30, context, headers)[0]
+
+    start_secure_cluster(cluster, 4)
+    password, directory = "correct-horse-battery", cluster.tls_directory
+    headers = create_basic_headers("former", password)
+    cluster.require_admin("/v1/users", users.encode_creation("former", "operator", password))
+    cluster.run_command(f"tls issue --directory {directory} --operator former")
+    cluster.cut_links([4])
+    cluster.require_admin("/v1/users", {"change": {"type": "delete_user", "user": "former"}})
+    wait_until("the users have expired", lambda: get_http_status(None, headers) == 503, 90, 1)
+    statuses = [get_http_status("former", None)]
+    cluster.stop_nodes([4])
+    cluster.start_nodes([4])
+    statuses.append(get_http_status(None, headers))
+    check_equal([status for status in statuses if status == 200], [])
+
+
+@mark_expected_failure
+def test_deletion_that_the_survivor_has_missed(cluster):
+    start_secure_cluster(cluster)
+    cluster.require_admin("/v1/users", users.encode_creation("former"))
+    cluster.kill_nodes([3])
+    cluster.try_command("user delete former --yes")
+    cluster.kill_nodes([1, 2])
+    cluster.start_nodes([3])
+    cluster.recover_group("catalog", [3])
+    names = [user["name"] for user in cluster.require_admin("/v1/users")["users"]]
+    check_equal(names, ["admin"])

@@ -1,9 +1,22 @@
 """Certificates that openssl signs, in the TLS directory of a case."""
 
 import subprocess
+import time
 
 NEW_KEY_FLAGS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 AUTHORITY_EXTENSIONS = "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign"
+AUTHORITY_CONFIGURATION = """[ca]
+default_ca=authority
+[authority]
+database=index
+new_certs_dir=.
+rand_serial=yes
+default_md=sha256
+policy=policy
+[policy]
+organizationalUnitName=supplied
+commonName=supplied
+"""
 
 
 def run_openssl(cluster, command):
@@ -37,3 +50,17 @@ def concatenate_files(cluster, output_name, *input_names):
 def get_certificate_status(cluster, name):
     """Returns the HTTP status of a request with the certificate name."""
     return cluster.nodes[1].call_admin("/v1/users", None, 30, cluster.create_tls_context(name))[0]
+
+
+def issue_operator_certificate(directory, name, expiry_time, start_time=None):
+    """Uses openssl, because `flotilla tls issue` takes whole days."""
+    start, end = (time.strftime("%y%m%d%H%M%SZ", time.gmtime(t)) for t in (start_time, expiry_time))
+    (directory / "ca.cnf").write_text(AUTHORITY_CONFIGURATION)
+    (directory / "index").touch()
+    for command in (
+        f"req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"
+        f" -out {name}.csr -subj /OU=flotilla-operator/CN={name}",
+        f"ca -batch -notext -config ca.cnf -cert ca.crt -keyfile ca.key -in {name}.csr"
+        f" -out {name}.crt -startdate {start} -enddate {end}",
+    ):
+        subprocess.run(["openssl", *command.split()], cwd=directory, check=True)

@@ -40,3 +40,5 @@
 - [An idle kafkajs consumer fetched in a busy loop at a final gap](busy-loop-at-final-gap.md)
 - [`consumer lag` counted the gap of a restore or recovery](consumer-lag-across-gap.md)
 - [A returning voter deleted the last copy of history, and nothing reported set-aside records](history-dropped-by-returning-voter.md)
+- [A retired node's certificate kept control of the cluster](certificate-of-retired-node.md)
+- [Connections outlived their authority, and three removals remain incomplete](connections-of-removed-authority.md)

@@ -13,6 +13,7 @@ import io.flotilla.catalog.controller.ReplicaSurvey;
 import io.flotilla.catalog.planner.HeapLimits;
 import io.flotilla.catalog.planner.RefusalException;
 import io.flotilla.catalog.planner.SpecChecks;
+import io.flotilla.catalog.state.CatalogState;
 import io.flotilla.cluster.Cluster;
 import io.flotilla.cluster.InitResult;
 import io.flotilla.cluster.Topologies;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The admin interface of a node. Called, and calling back, on the node thread. */
@@ -72,10 +74,17 @@ public final class AdminClient implements TopicService {
   private final UpgradeClient upgrades;
   private final TopicNameResolver topicNames;
   private final KnownSurvivors catalogSurvivors;
+  private final RetiredHostMonitor retiredHosts;
   private final RequestSender sender;
   private final long maxHeapBytes;
 
-  AdminClient(Cluster cluster, Messenger messenger, Scheduler scheduler, long maxHeapBytes) {
+  AdminClient(
+      Cluster cluster,
+      Messenger messenger,
+      Scheduler scheduler,
+      long maxHeapBytes,
+      Supplier<@Nullable CatalogState> leaderState) {
+    this.retiredHosts = new RetiredHostMonitor(cluster, messenger, scheduler, leaderState);
     this.cluster = cluster;
     this.messenger = messenger;
     this.scheduler = scheduler;
@@ -97,6 +106,7 @@ public final class AdminClient implements TopicService {
     this.barrier = parent.barrier;
     this.topicNames = parent.topicNames;
     this.catalogSurvivors = parent.catalogSurvivors;
+    this.retiredHosts = parent.retiredHosts;
     this.sender = sender;
     this.maxHeapBytes = parent.maxHeapBytes;
   }
@@ -165,6 +175,11 @@ public final class AdminClient implements TopicService {
   /** Makes this node answer {@link AdminRequest.ListBusiestClients} from {@code source}. */
   public void serveClientSurveys(ClientSurvey.Source source) {
     ClientSurvey.serveEndpoint(messenger, source);
+  }
+
+  /** Starts the {@link RetiredHostMonitor}, which a cluster without TLS does not need. */
+  public void monitorRetiredHosts() {
+    retiredHosts.start(this);
   }
 
   @Override
@@ -336,7 +351,7 @@ public final class AdminClient implements TopicService {
     return new FencedCaller(cluster, topics, messenger, scheduler, sender);
   }
 
-  private void forwardRequest(AdminRequest request, Consumer<AdminResponse> callback) {
+  void forwardRequest(AdminRequest request, Consumer<AdminResponse> callback) {
     FencedCaller caller = createCaller();
     Messenger.Callback<AdminResponse> completion =
         response -> {

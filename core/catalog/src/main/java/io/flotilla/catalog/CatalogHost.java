@@ -51,7 +51,8 @@ public final class CatalogHost {
             cluster,
             environment.messenger(),
             environment.scheduler(),
-            environment.tuning().maxHeapBytes());
+            environment.tuning().maxHeapBytes(),
+            () -> service == null ? null : service.findLeaderState());
   }
 
   /** Creates the host and registers its endpoints with {@code messenger}. */

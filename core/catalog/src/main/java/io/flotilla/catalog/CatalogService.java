@@ -110,6 +110,10 @@ public final class CatalogService implements StateMachine {
     return state.getTopologyVersion();
   }
 
+  @Nullable CatalogState findLeaderState() {
+    return findController() == null ? null : state;
+  }
+
   boolean isGranted(@Nullable Authorization authorization) {
     return authorization == null || authorization.isGrantedBy(state.getAccessPolicy());
   }

@@ -1,36 +1,46 @@
 package io.flotilla.security;
 
+import io.flotilla.common.log.ClusterView;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.Attribute;
 import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a connection once a certificate of its remote end has expired or is revoked. TLS checks
- * the validity only in a full handshake, and neither for a resumed session nor afterwards.
+ * Closes a connection once a certificate of its remote end has expired, is revoked or has lost its
+ * authority. TLS checks the validity only in a full handshake, and neither for a resumed session
+ * nor afterwards.
  */
 final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
   /** Timers are monotonic, whereas the expiry follows the wall clock, which can be set. */
-  private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 10_000;
 
   private static final long PEER_CHECK_INTERVAL_MILLIS = 1_000;
 
   private final AuditLog.Port port;
-  private final Predicate<CertificateIdentity> isRevoked;
+  private final Supplier<@Nullable ClusterView> views;
+  private final Supplier<List<X509Certificate>> authorities;
+  private List<X509Certificate> chain = List.of();
   private @Nullable CertificateIdentity identity;
   private @Nullable X509Certificate firstExpiring;
   private @Nullable Future<?> timer;
   private boolean expired;
 
-  CertificateExpiryHandler(AuditLog.Port port, Predicate<CertificateIdentity> isRevoked) {
-    this.isRevoked = isRevoked;
+  CertificateExpiryHandler(
+      AuditLog.Port port,
+      Supplier<@Nullable ClusterView> views,
+      Supplier<List<X509Certificate>> authorities) {
+    this.views = views;
+    this.authorities = authorities;
     this.port = port;
   }
 
@@ -42,10 +52,9 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
           port == AuditLog.Port.PEER
               ? CertificateIdentity.findRemoteIdentity(context.channel())
               : null;
+      chain = CertificateIdentity.listRemoteCertificates(context.channel());
       firstExpiring =
-          CertificateIdentity.listRemoteCertificates(context.channel()).stream()
-              .min(Comparator.comparing(X509Certificate::getNotAfter))
-              .orElse(null);
+          chain.stream().min(Comparator.comparing(X509Certificate::getNotAfter)).orElse(null);
       checkExpiry(context);
     }
     if (!expired) {
@@ -84,8 +93,11 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
     }
     long remainingMillis =
         certificate.getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis();
-    boolean revoked = identity != null && isRevoked.test(identity);
-    if (remainingMillis > 0 && !revoked) {
+    String reason =
+        remainingMillis > 0
+            ? findRefusal(context.channel())
+            : "its certificate has expired: notAfter=" + certificate.getNotAfter().toInstant();
+    if (reason == null) {
       timer =
           context
               .executor()
@@ -102,10 +114,39 @@ final class CertificateExpiryHandler extends ChannelInboundHandlerAdapter {
         port,
         context.channel(),
         CertificateIdentity.parseChain(List.of(certificate), List.of()).commonName(),
-        revoked
-            ? "Closing the connection, because its certificate is revoked"
-            : "Closing the connection, because its certificate has expired: notAfter="
-                + certificate.getNotAfter().toInstant());
+        "Closing the connection, because " + reason);
     var _ = context.channel().close();
+  }
+
+  private @Nullable String findRefusal(Channel channel) {
+    if (hasLostAuthority(channel.attr(CertificateIdentity.AUTHORITIES))) {
+      return "the authority of its certificate was removed from --tls-ca";
+    }
+    return identity == null ? null : identity.findPeerRefusal(chain.getFirst(), views.get());
+  }
+
+  /**
+   * Verifies the chain again, once for each change of {@code --tls-ca} that removes an authority.
+   */
+  private boolean hasLostAuthority(Attribute<List<X509Certificate>> checkedAuthorities) {
+    List<X509Certificate> current = authorities.get();
+    if (current.containsAll(checkedAuthorities.getAndSet(current))) {
+      return false;
+    }
+    // Certificates after the end of the signed chain prove nothing.
+    X509Certificate certificate = chain.getFirst();
+    for (int step = 0; step < chain.size(); step++) {
+      X509Certificate subject = certificate;
+      if (current.stream()
+          .anyMatch(issuer -> issuer.equals(subject) || Certificates.isSignedBy(subject, issuer))) {
+        return false;
+      }
+      certificate =
+          chain.stream()
+              .filter(issuer -> Certificates.isSignedBy(subject, issuer))
+              .findFirst()
+              .orElse(subject);
+    }
+    return true;
   }
 }

@@ -2,6 +2,7 @@ package io.flotilla.security;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flotilla.common.log.ClusterView;
 import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Credential;
 import io.netty.channel.Channel;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CertificateIdentity(
     String commonName, CertificateKind kind, List<String> serialNumbers, long issuedAtMillis) {
-  /** The certificates of {@code --tls-ca} when the channel was opened. */
+  /** The certificates of {@code --tls-ca} against which the channel was last checked. */
   static final AttributeKey<List<X509Certificate>> AUTHORITIES =
       AttributeKey.valueOf("tls-authorities");
 
@@ -75,11 +76,36 @@ public record CertificateIdentity(
   }
 
   /** The name of a node certificate is a host and no user. */
-  boolean isRevoked(AccessPolicy policy) {
+  private boolean isRevoked(AccessPolicy policy) {
     Credential.Certificate credential = findCredential();
     return credential == null
         ? policy.getRevocations().containsAny(serialNumbers)
         : credential.isRevoked(policy);
+  }
+
+  /** Returns why the peer port refuses {@code certificate}, whose identity this is, or null. */
+  @Nullable String findPeerRefusal(X509Certificate certificate, @Nullable ClusterView view) {
+    AccessPolicy policy = view == null ? null : view.findAccessPolicy();
+    if (view == null || policy == null) {
+      return null;
+    }
+    if (isRevoked(policy)) {
+      return "its certificate is revoked";
+    }
+    if (policy.getRetiredHosts().isEmpty()) {
+      return null;
+    }
+    // Nodes can share a certificate, which then stays valid while one of them is in service.
+    HostNames hosts = HostNames.parseNames(certificate, commonName);
+    return policy.getRetiredHosts().entrySet().stream()
+        .filter(entry -> issuedAtMillis <= entry.getValue() && hosts.matchesHost(entry.getKey()))
+        .findFirst()
+        .filter(_ -> view.getBrokers().stream().noneMatch(node -> hosts.matchesHost(node.host())))
+        .map(
+            entry ->
+                "its certificate is that of the retired host %s; run 'flotilla node reinstate', or issue a new one"
+                    .formatted(entry.getKey()))
+        .orElse(null);
   }
 
   /** Returns null for a node certificate, which the client and admin ports do not accept. */

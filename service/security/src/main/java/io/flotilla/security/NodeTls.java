@@ -1,6 +1,6 @@
 package io.flotilla.security;
 
-import io.flotilla.common.security.AccessPolicy;
+import io.flotilla.common.log.ClusterView;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -39,7 +39,7 @@ public final class NodeTls implements AutoCloseable {
   private final ExecutorService peerHandshakeExecutor;
 
   private volatile TlsMaterial material;
-  private volatile Supplier<@Nullable AccessPolicy> policies = () -> null;
+  private volatile Supplier<@Nullable ClusterView> views = () -> null;
 
   // Confined to the reload thread.
   private TlsMaterial.Contents loadedContents;
@@ -90,13 +90,8 @@ public final class NodeTls implements AutoCloseable {
   }
 
   /** Sets the source of the revocations that close the connections of peers. */
-  public void setPolicySource(Supplier<@Nullable AccessPolicy> source) {
-    policies = source;
-  }
-
-  private boolean isRevoked(CertificateIdentity identity) {
-    AccessPolicy policy = policies.get();
-    return policy != null && identity.isRevoked(policy);
+  public void setViewSource(Supplier<@Nullable ClusterView> source) {
+    views = source;
   }
 
   public X509Certificate getCertificate() {
@@ -114,7 +109,8 @@ public final class NodeTls implements AutoCloseable {
     channel.attr(CertificateIdentity.AUTHORITIES).set(material.authorities());
     channel
         .pipeline()
-        .addFirst(new CertificateExpiryHandler(port, this::isRevoked))
+        .addFirst(
+            new CertificateExpiryHandler(port, () -> views.get(), () -> material.authorities()))
         .addFirst(new TlsFailureHandler(port))
         .addFirst(handler);
   }
@@ -124,10 +120,12 @@ public final class NodeTls implements AutoCloseable {
       TlsMaterial.Contents contents = TlsMaterial.Contents.readFiles(files);
       if (!contents.equals(loadedContents)) {
         TlsMaterial candidate = TlsMaterial.createVerified(files, contents, advertisedHost);
-        if (isRevoked(candidate.parseIdentity())) {
+        String reason =
+            candidate.parseIdentity().findPeerRefusal(candidate.chain().getFirst(), views.get());
+        if (reason != null) {
           throw new IOException(
-              "--tls-cert %s is revoked, so the other nodes would refuse it"
-                  .formatted(files.certificateFile()));
+              "the other nodes would refuse --tls-cert %s, because %s"
+                  .formatted(files.certificateFile(), reason));
         }
         material = candidate;
         loadedContents = contents;

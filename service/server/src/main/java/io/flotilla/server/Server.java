@@ -152,7 +152,8 @@ public final class Server implements AutoCloseable {
     var runtime = addComponent(new ProcessRuntime(nodeThread, transport, dataDisk, stateDisk));
     Node node = startNode(nodeThread, runtime);
     if (tls != null) {
-      tls.setPolicySource(() -> node.getClusterView().findAccessPolicy());
+      tls.setViewSource(node::getClusterView);
+      nodeThread.execute(node.getAdminClient()::monitorRetiredHosts);
     }
     KafkaServer kafkaServer = addComponent(startKafkaServer(tls, nodeThread, node));
     kafkaServer.setPeerRoundTripSource(transport::getRoundTripNanos);

@@ -1,6 +1,7 @@
 package io.flotilla.catalog.admin;
 
 import io.flotilla.common.quota.Quota;
+import io.flotilla.common.security.AccessPolicy;
 import io.flotilla.common.security.Grant;
 import io.flotilla.common.security.PasswordVerifier;
 import io.flotilla.common.security.Revocations;
@@ -10,6 +11,7 @@ import io.flotilla.common.security.UserEdit;
 import io.flotilla.schema.Since;
 import io.flotilla.schema.Tag;
 import java.util.List;
+import java.util.Map;
 
 /** A change to users, to the revoked certificates, or to quotas. */
 public sealed interface AccessChange {
@@ -19,7 +21,8 @@ public sealed interface AccessChange {
   default boolean canRemoveAccess() {
     return switch (this) {
       case CreateUser _, RestoreUser _, AddGrants _, SetQuotas _ -> false;
-      case SetPassword _, DeleteUser _, RevokeCertificates _, RemoveGrants _ -> true;
+      case SetPassword _, DeleteUser _, RevokeCertificates _, RemoveGrants _, SetRetiredHosts _ ->
+          true;
       case SetRole set -> set.role() != Role.OPERATOR;
       case EditUsers(List<UserEdit> edits) ->
           !edits.stream()
@@ -93,6 +96,17 @@ public sealed interface AccessChange {
   @Tag(6901)
   @Since(4)
   record EditUsers(List<UserEdit> edits) implements AccessChange {
+    /** Returns a name that no user has. */
+    @Override
+    public String user() {
+      return "";
+    }
+  }
+
+  /** Replaces {@link AccessPolicy#retiredAtMsByHost}. Only the catalog's leader requests it. */
+  @Tag(7413)
+  @Since(5)
+  record SetRetiredHosts(Map<String, Long> retiredAtMsByHost) implements AccessChange {
     /** Returns a name that no user has. */
     @Override
     public String user() {

@@ -47,6 +47,9 @@ public final class AccessRules {
     if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
       return findEditError(policy, edits);
     }
+    if (change instanceof AccessChange.SetRetiredHosts) {
+      return null;
+    }
     if (User.findNameError(change.user()) != null) {
       return User.findNameError(change.user());
     }
@@ -68,6 +71,7 @@ public final class AccessRules {
           AccessChange.DeleteUser _,
           AccessChange.RevokeCertificates _,
           AccessChange.SetQuotas _,
+          AccessChange.SetRetiredHosts _,
           AccessChange.EditUsers _ ->
           null;
     };
@@ -108,6 +112,9 @@ public final class AccessRules {
     if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
       return policy.withEditedUsers(edits).equals(policy);
     }
+    if (change instanceof AccessChange.SetRetiredHosts(Map<String, Long> hosts)) {
+      return policy.getRetiredHosts().equals(hosts);
+    }
     User user = policy.findUser(change.user());
     if (user == null) {
       return change instanceof AccessChange.DeleteUser;
@@ -133,6 +140,9 @@ public final class AccessRules {
     }
     if (change instanceof AccessChange.EditUsers(List<UserEdit> edits)) {
       return policy.withEditedUsers(edits);
+    }
+    if (change instanceof AccessChange.SetRetiredHosts(Map<String, Long> hosts)) {
+      return policy.withRetiredHosts(hosts);
     }
     AccessPolicy changed = applyUncheckedChanges(policy, List.of(change));
     return change instanceof AccessChange.DeleteUser && atMillis != 0
@@ -169,6 +179,7 @@ public final class AccessRules {
           AccessChange.RestoreUser _,
           AccessChange.RevokeCertificates _,
           AccessChange.SetQuotas _,
+          AccessChange.SetRetiredHosts _,
           AccessChange.EditUsers _ ->
           user;
       case AccessChange.DeleteUser _ -> null;

@@ -15,16 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decoyKey the key of the salts of unknown users, unless the founding record has a secret
  *     one
+ * @param retiredAtMsByHost the advertised hosts whose nodes are all retired and have stopped. Their
+ *     node certificates are revoked unless they were issued later
  */
 public record AccessPolicy(
     Map<String, User> usersByName,
     @Since(4) @Nullable Revocations revocations,
     @Since(4) @Nullable UUID decoyKey,
-    @Since(4) @Nullable List<Quota> quotas) {
+    @Since(4) @Nullable List<Quota> quotas,
+    @Since(5) @Nullable Map<String, Long> retiredAtMsByHost) {
   public static final AccessPolicy EMPTY = new AccessPolicy(Map.of());
 
   public AccessPolicy(Map<String, User> usersByName) {
-    this(usersByName, null, null, null);
+    this(usersByName, null, null, null, null);
   }
 
   public Revocations getRevocations() {
@@ -32,7 +35,8 @@ public record AccessPolicy(
   }
 
   public AccessPolicy withUsers(Map<String, User> users) {
-    return new AccessPolicy(Collections.unmodifiableMap(users), revocations, decoyKey, quotas);
+    return new AccessPolicy(
+        Collections.unmodifiableMap(users), revocations, decoyKey, quotas, retiredAtMsByHost);
   }
 
   public AccessPolicy withEditedUsers(List<UserEdit> edits) {
@@ -42,11 +46,12 @@ public record AccessPolicy(
   }
 
   public AccessPolicy withAddedRevocations(Revocations added) {
-    return new AccessPolicy(usersByName, getRevocations().addAll(added), decoyKey, quotas);
+    return new AccessPolicy(
+        usersByName, getRevocations().addAll(added), decoyKey, quotas, retiredAtMsByHost);
   }
 
   public AccessPolicy withDecoyKey(UUID key) {
-    return new AccessPolicy(usersByName, revocations, key, quotas);
+    return new AccessPolicy(usersByName, revocations, key, quotas, retiredAtMsByHost);
   }
 
   public List<Quota> getQuotas() {
@@ -55,7 +60,17 @@ public record AccessPolicy(
 
   public AccessPolicy withChangedQuotas(List<Quota> changes) {
     List<Quota> changed = Quota.applyChanges(getQuotas(), changes);
-    return new AccessPolicy(usersByName, revocations, decoyKey, changed.isEmpty() ? null : changed);
+    return new AccessPolicy(
+        usersByName, revocations, decoyKey, changed.isEmpty() ? null : changed, retiredAtMsByHost);
+  }
+
+  public Map<String, Long> getRetiredHosts() {
+    return retiredAtMsByHost == null ? Map.of() : retiredAtMsByHost;
+  }
+
+  public AccessPolicy withRetiredHosts(Map<String, Long> hosts) {
+    return new AccessPolicy(
+        usersByName, revocations, decoyKey, quotas, hosts.isEmpty() ? null : hosts);
   }
 
   public @Nullable User findUser(String name) {
