@@ -179,6 +179,26 @@ class BackupTest {
   }
 
   @Test
+  void repeatedRunReportsCorruptPack() throws Exception {
+    Path path = target.resolve("packs/000000000001");
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[0] ^= 1;
+    try (Backup backup = source.openBackup(target)) {
+      backup.runBackup(InMemoryNode.NO_ADMIN_STATE);
+      Files.write(path, bytes);
+
+      assertThatThrownBy(
+              () -> {
+                for (int run = 0; run < 3000; run++) {
+                  backup.runBackup(InMemoryNode.NO_ADMIN_STATE);
+                  Thread.sleep(10);
+                }
+              })
+          .hasMessageContaining("packs/000000000001 fails the checksum");
+    }
+  }
+
+  @Test
   void skipsPackOfConcurrentBackup() throws Exception {
     Files.copy(target.resolve("packs/000000000001"), target.resolve("packs/000000000002"));
     source.appendValues("f");

@@ -77,9 +77,14 @@ public record BackupReader(ObjectStore store) {
         .tailMap(packs.isEmpty() ? 0 : packs.getLast().number(), /* inclusive= */ false);
   }
 
-  /** Checks, without reading a pack, that all objects of backup {@code number} exist. */
-  public void checkObjects(long number) throws IOException {
-    checkPackSizes(listPacks(readManifest(number)));
+  /**
+   * Checks, without reading a pack, that all objects of backup {@code number} exist. Returns its
+   * packs.
+   */
+  public List<Pack> checkObjects(long number) throws IOException {
+    List<Pack> packs = listPacks(readManifest(number));
+    checkPackSizes(packs);
+    return packs;
   }
 
   void checkPackSizes(List<Pack> packs) throws IOException {
