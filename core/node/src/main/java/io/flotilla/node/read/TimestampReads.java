@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * failing that, from another node.
  *
  * <p>Those timestamps and the block indexes derive from batch headers, which can be wrong below
- * {@link OwnedPartition#getUnvalidatedEndOffset}. There the records are parsed first, as in a
- * segment that begins below the start offset.
+ * {@link OwnedPartition#getUnvalidatedEndOffset}. There the records are parsed first. A segment
+ * that begins below the start offset is scanned too.
  */
 final class TimestampReads {
   private static final int SCAN_READ_BYTES = 1 << 20;
@@ -153,7 +153,9 @@ final class TimestampReads {
       readBatches(
           location,
           summary.endOffset(),
-          read -> scanner.extendSummary(summary, read, startOffset, continueScan));
+          read ->
+              scanner.extendSummary(
+                  summary, read, startOffset, unvalidatedEndOffset, continueScan));
     }
   }
 
@@ -172,6 +174,7 @@ final class TimestampReads {
             scanner.findBatch(
                 read,
                 startOffset,
+                unvalidatedEndOffset,
                 target,
                 batch -> {
                   if (batch.length > 0) {

@@ -12,19 +12,27 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Parses batches on {@code executor}. If that fails, {@code onFailure} replaces the callback. */
+/**
+ * Parses batches on {@code executor}. If that fails, {@code onFailure} replaces the callback. The
+ * header of a batch from {@code validatedOffset} on is correct, so its records are not parsed.
+ */
 record TimestampScanner(IoExecutor executor, TimestampParser parser, Runnable onFailure) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimestampScanner.class);
 
   /** {@code read} has the batches that follow those of {@code summary}. */
-  void extendSummary(Summary summary, ReadResult read, long minOffset, Consumer<Summary> callback) {
+  void extendSummary(
+      Summary summary,
+      ReadResult read,
+      long minOffset,
+      long validatedOffset,
+      Consumer<Summary> callback) {
     submitTask(
         () -> {
           long maxTimestamp = summary.maxTimestamp();
           boolean headersCorrect = summary.headersCorrect();
           for (int position = 0; position < read.batches().length; ) {
             byte[] batch = copyBatch(read, position);
-            long batchTimestamp = parser.computeMaxTimestamp(batch, minOffset);
+            long batchTimestamp = computeMaxTimestamp(batch, minOffset, validatedOffset);
             maxTimestamp = Math.max(maxTimestamp, batchTimestamp);
             headersCorrect &= batchTimestamp == RecordBatches.getMaxTimestamp(batch, 0);
             position += batch.length;
@@ -35,12 +43,17 @@ record TimestampScanner(IoExecutor executor, TimestampParser parser, Runnable on
   }
 
   /** Passes the first batch with a record of at least {@code timestamp}, or an empty array. */
-  void findBatch(ReadResult read, long minOffset, long timestamp, Consumer<byte[]> callback) {
+  void findBatch(
+      ReadResult read,
+      long minOffset,
+      long validatedOffset,
+      long timestamp,
+      Consumer<byte[]> callback) {
     submitTask(
         () -> {
           for (int position = 0; position < read.batches().length; ) {
             byte[] batch = copyBatch(read, position);
-            if (parser.computeMaxTimestamp(batch, minOffset) >= timestamp) {
+            if (computeMaxTimestamp(batch, minOffset, validatedOffset) >= timestamp) {
               return batch;
             }
             position += batch.length;
@@ -48,6 +61,13 @@ record TimestampScanner(IoExecutor executor, TimestampParser parser, Runnable on
           return new byte[0];
         },
         callback);
+  }
+
+  private long computeMaxTimestamp(byte[] batch, long minOffset, long validatedOffset)
+      throws IOException {
+    return RecordBatches.getBaseOffset(batch, 0) >= Math.max(minOffset, validatedOffset)
+        ? RecordBatches.getMaxTimestamp(batch, 0)
+        : parser.computeMaxTimestamp(batch, minOffset);
   }
 
   private static byte[] copyBatch(ReadResult read, int position) {
